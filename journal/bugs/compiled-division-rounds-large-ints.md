@@ -1,14 +1,16 @@
 # Compiled `/` rounds an int beyond 2^53 before it divides
 
-**Harm:** wrong answer. **Status:** open.
+**Harm:** wrong answer. **Status:** fixed.
 
 **How it showed.** Found during the fixes, among the differences from Python that the guide admits. `(2**53 + 1) / 3` is 3002399751580331.0 in Python, and
 3002399751580330.5 when it is compiled.
 
 **Cause.** Both operands become floats first, whereas Python rounds only the exact quotient.
 
-**Fix.** None has been tried. What is left to try is to divide such ints exactly and round once, or to fail the job as other inexact uses of an int do.
+**Fix.** Ints beyond 2^53 are divided exactly, and the quotient is rounded once. Comparing random programs with CPython found four more differences in the
+last digit or the sign, which are gone too. `//` of floats broke a tie the other way, and `-` kept the sign of a NaN. LLVM replaced `pow` by other
+functions, and the C library's `hypot` is less exact than Python's. And `sum` now keeps what rounding loses if the Python that compiles it does, as from 3.12 on.
 
-**Test.** `test_an_int_beyond_the_exact_floats_is_divided_as_in_python` is expected to fail.
+**Test.** `test_quotients_powers_and_lengths_are_rounded_as_in_python` and `test_sum_rounds_as_the_python_that_compiles_it_does`.
 
-**Cost.** None.
+**Cost.** Dividing large ints, `x ** 2` and `math.hypot` are slower. That was not measured.

@@ -2,11 +2,13 @@
 
 import operator
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from .layout import Layout
 
 T = TypeVar("T")
+
+UNORDERED = "min and max would keep or lose a NaN by the order of merging; test for it with math.isnan"
 
 
 class Fold(Generic[T]):
@@ -17,7 +19,7 @@ class Fold(Generic[T]):
 
     def __init__(self, of: type[T], function: Callable[[T, T], T], identity: T) -> None:
         self.layout = Layout(of)
-        self.function = function
+        self.function = least if function is min else greatest if function is max else function
         self._identity = self.layout.convert(identity)
 
     @property
@@ -67,6 +69,22 @@ class Broadcast(Fold[T]):
 
     def __init__(self, of: type[T]) -> None:
         super().__init__(of, keep, Layout(of).zero())
+
+
+def least(earlier: Any, later: Any) -> Any:
+    if later < earlier:
+        return later
+    if not later >= earlier:
+        raise ValueError(UNORDERED)
+    return earlier
+
+
+def greatest(earlier: Any, later: Any) -> Any:
+    if later > earlier:
+        return later
+    if not later <= earlier:
+        raise ValueError(UNORDERED)
+    return earlier
 
 
 def keep(earlier: T, _later: T) -> T:

@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from numbers import Integral, Real
 from typing import Annotated, Any, TypeAlias, get_type_hints
 
+import numpy
+
 VertexId: TypeAlias = Annotated[int, "vertex id"]
 """An `int` from 0 to 2**64 - 1, or from -2**63 to 2**63 - 1 if the graph has a negative id.
 
@@ -34,6 +36,7 @@ class Word:
         return _id_word.get() if self is ID else self
 
     def convert(self, number: Any) -> Any:
+        number = bool(number) if isinstance(number, numpy.bool_) else number
         accepted: Any = {float: Real, int: Integral, bool: bool}[self.python]
         if not isinstance(number, accepted):
             raise TypeError(f"expected {self.name}, found {type(number).__name__}")

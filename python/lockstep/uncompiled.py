@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 from . import graphs, tables
 from .arguments import column_names, flag
 from .errors import UsageError
-from .folds import Broadcast, Fold
+from .folds import Broadcast, Fold, greatest, least
 from .inputs import EDGES, INITIAL, ROLES, VERTICES, Table
 from .layout import FLOAT, ID, ids_of_graph
 from .source import Place
@@ -181,6 +181,9 @@ class PlainVertex:
     def send_to_neighbours(self, message: Any) -> None:
         program = self._job.program
         message = program.message.convert(message)
+        if program.combiner and program.combiner.function in (least, greatest):
+            # A compiled program fails for a NaN here, whatever the edges would make of it.
+            program.combiner.merge(program.combiner.identity, message)
         for target, weight in self.edges:
             self.send(target, program.along_edge(message, weight) if program.along_edge else message)
 

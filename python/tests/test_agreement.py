@@ -8,7 +8,7 @@ import numpy
 import pytest
 
 import lockstep
-from lockstep import Vertex, VertexId, program
+from lockstep import Fold, Vertex, VertexId, program
 
 PRIME = 2**61 - 1
 
@@ -141,18 +141,22 @@ def test_messages_are_not_taken_for_true():
         hopeful.run_uncompiled([(1, 2)])
 
 
-def test_nan_loses_to_min_as_the_combiner_both_ways(cluster):
-    @program(combiner=min)
-    def least(vertex: Vertex[float, float], messages):
-        vertex.value = min(messages, default=0.0)
-        if vertex.superstep == 0:
-            vertex.send_to_neighbours(math.nan if vertex.id == 1 else 2.0)
+@pytest.mark.parametrize("merge, route", [(min, "edges"), (max, "id"), (min, "weight"), (max, "aggregator")])
+def test_a_nan_that_min_or_max_would_lose_fails_both_ways(merge, route, cluster):
+    extreme, route = Fold(float, merge, 0.0), ["edges", "id", "weight", "aggregator"].index(route)
+
+    @program(combiner=merge, along_edge=lambda message, weight: message * weight)
+    def careless(vertex: Vertex[float, float], messages):
+        if vertex.superstep == 0 and vertex.id == 1:
+            vertex.send_to_neighbours((math.nan, 1.0, math.inf, 1.0)[route])
+            vertex.send(2, math.nan if route == 1 else 1.0)
+            vertex.aggregate(extreme, math.nan if route == 3 else 1.0)
         vertex.vote_to_halt()
 
-    links = [(1, 3), (2, 3), (1, 4)]
-    assert (
-        least.run_uncompiled(links) == cluster.run(least, links).to_dict() == {1: 0, 2: 0, 3: 2, 4: math.inf}
-    )
+    with pytest.raises(ValueError, match="lose a NaN"):
+        careless.run_uncompiled([(1, 2, 0.0)])
+    with pytest.raises(lockstep.JobError, match="lose a NaN"):
+        cluster.run(careless, [(1, 2, 0.0)])
 
 
 @program()

@@ -8,6 +8,7 @@ import enum
 import functools
 import itertools
 import math
+import operator
 import random
 import runpy
 import struct
@@ -17,6 +18,7 @@ import numpy
 import pytest
 
 from lockstep import CompileError, Vertex, VertexId, program
+from lockstep.compile import functions
 from lockstep.layout import ids_of_graph
 
 INTEGERS = [0, 1, -1, 2, -7, 3, 2**53 + 1, 2**63 - 1, -(2**63)]
@@ -171,9 +173,7 @@ def failing(case, _weight):
     assert case.which != 0
     if case.which == 1:
         raise ValueError(f"100% wrong: {case.id}, {case.n - 2**64}, {case.x}, {case.x > 0}")
-    if case.which == 2:
-        return Case(2, case.id * case.id // case.id)
-    return Case(3, x=case.id if case.x else 0.5)
+    return Case(2, case.id * case.id // case.id)
 
 
 @pytest.fixture(scope="module")
@@ -191,7 +191,6 @@ def test_a_failure_has_its_message_and_its_line(fail):
 
 def test_an_integer_that_would_lose_bits_fails_rather_than_differ_from_python(fail):
     assert fail(2).startswith("OverflowError: compiled integers have 127 bits")
-    assert fail(3).startswith("OverflowError: an integer beyond 2**53 would be rounded")
 
 
 class Phase(enum.IntEnum):
@@ -262,6 +261,8 @@ def test_the_corners_of_the_language_mean_what_they_do_in_python(tmp_path):
         (lambda case, _: Case(0, x=(case.id * 2**100 * 2.0**-170) % 1), "OverflowError"),
         (lambda case, _: Case(0, n=(case.n << 200) >> 199), "OverflowError"),
         (lambda case, _: Case(0, any(i < 0 for i in range(0, 2**127 - 1, 2**126))), "OverflowError"),
+        (lambda case, _: Case(0, case.id < HALF * 2**65), "ValueError: NumPy would round"),
+        (lambda case, _: Case(0, case.id * 2**63 + (2**63 - 1) < 2.0**127), "OverflowError"),
         (lambda case, _: Case(0, Pair(case.x) == Pair(case.x)), "ValueError: two NaNs"),
         (lambda case, _: Case(0, case.x in (1, case.x)), "ValueError: two NaNs"),
     ],
@@ -298,6 +299,10 @@ class Reversed(tuple):
 THREE, BACKWARDS = Modular(3), Reversed((1, 2))
 
 
+def above(number, limit=HALF):
+    return number > limit
+
+
 @pytest.mark.parametrize(
     "function, reason",
     [
@@ -307,6 +312,11 @@ THREE, BACKWARDS = Modular(3), Reversed((1, 2))
         (lambda case, _: Case(sum(BACKWARDS)), "its own __iter__"),
         (lambda case, _: Case((case.x > HALF) + (case.y > HALF)), "make HALF a plain float"),
         (lambda case, _: Case(1 if ~(case.x > HALF) else 0), "make HALF a plain float"),
+        (lambda case, _: Case(0, n=(case.x > HALF) - (case.y > HALF)), "make HALF a plain float"),
+        (lambda case, _: Case(0, n=-(0 < case.x < HALF)), "make HALF a plain float"),
+        (lambda case, _: Case(0, n=(case.x > HALF) * case.n), "make HALF a plain float"),
+        (lambda case, _: Case(operator.add(above(case.x), above(case.y))), "make limit a plain float"),
+        (lambda case, _: Case((Pair(0.5) if case.n else (0.5, 4)).second), "no attribute second"),
     ],
 )
 def test_what_would_differ_from_python_is_refused(function, reason, tmp_path):
@@ -357,10 +367,64 @@ def test_a_random_function_means_what_it_does_in_python(seed, tmp_path):
     assert_random_function_agrees(seed, tmp_path)
 
 
-def quotient(case, weight):
-    return Case(0, x=case.n / 3)
+def rounded(case, _weight):
+    which, id, n, x, y = case
+    if which == 0:
+        return Case(0, x=n / 3, y=id / n)
+    if which == 1:
+        return Case(1, x=(id * n) / (n - 7), y=-5 / (id * 2**60 + 1))
+    if which == 2:
+        return Case(2, x=x**2, y=10 ** (y % 30))
+    if which == 3:
+        return Case(3, x=(x * 2**50) // y, y=math.copysign(1, -(x * 0 if n % 2 else math.nan)))
+    return Case(4, x=math.hypot(x, y), y=math.hypot(x * 2.0**1000, y * 2.0**1000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug: the int is rounded first")
-def test_an_int_beyond_the_exact_floats_is_divided_as_in_python(tmp_path):
-    assert_agrees(quotient, tmp_path, [Case(0, n=2**53 + 1)])
+def test_quotients_powers_and_lengths_are_rounded_as_in_python(tmp_path):
+    draw = random.Random(0)
+    cases = [Case(which, id, n, 1.5, 2.5) for which in range(2) for id in IDS for n in INTEGERS]
+    for which in [*range(5)] * 4000:
+        id, n = draw.getrandbits(63) >> draw.randrange(12), draw.getrandbits(62) - 2**61 >> draw.randrange(12)
+        cases.append(Case(which, id, n, draw.uniform(-4, 4), draw.uniform(-4, 4)))
+    assert_agrees(rounded, tmp_path, cases)
+
+
+def mixed(case, _weight):
+    which, id, n, x, _ = case
+    either = n if x > 0 else x
+    if which == 0:
+        return Case(0, n=int((either + 2) % 1000), x=either * either % 7, y=-either)
+    if which == 1:
+        return Case(
+            1, (either == id) + 2 * (either < 2.0**53) + 4 * ((either, 1) < (id, 0)), int(abs(either) % 9)
+        )
+    if which == 2:
+        return Case(2, x=either / 3, y=either // 2 * -0)
+    if which == 3:
+        return Case(3, n=round(either), x=(either or 2) ** -1)
+    return Case(4, x=-sum(i * x for i in range(n % 2)), y=max(id, x, n) - id)
+
+
+def test_what_is_sometimes_an_int_and_sometimes_a_float_is_each_in_its_turn(tmp_path):
+    cases = itertools.product(
+        range(5), IDS, [*INTEGERS, 2**53 - 1, 3**25], [0.5, -0.0, -2.5, -(2.0**53), math.nan]
+    )
+    assert_agrees(mixed, tmp_path, itertools.starmap(Case, cases))
+
+
+def beside_numpy(case, _weight):
+    is_high = above(case.x) | (case.y > HALF) if case.n else False
+    return Case(0, int(is_high) + (case.n > 0), 3 if is_high and case.x < 9 else -3, is_high * 2.5)
+
+
+def test_a_comparison_with_a_float_of_numpy_serves_wherever_its_bool_is_like_pythons(tmp_path):
+    cases = itertools.product([0], [0], range(2), FLOATS, FLOATS)
+    assert_agrees(beside_numpy, tmp_path, itertools.starmap(Case, cases))
+
+
+@pytest.mark.parametrize("is_compensated, expected", [(False, 0.0), (True, 1.5)])
+def test_sum_rounds_as_the_python_that_compiles_it_does(is_compensated, expected, tmp_path, monkeypatch):
+    assert (sum([1e100, 1.5, -1e100]) == 1.5) == functions.SUM_IS_COMPENSATED
+    monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", is_compensated)
+    call, _ = compiled(lambda case, _: Case(0, x=sum((case.x, case.y, -case.x))), tmp_path)
+    assert call(Case(0, x=1e100, y=1.5)).x == expected

@@ -23,7 +23,9 @@ pub trait Fold: 'static {
 
 /// Integer sums wrap around.
 pub struct Sum<T>(PhantomData<T>);
+/// If any float is NaN, so is the least, as a sum would be.
 pub struct Min<T>(PhantomData<T>);
+/// If any float is NaN, so is the greatest.
 pub struct Max<T>(PhantomData<T>);
 
 /// An aggregator that only the [master step](crate::Master) writes. It starts as the default and keeps its value
@@ -76,8 +78,8 @@ macro_rules! integers {
 macro_rules! floats {
     ($($number:ty),*) => {$(
         fold!(Sum<$number>, 0.0, |a, b| a + b);
-        fold!(Min<$number>, <$number>::INFINITY, |a, b| if b < a { b } else { a });
-        fold!(Max<$number>, <$number>::NEG_INFINITY, |a, b| if b > a { b } else { a });
+        fold!(Min<$number>, <$number>::INFINITY, |a, b| if b < a || b.is_nan() { b } else { a });
+        fold!(Max<$number>, <$number>::NEG_INFINITY, |a, b| if b > a || b.is_nan() { b } else { a });
     )*};
 }
 
@@ -173,6 +175,14 @@ mod tests {
         let mut values = Vec::new();
         Aggregator::describe(&(1e-20, ((3, u64::MAX), (0..1000).collect())), &mut values);
         assert_eq!(values, ["1e-20", "(3, 18446744073709551615)", "[0, 1, 2, 3, … 1000 in all]"]);
+    }
+
+    #[test]
+    fn a_nan_is_not_lost_to_the_least_or_the_greatest_in_any_order() {
+        for numbers in [&[f64::NAN][..], &[f64::NAN, 1.0], &[1.0, f64::NAN, 2.0]] {
+            assert!(combine_all::<f64, Min<f64>>(numbers.iter().copied()).is_nan());
+            assert!(combine_all::<f64, Max<f64>>(numbers.iter().copied()).is_nan());
+        }
     }
 
     #[test]

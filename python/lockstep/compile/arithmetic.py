@@ -4,29 +4,74 @@ Where Python would go on to an integer of more than 127 bits or to a complex num
 Nothing wraps or turns into a float unseen.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils, types
 
-from .emitter import BOOL, F64, FLOAT, I1, I128, INT, NONE, Emitter, Refusal, Value, describe
+from .emitter import (
+    BOOL,
+    F64,
+    FLOAT,
+    I1,
+    I32,
+    I128,
+    INT,
+    NONE,
+    NUMBER,
+    NUMPY_BOOL,
+    Emitter,
+    Refusal,
+    Value,
+    describe,
+)
 
 TOO_LARGE = "OverflowError: compiled integers have 127 bits; take `% 2**64` of a product that may wrap"
 INFINITY = F64(float("inf"))
+I256 = ir.IntType(256)
+WHOLE = {INT, BOOL, NUMPY_BOOL}
 
 
 def as_int(emitter: Emitter, value: Value) -> Any:
     value = emitter.present(value)
+    if value.type == NUMPY_BOOL:
+        raise Refusal(
+            f"this may be NumPy's bool, which counts in its own way; make {emitter.numpy_float} a plain float"
+        )
     if value.type not in (INT, BOOL):
         raise Refusal(f"expected int, found {describe(value.type)}")
     return emitter.cast(value, INT).ir
 
 
 def as_float(emitter: Emitter, value: Value) -> Any:
+    value = plain(emitter, value)
+    return value.ir if value.type == FLOAT else parts_of(emitter, value)[2]
+
+
+def plain(emitter: Emitter, value: Value) -> Value:
+    """What is in the value, for a use in which NumPy's bool is like Python's."""
     value = emitter.present(value)
-    if value.type not in (INT, BOOL, FLOAT):
-        raise Refusal(f"expected a number, found {describe(value.type)}")
-    return value.ir if value.type == FLOAT else emitter.round_to_float(as_int(emitter, value))
+    return Value(BOOL, value.ir) if value.type == NUMPY_BOOL else value
+
+
+def parts_of(emitter: Emitter, number: Value) -> list[Any]:
+    """Whether it is an int, that int, and the nearest float."""
+    if number.type in WHOLE:
+        number = Value(INT, as_int(emitter, number))
+    elif number.type not in (FLOAT, NUMBER):
+        raise Refusal(f"expected a number, found {describe(number.type)}")
+    return list(cgutils.unpack_tuple(emitter.builder, emitter.cast(number, NUMBER).ir, 3))
+
+
+def by_kind(
+    emitter: Emitter, number: Value, of_int: Callable[[Any], Value], of_float: Callable[[Any], Value]
+) -> Value:
+    """Applies the operation that suits what the number is when the program runs."""
+    if (number := emitter.present(number)).type != NUMBER:
+        return of_float(number.ir) if number.type == FLOAT else of_int(as_int(emitter, number))
+    is_int, whole, real = parts_of(emitter, number)
+    return emitter.branch(is_int, lambda: of_int(whole), lambda: of_float(real))
 
 
 def truncate(emitter: Emitter, number: Any) -> Value:
@@ -45,6 +90,8 @@ def magnitude(emitter: Emitter, number: Any) -> Any:
 def call_math(name: str, emitter: Emitter, *numbers: Any) -> Value:
     """A function of the C library's, which gives NaN or infinity where Python's raises."""
     builder, result = emitter.builder, emitter.call(name, F64, *numbers)
+    # LLVM would turn `pow(x, 2)` into a product and so on, which may be rounded differently.
+    result.callee.attributes.add("nobuiltin")
     known, finite = I1(True), I1(True)
     for number in numbers:
         known = builder.and_(known, builder.fcmp_ordered("ord", number, number))
@@ -66,9 +113,9 @@ def truth(emitter: Emitter, value: Value) -> Value:
         return Value(BOOL, builder.select(emitter.is_none(value), I1(False), truth(emitter, inner).ir))
     if isinstance(value.type, types.BaseTuple) or value.type == NONE:
         return emitter.constant(value.type != NONE and len(value.type) > 0)
-    if value.type == FLOAT:
-        return Value(BOOL, builder.fcmp_unordered("!=", value.ir, F64(0)))
-    if value.type in (INT, BOOL):
+    if value.type in (FLOAT, NUMBER):
+        return Value(BOOL, builder.fcmp_unordered("!=", as_float(emitter, value), F64(0)))
+    if value.type in WHOLE:
         return Value(BOOL, builder.icmp_signed("!=", value.ir, value.ir.type(0)))
     raise Refusal(f"{describe(value.type)} is neither true nor false; loop over it, or count it")
 
@@ -78,21 +125,69 @@ def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
         return Value(BOOL, emitter.builder.not_(truth(emitter, operand).ir))
     if symbol == "~":
         return Value(INT, emitter.builder.not_(as_int(emitter, operand)))
-    return binary("*", emitter, emitter.constant(-1 if symbol == "-" else 1), operand)
+    return by_kind(
+        emitter,
+        operand,
+        lambda whole: Value(INT, of_integers(symbol, emitter, I128(0), whole)),
+        lambda real: Value(FLOAT, emitter.builder.fneg(real) if symbol == "-" else real),
+    )
 
 
 def binary(symbol: str, emitter: Emitter, left: Value, right: Value, *, may_wrap: bool = False) -> Value:
     """`may_wrap` says that only the low bits of an integer result will be used."""
     builder, left, right = emitter.builder, emitter.present(left), emitter.present(right)
     if bitwise := {"&": builder.and_, "|": builder.or_, "^": builder.xor}.get(symbol):
-        if left.type == right.type == BOOL:
-            return Value(BOOL, bitwise(left.ir, right.ir))
+        if {left.type, right.type} <= {BOOL, NUMPY_BOOL}:
+            return Value(right.type if left.type == BOOL else left.type, bitwise(left.ir, right.ir))
         return Value(INT, bitwise(as_int(emitter, left), as_int(emitter, right)))
     if symbol in ("<<", ">>"):
         return Value(INT, shift(symbol, emitter, as_int(emitter, left), as_int(emitter, right), may_wrap))
-    if symbol == "/" or not {left.type, right.type} <= {INT, BOOL}:
+    if {left.type, right.type} <= WHOLE:
+        wholes = as_int(emitter, left), as_int(emitter, right)
+        if symbol == "/":
+            return true_quotient(emitter, *wholes)
+        return Value(INT, of_integers(symbol, emitter, *wholes, may_wrap))
+
+    def as_floats() -> Value:
         return Value(FLOAT, of_floats(symbol, emitter, as_float(emitter, left), as_float(emitter, right)))
-    return Value(INT, of_integers(symbol, emitter, as_int(emitter, left), as_int(emitter, right), may_wrap))
+
+    if FLOAT in (left.type, right.type):
+        return as_floats()
+    (is_int, first, _), (is_int_too, second, _) = parts_of(emitter, left), parts_of(emitter, right)
+    are_ints = builder.and_(is_int, is_int_too)
+    if symbol == "**":
+        are_ints = builder.and_(are_ints, builder.icmp_signed(">=", second, I128(0)))
+    return emitter.branch(
+        are_ints, lambda: binary(symbol, emitter, Value(INT, first), Value(INT, second)), as_floats
+    )
+
+
+def true_quotient(emitter: Emitter, left: Any, right: Any) -> Value:
+    """Python rounds only the exact quotient. Dividing floats does the same if they hold both ints exactly."""
+    builder = emitter.builder
+    rough = of_floats("/", emitter, emitter.round_to_float(left), emitter.round_to_float(right))
+    sizes = [
+        builder.select(builder.icmp_signed("<", it, I128(0)), builder.neg(it), it) for it in (left, right)
+    ]
+
+    def exactly() -> Value:
+        # The quotient is scaled to 62 or 63 bits. A remainder sets the last, which breaks a false tie.
+        top, bottom = (builder.zext(size, I256) for size in sizes)
+        top_zeros, bottom_zeros = (builder.ctlz(it, I1(False)) for it in (top, bottom))
+        scale = builder.add(builder.sub(top_zeros, bottom_zeros), I256(62))
+        is_up = builder.icmp_signed(">", scale, I256(0))
+        top = builder.shl(top, builder.select(is_up, scale, I256(0)))
+        bottom = builder.shl(bottom, builder.select(is_up, I256(0), builder.neg(scale)))
+        scaled = builder.udiv(top, bottom)
+        scaled = builder.or_(
+            scaled, builder.zext(builder.icmp_unsigned("!=", builder.mul(scaled, bottom), top), I256)
+        )
+        nearest = emitter.round_to_float(builder.trunc(scaled, I128))
+        size = emitter.call("ldexp", F64, nearest, builder.trunc(builder.neg(scale), I32))
+        return Value(FLOAT, emitter.call("llvm.copysign.f64", F64, size, rough))
+
+    are_exact = builder.icmp_unsigned("<", builder.or_(*sizes), I128(2**53))
+    return emitter.branch(are_exact, lambda: Value(FLOAT, rough), exactly)
 
 
 def of_integers(symbol: str, emitter: Emitter, left: Any, right: Any, may_wrap: bool = False) -> Any:
@@ -147,8 +242,8 @@ def shift(symbol: str, emitter: Emitter, number: Any, count: Any, may_wrap: bool
 
 def of_floats(symbol: str, emitter: Emitter, left: Any, right: Any) -> Any:
     builder, zero = emitter.builder, F64(0)
-    if plain := {"+": builder.fadd, "-": builder.fsub, "*": builder.fmul}.get(symbol):
-        return plain(left, right)
+    if exact := {"+": builder.fadd, "-": builder.fsub, "*": builder.fmul}.get(symbol):
+        return exact(left, right)
     if symbol == "**":
         pole = builder.and_(builder.fcmp_ordered("==", left, zero), builder.fcmp_ordered("<", right, zero))
         pole = builder.and_(pole, builder.fcmp_ordered("<", magnitude(emitter, right), INFINITY))
@@ -168,10 +263,27 @@ def of_floats(symbol: str, emitter: Emitter, left: Any, right: Any) -> Any:
     quotient = builder.fsub(
         builder.fdiv(builder.fsub(left, remainder), right), builder.uitofp(rounded_up, F64)
     )
+    below = emitter.call("floor", F64, quotient)
+    is_nearer_above = builder.fcmp_ordered(">", builder.fsub(quotient, below), F64(0.5))
+    nearest = builder.fadd(below, builder.uitofp(is_nearer_above, F64))
     # A quotient of zero has a sign too.
-    return emitter.call(
-        "llvm.copysign.f64", F64, emitter.call("rint", F64, quotient), builder.fdiv(left, right)
-    )
+    return emitter.call("llvm.copysign.f64", F64, nearest, builder.fdiv(left, right))
+
+
+def comparison(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
+    """As the program's own operator gives it."""
+    answer = compare(symbol, emitter, left, right)
+    return perhaps_numpy(emitter, answer) if may_be_numpy(left.type) or may_be_numpy(right.type) else answer
+
+
+def may_be_numpy(of: Any) -> bool:
+    if isinstance(of, types.BaseTuple):
+        return any(map(may_be_numpy, of))
+    return may_be_numpy(of.type) if isinstance(of, types.Optional) else of in (FLOAT, NUMBER, NUMPY_BOOL)
+
+
+def perhaps_numpy(emitter: Emitter, answer: Value) -> Value:
+    return Value(NUMPY_BOOL if emitter.numpy_float else BOOL, answer.ir)
 
 
 def compare(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
@@ -182,7 +294,7 @@ def compare(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
         isinstance(side.type, types.Optional | types.NoneType) for side in (left, right)
     ):
         return Value(BOOL, equal_or_both_none(emitter, left, right))
-    left, right = emitter.present(left), emitter.present(right)
+    left, right = plain(emitter, left), plain(emitter, right)
     if isinstance(left.type, types.BaseTuple):
         lefts, rights = emitter.unpack(left), emitter.unpack(right)
         by_length = builder.icmp_signed(symbol, I128(len(lefts)), I128(len(rights)))
@@ -197,34 +309,44 @@ def compare(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
         return Value(BOOL, builder.load(answer))
     if {left.type, right.type} <= {INT, BOOL}:
         return Value(BOOL, builder.icmp_signed(symbol, as_int(emitter, left), as_int(emitter, right)))
-    floats = as_float(emitter, left), as_float(emitter, right)
-    result = builder.fcmp_ordered(symbol, *floats)
-    if left.type != right.type:
-        # The integer may have been rounded to the very float that it is compared with.
-        whole = (side.ir if side.type == INT else saturate(emitter, side) for side in (left, right))
-        result = builder.select(
-            builder.fcmp_ordered("==", *floats), builder.icmp_signed(symbol, *whole), result
+    if left.type == right.type == FLOAT:
+        return Value(BOOL, builder.fcmp_ordered(symbol, left.ir, right.ir))
+    are_ints, wholes, reals = zip(parts_of(emitter, left), parts_of(emitter, right), strict=True)
+
+    def exactly() -> Value:
+        """An int may have been rounded to the very float that it is compared with."""
+        are_mixed = builder.xor(*are_ints)
+        emitter.fail_if(
+            builder.and_(are_mixed, builder.fcmp_ordered("==", reals[0], F64(2.0**127))), TOO_LARGE
         )
-    return Value(BOOL, result)
+        of_float = emitter.call("llvm.fptosi.sat.i128.f64", I128, reals[0])
+        exact = [builder.select(*side, of_float) for side in zip(are_ints, wholes, strict=True)]
+        if emitter.numpy_float:
+            emitter.fail_if(
+                builder.and_(are_mixed, builder.icmp_signed("!=", *exact)),
+                f"ValueError: NumPy would round this int; make {emitter.numpy_float} a plain float",
+            )
+        return Value(BOOL, builder.icmp_signed(symbol, *exact))
+
+    return emitter.branch(
+        builder.fcmp_ordered("==", *reals), exactly, lambda: Value(BOOL, builder.fcmp_ordered(symbol, *reals))
+    )
 
 
 def same_item(emitter: Emitter, left: Value, right: Value) -> Any:
     """In a tuple, Python takes two NaNs for equal only if they are one object, which we cannot tell."""
     builder, both = emitter.builder, I1(True)
     for side in left, right:
-        if side.type == types.Optional(FLOAT):
+        if isinstance(side.type, types.Optional):
             both = builder.select(emitter.is_none(side), I1(False), both)
-            side = Value(FLOAT, emitter.context.make_helper(builder, side.type, side.ir).data)
-        is_nan = builder.fcmp_unordered("uno", side.ir, side.ir) if side.type == FLOAT else I1(False)
+            side = Value(side.type.type, emitter.context.make_helper(builder, side.type, side.ir).data)
+        real = as_float(emitter, side) if side.type in (FLOAT, NUMBER) else F64(0)
+        is_nan = builder.fcmp_unordered("uno", real, real)
         both = builder.select(both, is_nan, I1(False))
     emitter.fail_if(
         both, "ValueError: two NaNs meet in tuples, which Python compares by identity; use math.isnan"
     )
     return compare("==", emitter, left, right).ir
-
-
-def saturate(emitter: Emitter, number: Value) -> Any:
-    return emitter.call("llvm.fptosi.sat.i128.f64", I128, as_float(emitter, number))
 
 
 def equal_or_both_none(emitter: Emitter, left: Value, right: Value) -> ir.Value:

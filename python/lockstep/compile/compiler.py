@@ -11,20 +11,21 @@ from numba.core import compiler, errors, registry
 from ..definition import Program
 from ..source import CompileError, Place
 from . import syntax
-from .containers import bind
+from .containers import bind, signature_of
 from .emitter import Emitter, Operation, Refusal, Value, check_plain
 from .functions import FUNCTIONS
 from .host import Host
-from .translate import Translation
+from .translate import Translation, has_numpy_float
 
 
 class Compiler:
-    def __init__(self, program: Program) -> None:
+    def __init__(self, program: Program, numpy_float: str | None) -> None:
         # Code is only written out and never loaded here, so nothing depends on this process or its CPU.
         self.context = registry.cpu_target.target_context.with_aot_codegen("program").subtarget(
             enable_nrt=False
         )
         self.context.refresh()
+        self.context.numpy_float = numpy_float
         self.library = self.context.codegen().create_library("program")
         self.host = Host(program, self.operation_for)
         self.aggregator = self.host.aggregator
@@ -48,6 +49,8 @@ class Compiler:
             raise Refusal(f"{name} cannot be called like this in a compiled program; see docs/programs.md")
         if function not in self.operations:
             self.operations[function] = None
+            parameters = signature_of(function).parameters.values()
+            self.numpy_floats += [it.name for it in parameters if has_numpy_float(it.default)]
             source, outside = syntax.definition_of(function), syntax.surroundings_of(function)
             translation = Translation(self, source, Place.of(function).file, outside)
             self.operations[function] = self.operation_from(translation)
@@ -105,10 +108,10 @@ def with_checked_arguments(name: str, operation: Operation) -> Operation:
 
 def explain(error: errors.NumbaError, function: Place) -> CompileError:
     """What is left for numba itself to refuse is a variable or a result without a single type."""
-    text = re.sub(r"\x1b\[[0-9;]*m", "", str(error)).replace("float64", "float")
+    text = re.sub(r"\x1b\[[0-9;]*m", "", str(error))
     line = re.search(r'File "[^"]*", line (\d+)', text)
     place = Place(function.file, int(line[1])) if line else function
-    if clash := re.search(r"Cannot unify (.*) and (.*) for '", text):
+    if clash := re.search(r"Cannot unify (.*) and (.*) for '[^ ]*'", text):
         return CompileError(place, f"a variable here is sometimes {clash[1]} and sometimes {clash[2]}")
     if clash := re.search(r"Can't unify return type from the following types: (.*)", text):
         return CompileError(place, f"this function returns different types: {clash[1]}")

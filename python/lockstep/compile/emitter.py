@@ -21,23 +21,24 @@ FAILED = I32(callconv.FIRST_USEREXC + 1)
 """A function's status when the place of numba's exception holds one of our texts instead."""
 
 
-class Integer(types.Type):
-    """Python's `int`, in 128 bits: ids and negative numbers both fit, which no type of numba's allows."""
+class Scalar(types.Type):
+    """A bool or a number. None is numba's own, which would turn an int into a float wherever they meet."""
 
     def unify(self, _context: Any, other: types.Type) -> types.Type | None:
-        return {BOOL: self, FLOAT: FLOAT}.get(types.unliteral(other))
+        both = {self, types.unliteral(other)}
+        return next((widest for widest, holds in HOLDS.items() if both <= holds), None)
 
     def can_convert_from(self, _context: Any, other: types.Type) -> Conversion | None:
-        return Conversion.safe if types.unliteral(other) == BOOL else None
-
-    def can_convert_to(self, _context: Any, other: types.Type) -> Conversion | None:
-        return Conversion.safe if other == FLOAT else None
+        return Conversion.safe if types.unliteral(other) in HOLDS[self] else None
 
 
 class Record(types.NamedTuple):
     """Unlike numba's own, it is one type whether a float field was given `0` or `0.5`."""
 
     def unify(self, context: Any, other: types.Type) -> types.Type | None:
+        if isinstance(other, types.BaseAnonymousTuple):
+            # numba would otherwise give a plain tuple the record's fields.
+            return types.Tuple.unify(self, context, other)
         if not isinstance(other, Record) or other.instance_class is not self.instance_class:
             return None
         fields = [context.unify_pairs(mine, theirs) for mine, theirs in zip(self, other, strict=True)]
@@ -63,10 +64,24 @@ class Handle(types.Type):
         return self.name, self.meaning
 
 
-INT, FLOAT, BOOL, NONE = Integer("int"), types.float64, types.boolean, types.none
+FLOAT, BOOL, NONE = Scalar("float"), types.boolean, types.none
+INT = Scalar("int")
+"""Python's `int`, in 128 bits: ids and negative numbers both fit, which no type of numba's allows."""
+NUMBER = Scalar("int or float")
+"""Sometimes an int and sometimes a float. It holds whether it is an int, that int, and the nearest float."""
+NUMPY_BOOL = Scalar("NumPy's bool")
+"""What comparing floats gives if the program has one of NumPy's. It does not count as Python's bool does."""
+HOLDS = {
+    NUMPY_BOOL: {BOOL, NUMPY_BOOL},
+    INT: {BOOL, INT},
+    FLOAT: {FLOAT},
+    NUMBER: {BOOL, INT, FLOAT, NUMBER},
+}
+"""For each type, those whose values a variable of it can hold."""
+KEPT_AS = {NUMPY_BOOL: I1, INT: I128, FLOAT: F64, NUMBER: ir.LiteralStructType([I1, I128, F64])}
 RANGE, BOUNDS = Range("range"), ir.ArrayType(I128, 3)
 register_model(Range)(lambda manager, of: models.PrimitiveModel(manager, of, BOUNDS))
-register_model(Integer)(lambda manager, of: models.PrimitiveModel(manager, of, I128))
+register_model(Scalar)(lambda manager, of: models.PrimitiveModel(manager, of, KEPT_AS[of]))
 register_model(Record)(models.TupleModel)
 register_model(Handle)(lambda manager, of: models.PrimitiveModel(manager, of, WORDS))
 
@@ -96,7 +111,7 @@ def describe(of: types.Type) -> str:
         return str(of.instance_class.__name__)
     if isinstance(of, types.BaseTuple):
         return f"tuple[{', '.join(map(describe, of))}]"
-    return {FLOAT: "float", NONE: "None"}.get(of, str(of))
+    return {NONE: "None"}.get(of, str(of))
 
 
 class Emitter:
@@ -104,6 +119,8 @@ class Emitter:
 
     def __init__(self, context: Any, builder: ir.IRBuilder, place: Place | str) -> None:
         self.context, self.builder, self.place = context, builder, place
+        self.numpy_float: str | None = context.numpy_float
+        """The name of a constant of the program's that is NumPy's float. Any other float may come from it."""
 
     def constant(self, datum: Any) -> Value:
         if datum is None:
@@ -143,6 +160,19 @@ class Emitter:
         return Value(
             both, self.builder.select(condition, self.cast(then, both).ir, self.cast(otherwise, both).ir)
         )
+
+    def branch(self, condition: Any, then: Callable[[], Value], otherwise: Callable[[], Value]) -> Value:
+        """As `select`, but only the operation that is chosen runs, and so can fail."""
+        builder, ends = self.builder, []
+        with builder.if_else(condition) as arms:
+            for arm, operation in zip(arms, (then, otherwise), strict=True):
+                with arm:
+                    ends.append((operation(), builder.block))
+        results = [Value(result.type, builder.phi(result.ir.type)) for result, _ in ends]
+        for nth, (result, block) in enumerate(ends):
+            results[nth].ir.add_incoming(result.ir, block)
+            results[1 - nth].ir.add_incoming(results[1 - nth].ir.type(None), block)
+        return self.select(condition, *results)
 
     def optional(self, is_present: Any, value: Value) -> Value:
         return self.select(is_present, value, self.constant(None))
@@ -195,25 +225,25 @@ class Emitter:
         return rounded
 
 
-@lower_cast(types.Boolean, Integer)
-@lower_cast(types.BooleanLiteral, Integer)
-def widen_bool(_context: Any, builder: ir.IRBuilder, _from: Any, _to: Any, flag: Any) -> Any:
-    return builder.zext(flag, I128)
+@lower_cast(types.Boolean, Scalar)
+@lower_cast(types.BooleanLiteral, Scalar)
+@lower_cast(Scalar, Scalar)
+def widen(context: Any, builder: ir.IRBuilder, of: Any, to: Any, datum: Any) -> Any:
+    if to == NUMPY_BOOL:
+        return datum
+    if of == FLOAT:
+        return cgutils.make_anonymous_struct(builder, [I1(False), I128(0), datum])
+    whole = datum if of == INT else builder.zext(datum, I128)
+    if to == INT:
+        return whole
+    nearest = Emitter(context, builder, "").round_to_float(whole)
+    return cgutils.make_anonymous_struct(builder, [I1(True), whole, nearest])
 
 
 @lower_cast(Record, types.BaseTuple)
 def widen_fields(context: Any, builder: ir.IRBuilder, of: Any, to: Any, record: Any) -> Any:
     fields = zip(cgutils.unpack_tuple(builder, record), of, to, strict=True)
     return context.make_tuple(builder, to, [context.cast(builder, *field) for field in fields])
-
-
-@lower_cast(Integer, types.Float)
-def hold_as_float(context: Any, builder: ir.IRBuilder, _from: Any, _to: Any, number: Any) -> Any:
-    """A variable that is sometimes an int and sometimes a float is a float, which must lose nothing."""
-    emitter = Emitter(context, builder, "in a variable or a result that is sometimes a float")
-    beyond = builder.icmp_unsigned(">", builder.add(number, I128(2**53)), I128(2**54))
-    emitter.fail_if(beyond, "OverflowError: an integer beyond 2**53 would be rounded")
-    return builder.sitofp(builder.trunc(number, I64), F64)
 
 
 def begin_function(context: Any, module: ir.Module, name: str, arguments: Sequence[Any]) -> ir.IRBuilder:

@@ -34,8 +34,8 @@ from .manifest import manifest
 
 
 class EntryPoints:
-    def __init__(self, program: Program) -> None:
-        self.program, self.compiler = program, Compiler(program)
+    def __init__(self, program: Program, numpy_float: str | None = None) -> None:
+        self.program, self.compiler = program, Compiler(program, numpy_float)
         self.host = self.compiler.host
         self.module = self.compiler.context.create_module("entry points")
 
@@ -157,7 +157,7 @@ class EntryPoints:
     def along_edge(self, emitter: Emitter, _parameters: Any, words: Any, weight: Any) -> None:
         message = host.load(emitter, self.program.message, words)
         changed = self.call(emitter, self.program.along_edge, message, Value(FLOAT, weight))
-        host.store(emitter, self.program.message, changed, words)
+        self.host.store_message(emitter, changed, words)
 
     def priority(self, emitter: Emitter, _parameters: Any, words: Any, result: Any) -> None:
         message = host.load(emitter, self.program.message, words)

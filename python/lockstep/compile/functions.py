@@ -2,6 +2,7 @@
 
 import math
 import operator
+import sys
 from collections.abc import Sequence
 from functools import partial
 from typing import Any
@@ -14,15 +15,18 @@ from .arithmetic import (
     as_float,
     as_int,
     binary,
+    by_kind,
     call_math,
     compare,
     magnitude,
+    parts_of,
+    plain,
     truncate,
     truth,
     unary,
 )
 from .containers import length
-from .emitter import BOOL, F64, FLOAT, I32, I64, I128, INT, RANGE, TEXT, Emitter, Operation, Value
+from .emitter import BOOL, F64, FLOAT, I32, I64, I128, INT, NUMBER, RANGE, TEXT, Emitter, Operation, Value
 
 
 def extreme(symbol: str, emitter: Emitter, best: Value, second: Value, /, *others: Value) -> Value:
@@ -32,16 +36,20 @@ def extreme(symbol: str, emitter: Emitter, best: Value, second: Value, /, *other
 
 
 def absolute(emitter: Emitter, number: Value, /) -> Value:
-    if (number := emitter.present(number)).type == FLOAT:
-        return Value(FLOAT, magnitude(emitter, number.ir))
-    negative = compare("<", emitter, number, emitter.constant(0)).ir
-    return emitter.select(negative, unary("-", emitter, number), number)
+    def of_int(whole: Any) -> Value:
+        is_negative = emitter.builder.icmp_signed("<", whole, I128(0))
+        return emitter.select(is_negative, unary("-", emitter, Value(INT, whole)), Value(INT, whole))
+
+    return by_kind(emitter, number, of_int, lambda real: Value(FLOAT, magnitude(emitter, real)))
 
 
 def to_integer(rounding: str, emitter: Emitter, number: Value, /) -> Value:
-    if (number := emitter.present(number)).type == FLOAT:
-        return truncate(emitter, emitter.call(rounding, F64, number.ir))
-    return Value(INT, as_int(emitter, number))
+    return by_kind(
+        emitter,
+        number,
+        partial(Value, INT),
+        lambda real: truncate(emitter, emitter.call(rounding, F64, real)),
+    )
 
 
 def make_range(
@@ -72,19 +80,65 @@ def logarithm(emitter: Emitter, number: Value, base: Value | None = None, /) -> 
     return binary("/", emitter, natural, math_of_one("log", emitter, base)) if base else natural
 
 
+def hypotenuse(emitter: Emitter, first: Value, second: Value, /) -> Value:
+    """Python's is rounded more exactly than the C library's, so this adds a step of Newton's method."""
+    builder, rough = emitter.builder, math_of_two("hypot", emitter, first, second)
+
+    def refined() -> Value:
+        exponent = emitter.call("ilogb", I32, rough.ir)
+        sizes = [magnitude(emitter, as_float(emitter, it)) for it in (first, second, rough)]
+        one, other, root = (emitter.call("ldexp", F64, size, builder.neg(exponent)) for size in sizes)
+        is_larger = builder.fcmp_ordered(">", one, other)
+        larger, smaller = builder.select(is_larger, one, other), builder.select(is_larger, other, one)
+        # In this order the squares cancel exactly.
+        excess = lost = F64(0)
+        for left, right in (larger, larger), (builder.fneg(root), root), (smaller, smaller):
+            square = builder.fmul(left, right)
+            excess = builder.fadd(excess, square)
+            lost = builder.fadd(lost, emitter.call("fma", F64, left, right, builder.fneg(square)))
+        step = builder.fdiv(builder.fadd(excess, lost), builder.fadd(root, root))
+        return Value(FLOAT, emitter.call("ldexp", F64, builder.fadd(root, step), exponent))
+
+    is_ordinary = builder.and_(truth(emitter, rough).ir, beside_infinity("<", emitter, rough).ir)
+    return emitter.branch(is_ordinary, refined, lambda: rough)
+
+
 def beside_infinity(relation: str, emitter: Emitter, number: Value, /) -> Value:
     size = magnitude(emitter, as_float(emitter, number))
     return Value(BOOL, emitter.builder.fcmp_ordered(relation, size, INFINITY))
 
 
+def rounding_error(emitter: Emitter, total: Value, item: Value) -> Value:
+    """What is lost in adding two floats, if this Python's `sum` keeps it by Neumaier's method."""
+    builder, sides = emitter.builder, [emitter.present(total), emitter.present(item)]
+    if not SUM_IS_COMPENSATED or any(side.type not in (FLOAT, NUMBER) for side in sides):
+        return emitter.constant(0.0)
+    (is_int, _, one), (is_int_too, _, other) = (parts_of(emitter, side) for side in sides)
+    is_larger = builder.fcmp_ordered(">=", magnitude(emitter, one), magnitude(emitter, other))
+    larger, smaller = builder.select(is_larger, one, other), builder.select(is_larger, other, one)
+    lost = builder.fadd(builder.fsub(larger, builder.fadd(one, other)), smaller)
+    return Value(FLOAT, builder.select(builder.or_(is_int, is_int_too), F64(0), lost))
+
+
+def compensated(emitter: Emitter, total: Value, lost: Value) -> Value:
+    if total.type not in (FLOAT, NUMBER):
+        return total
+    counts = emitter.builder.and_(truth(emitter, lost).ir, beside_infinity("<", emitter, lost).ir)
+    return emitter.select(counts, binary("+", emitter, total, lost), total)
+
+
+SUM_IS_COMPENSATED = sys.version_info >= (3, 12)
+OF_A_SUM = rounding_error, compensated
+"""The loop that stands for `sum` calls these by name."""
 OF_ONE = "cbrt erf erfc exp exp2 expm1 fabs log10 log1p log2 sqrt"
 OF_ONE += " acos acosh asin asinh atan atanh cos cosh sin sinh tan tanh"
 FUNCTIONS: dict[Any, Operation] = {
+    **{operation: operation for operation in OF_A_SUM},
     abs: absolute,
     bool: truth,
     divmod: lambda emitter, *pair: emitter.pack(binary(symbol, emitter, *pair) for symbol in ("//", "%")),
     float: lambda emitter, number: Value(FLOAT, as_float(emitter, number)),
-    int: partial(to_integer, "trunc"),
+    int: lambda emitter, number, /: to_integer("trunc", emitter, plain(emitter, number)),
     len: length,
     max: partial(extreme, ">"),
     min: partial(extreme, "<"),
@@ -95,16 +149,14 @@ FUNCTIONS: dict[Any, Operation] = {
     operator.and_: partial(binary, "&"),
     operator.or_: partial(binary, "|"),
     operator.xor: partial(binary, "^"),
+    math.hypot: hypotenuse,
     math.log: logarithm,
     math.isfinite: partial(beside_infinity, "<"),
     math.isinf: partial(beside_infinity, "=="),
     math.isnan: partial(beside_infinity, "uno"),
     **{getattr(math, name): partial(to_integer, name) for name in ("ceil", "floor", "trunc")},
     **{getattr(math, name): partial(math_of_one, name) for name in OF_ONE.split()},
-    **{
-        getattr(math, name): partial(math_of_two, name)
-        for name in ("atan2", "copysign", "fmod", "hypot", "pow")
-    },
+    **{getattr(math, name): partial(math_of_two, name) for name in ("atan2", "copysign", "fmod", "pow")},
 }
 
 
@@ -129,7 +181,7 @@ def raise_exception(pieces: Sequence[str | None], emitter: Emitter, *values: Val
 
 def printable(emitter: Emitter, value: Value) -> tuple[Any, ...]:
     """A pattern for printf, and its arguments."""
-    builder, value = emitter.builder, emitter.present(value)
+    builder, value = emitter.builder, plain(emitter, value)
     if value.type == BOOL:
         return "%s", builder.select(value.ir, emitter.text("True"), emitter.text("False"))
     if value.type != INT:

@@ -9,10 +9,10 @@ from numba.core import cgutils
 
 from .. import layout
 from ..definition import Program
-from ..folds import Fold
+from ..folds import UNORDERED, Fold, greatest, least
 from ..layout import Layout, Word
 from ..vertex import SECOND_PASS, Edge
-from .arithmetic import as_float, as_int
+from .arithmetic import as_float, as_int, plain
 from .emitter import (
     BOOL,
     F64,
@@ -71,7 +71,7 @@ def decode(emitter: Emitter, word: Word, bits: Any) -> Value:
 
 
 def encode(emitter: Emitter, word: Word, value: Value) -> Any:
-    builder, value = emitter.builder, emitter.present(value)
+    builder, value = emitter.builder, plain(emitter, value)
     if word is layout.FLOAT:
         return builder.bitcast(as_float(emitter, value), I64)
     if value.type != BOOL and (word is layout.BOOL or value.type != INT):
@@ -149,6 +149,18 @@ class Host:
             return Value(Handle("edges", self), call)
         raise Refusal(f"{name} is a method; call it")
 
+    def store_message(self, emitter: Emitter, message: Value, words: Any) -> None:
+        """The executor merges plain numbers itself, so this raises for a NaN as `least` would."""
+        combiner = self.program.combiner
+        store(emitter, self.program.message, message, words)
+        if (
+            combiner
+            and combiner.function in (least, greatest)
+            and self.program.message.words[0] is layout.FLOAT
+        ):
+            first = decode(emitter, layout.FLOAT, read(emitter, words, 0)).ir
+            emitter.fail_if(emitter.builder.fcmp_unordered("uno", first, first), f"ValueError: {UNORDERED}")
+
     def set_value(self, emitter: Emitter, call: Any, value: Value) -> None:
         store(emitter, self.program.value, value, pointer(emitter, call, Call.VALUE))
 
@@ -193,12 +205,12 @@ class Host:
             builder.icmp_unsigned("!=", read(emitter, call, Call.SENT), I64(0)), likely=False
         ):
             self.call_back(emitter, call, Callback.FLUSH, VOID)
-        store(emitter, self.program.message, message, pointer(emitter, call, Call.OUTGOING))
+        self.store_message(emitter, message, pointer(emitter, call, Call.OUTGOING))
         write(emitter, call, Call.SENT, 1)
 
     def send(self, emitter: Emitter, call: Any, to: Value, message: Value) -> None:
         words = room_for(emitter, self.program.message)
-        store(emitter, self.program.message, message, words)
+        self.store_message(emitter, message, words)
         self.call_back(emitter, call, Callback.SEND, VOID, encode(emitter, layout.ID, to), words)
 
     def request(self, emitter: Emitter, call: Any, of: Value) -> None:

@@ -21,7 +21,11 @@ LINK = "cc -shared -s -static-libgcc -Wl,-z,defs"
 
 def write_library(program: Program, library: str | os.PathLike[str]) -> None:
     with global_compiler_lock:
-        code = object_code(EntryPoints(program).finish())
+        assembly = (first := EntryPoints(program)).finish()
+        # Such a constant bears on functions that were compiled before it was met.
+        if numpy_floats := first.compiler.numpy_floats:
+            assembly = EntryPoints(program, numpy_floats[0]).finish()
+        code = object_code(assembly)
     with tempfile.TemporaryDirectory() as folder:
         (file := Path(folder, "program.o")).write_bytes(code)
         command = [*LINK.split(), "-o", os.fspath(library), str(file), "-lm"]

@@ -18,7 +18,7 @@ NEVER_USED = {
 def redefined_by(of: Any) -> str | None:
     """The name of something that the class does in its own way, if a compiled program could notice."""
     if not issubclass(of, tuple):
-        # Where NumPy's float differs, the job fails or `translate` refuses.
+        # Where NumPy's float differs, the job fails or the program is refused.
         number = float if issubclass(of, float) else int
         return None if of in (bool, numpy.float64) else first_difference(of, number, {"__new__", "__init__"})
     # Arithmetic on tuples is refused.

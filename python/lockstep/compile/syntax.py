@@ -126,10 +126,15 @@ def extreme(symbol: str, if_empty: str) -> tuple[str, str, str]:
     return "best = None\nis_empty = True", turn, f"if is_empty: {if_empty}\nreturn best"
 
 
+def summing(start: str) -> tuple[str, str, str]:
+    turn = "lost += rounding_error(total, item)\ntotal += item"
+    return f"total = {start}\nlost = 0.0", turn, "return compensated(total, lost)"
+
+
 EMPTY = "raise ValueError('there is nothing to choose from; give a default')"
 REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
-    (sum,): ("total = 0", "total += item", "return total"),
-    (sum, "start"): ("total = given", "total += item", "return total"),
+    (sum,): summing("0"),
+    (sum, "start"): summing("given"),
     (min,): extreme("<", EMPTY),
     (max,): extreme(">", EMPTY),
     (min, "default"): extreme("<", "return given"),

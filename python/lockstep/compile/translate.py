@@ -5,6 +5,7 @@ Syntax that has no method here is refused, so nothing is compiled with a meaning
 
 import ast
 import inspect
+from collections import ChainMap
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, NoReturn, Protocol
@@ -15,7 +16,7 @@ from ..folds import Fold
 from ..source import CompileError, Place
 from . import arithmetic, containers, syntax
 from .emitter import BOOL, INT, Emitter, Operation, Refusal, Site, Value
-from .functions import FUNCTIONS, raise_exception
+from .functions import FUNCTIONS, OF_A_SUM, raise_exception
 
 SYMBOLS: dict[type, str] = {
     **{
@@ -239,9 +240,10 @@ class Translation:
         values = []
         for part in message[0].values if message and isinstance(message[0], ast.JoinedStr) else message:
             part = part.value if isinstance(part, ast.FormattedValue) else part
-            known = VARIES if not isinstance(part, ast.Constant) else part.value
-            pieces.append(None if known is VARIES else str(known))
-            values += [self.value(part)] if known is VARIES else []
+            known = part.value if isinstance(part, ast.Constant) else self.known(part)
+            is_text = isinstance(known, str)
+            pieces.append(str(known) if is_text else None)
+            values += [] if is_text else [self.value(part)]
         # The `raise` is never reached. It tells numba that the function does not return from here.
         return [ast.Expr(self.apply(node, partial(raise_exception, pieces), *values)), ast.Raise()]
 
@@ -302,13 +304,7 @@ class Translation:
         return self.call_inner(node, body, {}, syntax.names_read_by(node))
 
     def on_UnaryOp(self, node: ast.UnaryOp) -> ast.expr:
-        symbol = SYMBOLS[type(node.op)]
-
-        def operate(emitter: Emitter, operand: Value) -> Value:
-            self.check_for_numpy(symbol, operand)
-            return arithmetic.unary(symbol, emitter, operand)
-
-        return self.apply(node, operate, self.value(node.operand))
+        return self.apply(node, partial(arithmetic.unary, SYMBOLS[type(node.op)]), self.value(node.operand))
 
     def on_BinOp(self, node: ast.BinOp) -> ast.expr:
         """A hash multiplies and keeps the low bits, which are right even if the product has too many.
@@ -341,18 +337,11 @@ class Translation:
                 if isinstance(tree, int):
                     return operands[tree]
                 sides = value_of(tree[1]), value_of(tree[2])
-                self.check_for_numpy(tree[0], *sides)
                 return arithmetic.binary(tree[0], emitter, *sides, may_wrap=may_wrap)
 
             return value_of(whole)
 
         return self.apply(node, operate, *leaves)
-
-    def check_for_numpy(self, symbol: str, *operands: Value) -> None:
-        """Comparing with a NumPy float gives NumPy's bool, for which `+` means `or`, and `~` means `not`."""
-        if self.compiler.numpy_floats and symbol in ("+", "~") and all(it.type == BOOL for it in operands):
-            name = self.compiler.numpy_floats[0]
-            raise Refusal(f"NumPy has its own `{symbol}` for bools, so make {name} a plain float")
 
     def on_Compare(self, node: ast.Compare) -> ast.expr:
         if any(isinstance(part, ast.Call) for middle in node.comparators[:-1] for part in ast.walk(middle)):
@@ -370,12 +359,15 @@ class Translation:
             elif isinstance(operator, ast.In | ast.NotIn):
                 test = containers.contains
             else:
-                test = partial(arithmetic.compare, SYMBOLS[type(operator)])
+                test = partial(arithmetic.comparison, SYMBOLS[type(operator)])
             link = self.apply(node, test, self.value(left), self.value(right))
             links.append(
                 ast.UnaryOp(ast.Not(), link) if isinstance(operator, ast.IsNot | ast.NotIn) else link
             )
-        return links[0] if len(links) == 1 else ast.BoolOp(ast.And(), links)
+        if len(links) == 1:
+            return links[0]
+        chain = ast.BoolOp(ast.And(), [self.apply(node, arithmetic.truth, link) for link in links])
+        return self.apply(node, arithmetic.perhaps_numpy, chain)
 
     def on_Call(self, node: ast.Call) -> ast.expr:
         function, arguments = self.known(node.func), list(node.args)
@@ -427,7 +419,8 @@ class Translation:
             # One that may have no value fails only when it is read.
             operands |= {it: load(it) for it in ([name] if name in self.assigned else [name, flag_of(name)])}
         source = syntax.define(syntax.parameters_named(list(operands)), body, node)
-        inner = self.compiler.operation_from(Translation(self.compiler, source, self.file, self.outside))
+        outside = ChainMap({syntax.hidden(it.__name__): it for it in OF_A_SUM}, self.outside)  # type: ignore[arg-type]
+        inner = self.compiler.operation_from(Translation(self.compiler, source, self.file, outside))
         return self.apply(node, inner, *operands.values())
 
     def clash(self, one: ast.expr, other: ast.expr) -> bool:
