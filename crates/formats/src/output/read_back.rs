@@ -9,6 +9,7 @@ use parquet::basic::Type;
 use parquet::column::reader::{get_column_reader, get_typed_column_reader};
 use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
 use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
 use crate::file::damaged;
@@ -78,25 +79,28 @@ fn read(name: &str, bytes: Bytes, strings: Option<StringIds>) -> Result<Part> {
 
 fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, ParquetError> {
     check_nesting(&bytes)?;
-    let file = SerializedFileReader::new(bytes)?;
+    let file = SerializedFileReader::new(bytes.clone())?;
     let not_a_part = || ParquetError::General("its columns are not an id and values".to_owned());
     let heads = file.metadata().file_metadata().schema_descr().columns();
     if heads.len() < 2 {
         return Err(not_a_part());
     }
     let unsigned = |index| {
-        read_column::<Int64Type>(&file, index).map(|all| all.into_iter().map(i64::cast_unsigned).collect())
+        read_column::<Int64Type>(&bytes, file.metadata(), index)
+            .map(|all| all.into_iter().map(i64::cast_unsigned).collect())
     };
     let values = |index: usize| match (heads[index].physical_type(), Number::of(&heads[index])) {
-        (Type::DOUBLE, _) => read_column::<DoubleType>(&file, index).map(Values::F64),
+        (Type::DOUBLE, _) => read_column::<DoubleType>(&bytes, file.metadata(), index).map(Values::F64),
         (Type::INT64, Some(Number::Unsigned)) => unsigned(index).map(Values::U64),
-        (Type::INT64, Some(Number::Signed)) => read_column::<Int64Type>(&file, index).map(Values::I64),
-        (Type::INT32, Some(Number::Unsigned)) => read_column::<Int32Type>(&file, index)
+        (Type::INT64, Some(Number::Signed)) => {
+            read_column::<Int64Type>(&bytes, file.metadata(), index).map(Values::I64)
+        }
+        (Type::INT32, Some(Number::Unsigned)) => read_column::<Int32Type>(&bytes, file.metadata(), index)
             .map(|all| Values::U64(all.into_iter().map(|it| it.cast_unsigned().into()).collect())),
-        (Type::INT32, Some(Number::Signed)) => read_column::<Int32Type>(&file, index)
+        (Type::INT32, Some(Number::Signed)) => read_column::<Int32Type>(&bytes, file.metadata(), index)
             .map(|all| Values::I64(all.into_iter().map(i64::from).collect())),
         (Type::BYTE_ARRAY, _) => {
-            let texts = read_column::<ByteArrayType>(&file, index)?;
+            let texts = read_column::<ByteArrayType>(&bytes, file.metadata(), index)?;
             let texts = texts.iter().map(|text| text.as_utf8().map(str::to_owned));
             texts.collect::<Result<_, _>>().map(Values::Text)
         }
@@ -123,13 +127,16 @@ fn signedness_of(mut ids: impl Iterator<Item = i128>) -> Signedness {
     if ids.any(|id| id < 0) { Signedness::Signed } else { Signedness::Unsigned }
 }
 
-fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<T::T>, ParquetError> {
+fn read_column<T: DataType>(
+    file: &Bytes,
+    footer: &ParquetMetaData,
+    index: usize,
+) -> Result<Vec<T::T>, ParquetError> {
     let (mut values, mut levels) = (Vec::new(), Vec::new());
-    let rows = file.metadata().file_metadata().num_rows();
-    for group in 0..file.num_row_groups() {
-        let group = file.get_row_group(group)?;
-        let pages = CheckedPages::new(group.get_column_page_reader(index)?, group.metadata(), index);
-        let column = get_column_reader(group.metadata().column(index).column_descr_ptr(), pages);
+    let rows = footer.file_metadata().num_rows();
+    for group in footer.row_groups() {
+        let pages = CheckedPages::new(file.clone(), group, index)?;
+        let column = get_column_reader(group.column(index).column_descr_ptr(), pages);
         let mut column = get_typed_column_reader::<T>(column);
         while values.len() as i64 <= rows
             && column.read_records(BATCH_ROWS, Some(&mut levels), None, &mut values)?.0 > 0

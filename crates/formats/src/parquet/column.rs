@@ -1,16 +1,13 @@
 //! One flat column of one row group, as a 64-bit word for each row.
 //!
-//! The Parquet library finds the pages, verifies their checksums and decompresses them. Their values are decoded
+//! The Parquet library finds the pages and verifies their checksums. Their values are decoded
 //! here, straight into the batch, because several of the library's decoders are slower than parsing text
 //! (`journal/parquet-encodings.md`).
-
-use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parquet::basic::Encoding;
 use parquet::column::page::{Page, PageReader};
 use parquet::file::metadata::RowGroupMetaData;
-use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::encodings::{Runs, take};
 use super::window::Window;
@@ -80,10 +77,9 @@ impl<V: Values> Column<V> {
         index: usize,
         values: V,
     ) -> parquet::errors::Result<Column<V>> {
-        let (chunk, rows) = (group.column(index), group.num_rows().try_into()?);
-        let pages = SerializedPageReader::new(Arc::new(file), chunk, rows, None)?;
+        let (chunk, rows) = (group.column(index), usize::try_from(group.num_rows())?);
         Ok(Column {
-            pages: CheckedPages::new(Box::new(pages), group, index),
+            pages: CheckedPages::new(file, group, index)?,
             values,
             allows_nulls: chunk.column_descr().max_def_level() > 0,
             left_in_page: 0,

@@ -3,6 +3,7 @@
 //! The splits of a file take equal shares of its rows, wherever its row groups end. Only in a bucket,
 //! where sharing a group means fetching it twice, does a group of the usual size go to one split whole.
 
+mod codecs;
 mod column;
 mod encodings;
 mod group;
@@ -32,7 +33,7 @@ use crate::file::InputFile;
 use crate::initial::TakeInitial;
 use crate::reader::batch::{NumberOf, Sink};
 use crate::reader::columns::Request;
-use crate::{Error, Result, Room, Split};
+use crate::{Error, Result, Split};
 
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.
 /// Two splits that share a group both decode its dictionary and the page at which they meet.
@@ -51,7 +52,7 @@ pub(crate) struct Footer {
 impl Footer {
     pub(crate) fn read(file: &InputFile, first_bytes: Vec<u8>) -> Result<Footer> {
         let first_bytes = Bytes::from(first_bytes);
-        let window = Window::new(InputFile { room: Room::default(), ..file.clone() }, first_bytes.clone());
+        let window = Window::new(file.clone(), first_bytes.clone());
         let metadata = window.guarded(|| {
             window.prefetch(file.object.bytes.saturating_sub(TAIL_BYTES)..file.object.bytes)?;
             check_nesting(&window)?;

@@ -36,7 +36,7 @@ pub(crate) fn check_nesting(file: &impl ChunkReader) -> Result<()> {
 }
 
 /// A page's type, and its size once it is unpacked, if its `header` begins with those as usual.
-pub(super) fn page_type_and_bytes(header: &[u8]) -> Option<(i64, u64)> {
+pub(super) fn page_type_and_bytes(header: &[u8]) -> Option<(i64, u32)> {
     let (mut header, mut id) = (Thrift(header), 0);
     let mut next = |expected| header.field(&mut id).filter(|_| id == expected).and_then(|_| header.integer());
     Some((next(1)?, next(2)?.try_into().ok()?))

@@ -1,49 +1,160 @@
-//! Pages whose counts are checked before they are decoded.
+//! Pages whose sizes and counts are checked before they are decoded.
 //!
-//! The library's decoders, which read outputs back, allocate by those counts. So one damaged byte could cost
+//! Invariant: a page is never unpacked beyond the size for which it was admitted. The library finds the pages and
+//! verifies their checksums, but is told that they are not compressed, and so hands them over as they are stored.
+//!
+//! The library's decoders, which read outputs back, allocate by a page's counts. So one damaged byte could cost
 //! gigabytes, or abort the process.
 
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use bytes::Bytes;
 use lockstep_graph::bytes::take_bytes;
-use parquet::basic::Encoding;
+use parking_lot::Mutex;
+use parquet::basic::{Compression, Encoding};
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
+use parquet::file::reader::{ChunkReader, Length};
+use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::codecs::decompress;
 use super::encodings::Deltas;
 use super::nesting::page_type_and_bytes;
 
 /// A page's header begins with its type and its decompressed size, which take no more than this.
-pub(super) const HEADER_SIZES_BYTES: u64 = 16;
+const HEADER_SIZES_BYTES: usize = 16;
 const DICTIONARY_PAGE: i64 = 2;
 /// A dictionary is held both as it was decompressed and as entries, which are up to twice as wide.
 const DICTIONARY_COPIES: u64 = 3;
 
-/// The memory that a page with this `header` takes once it is decompressed. The library does not tell it beforehand.
-pub(super) fn decoding_bytes(header: &[u8]) -> Option<u64> {
-    let (kind, bytes) = page_type_and_bytes(header)?;
-    // The library reads no more than 32 bits of it.
-    let bytes = bytes.min(u32::MAX.into());
-    Some(if kind == DICTIONARY_PAGE { DICTIONARY_COPIES * bytes } else { bytes })
+/// A file that pages are read from.
+pub(crate) trait Source: ChunkReader + 'static {
+    /// Fails if there is no room for a page that takes so many `bytes`.
+    fn admit(&self, bytes: u64) -> Result<()>;
+}
+
+impl Source for Bytes {
+    fn admit(&self, _: u64) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// The start of the page header that the library has read last. It does not tell what that says.
+#[derive(Clone, Default)]
+struct LastHeader(Arc<Mutex<Vec<u8>>>);
+
+impl LastHeader {
+    /// Gives whether the page is a dictionary, and its decompressed size.
+    fn declared(&self) -> Result<(bool, u32)> {
+        page_type_and_bytes(&self.0.lock())
+            .map(|(kind, bytes)| (kind == DICTIONARY_PAGE, bytes))
+            .ok_or_else(|| ParquetError::General("a page does not begin with its type and size".to_owned()))
+    }
+}
+
+/// A file whose pages are admitted before they are read. The library takes headers from `get_read`, and the rest of
+/// each page from `get_bytes`.
+struct Admitting<S> {
+    file: S,
+    header: LastHeader,
+}
+
+impl<S: Source> Length for Admitting<S> {
+    fn len(&self) -> u64 {
+        self.file.len()
+    }
+}
+
+impl<S: Source> ChunkReader for Admitting<S> {
+    type T = HeaderReader<S::T>;
+
+    fn get_read(&self, start: u64) -> Result<Self::T> {
+        Ok(HeaderReader { file: self.file.get_read(start)?, header: self.header.clone(), noted_bytes: 0 })
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
+        let (is_dictionary, bytes) = self.header.declared()?;
+        self.file
+            .admit(length as u64 + u64::from(bytes) * if is_dictionary { DICTIONARY_COPIES } else { 1 })?;
+        self.file.get_bytes(start, length)
+    }
+}
+
+/// It replaces the last header only once it is read from, since the library makes some that it never uses.
+struct HeaderReader<R> {
+    file: R,
+    header: LastHeader,
+    noted_bytes: usize,
+}
+
+impl<R: Read> Read for HeaderReader<R> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.file.read(into)?;
+        let mut header = self.header.0.lock();
+        header.truncate(self.noted_bytes);
+        header.extend(into[..bytes].iter().take(HEADER_SIZES_BYTES - self.noted_bytes));
+        self.noted_bytes = header.len();
+        Ok(bytes)
+    }
 }
 
 /// Of one flat column in one row group.
 pub(crate) struct CheckedPages {
     pages: Box<dyn PageReader>,
+    header: LastHeader,
+    codec: Compression,
     rows: u64,
     allows_nulls: bool,
 }
 
 impl CheckedPages {
-    pub(crate) fn new(pages: Box<dyn PageReader>, group: &RowGroupMetaData, column: usize) -> Box<Self> {
-        let allows_nulls = group.column(column).column_descr().max_def_level() > 0;
-        Box::new(CheckedPages { pages, rows: group.num_rows().try_into().unwrap_or(0), allows_nulls })
+    pub(crate) fn new(file: impl Source, group: &RowGroupMetaData, column: usize) -> Result<Box<Self>> {
+        let (chunk, rows, header) =
+            (group.column(column), group.num_rows().try_into()?, LastHeader::default());
+        if chunk.compression() == Compression::LZO {
+            return Err(ParquetError::NYI("pages that are compressed with LZO".to_owned()));
+        }
+        let as_stored = chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
+        let file = Arc::new(Admitting { file, header: header.clone() });
+        Ok(Box::new(CheckedPages {
+            pages: Box::new(SerializedPageReader::new(file, &as_stored, rows, None)?),
+            header,
+            codec: chunk.compression(),
+            rows: rows as u64,
+            allows_nulls: chunk.column_descr().max_def_level() > 0,
+        }))
     }
 
-    fn check(&self, page: Option<Page>) -> Result<Option<Page>> {
-        match page.as_ref().is_none_or(|page| self.fits(page).is_some()) {
-            true => Ok(page),
-            false => Err(ParquetError::General("a page counts more values than it can hold".to_owned())),
+    fn check(&self, mut page: Page) -> Result<Page> {
+        let damaged = |why: &str| ParquetError::General(why.to_owned());
+        let (is_dictionary, bytes) = self.header.declared()?;
+        self.unpack(&mut page, bytes as usize)
+            .filter(|()| page.is_dictionary_page() == is_dictionary)
+            .ok_or_else(|| damaged("a page does not unpack to what its header says"))?;
+        self.fits(&page).ok_or_else(|| damaged("a page counts more values than it can hold"))?;
+        Ok(page)
+    }
+
+    fn unpack(&self, page: &mut Page, bytes: usize) -> Option<()> {
+        // The levels of a page of version 2 are never compressed.
+        let (stored, level_bytes) = match page {
+            _ if self.codec == Compression::UNCOMPRESSED => return Some(()),
+            Page::DataPageV2 { is_compressed: false, .. } => return Some(()),
+            Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len, .. } => {
+                (buf, def_levels_byte_len.checked_add(*rep_levels_byte_len)? as usize)
+            }
+            Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. } => (buf, 0),
+        };
+        let mut unpacked = vec![0; bytes];
+        let (levels, values) = unpacked.split_at_mut_checked(level_bytes)?;
+        levels.copy_from_slice(stored.get(..level_bytes)?);
+        if !values.is_empty() {
+            decompress(self.codec, &stored[level_bytes..], values)?;
         }
+        *stored = unpacked.into();
+        Some(())
     }
 
     fn fits(&self, page: &Page) -> Option<()> {
@@ -74,7 +185,7 @@ impl CheckedPages {
 
 impl PageReader for CheckedPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
-        self.pages.get_next_page().and_then(|page| self.check(page))
+        self.pages.get_next_page()?.map(|page| self.check(page)).transpose()
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
@@ -83,14 +194,6 @@ impl PageReader for CheckedPages {
 
     fn skip_next_page(&mut self) -> Result<()> {
         self.pages.skip_next_page()
-    }
-
-    fn supports_deferred_dictionary(&self) -> bool {
-        self.pages.supports_deferred_dictionary()
-    }
-
-    fn take_deferred_dictionary(&mut self) -> Result<Option<Page>> {
-        self.pages.take_deferred_dictionary().and_then(|page| self.check(page))
     }
 
     fn at_record_boundary(&mut self) -> Result<bool> {

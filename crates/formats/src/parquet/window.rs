@@ -3,8 +3,6 @@
 use std::fmt::Display;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, Bytes};
@@ -13,7 +11,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::guarded;
-use super::pages::{HEADER_SIZES_BYTES, decoding_bytes};
+use super::pages::Source;
 use crate::Error;
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
@@ -25,8 +23,6 @@ pub(super) struct Window {
     end: u64,
     /// The latest read, and where it started.
     held: Arc<Mutex<(u64, Bytes)>>,
-    /// What it takes to decode the page whose header was read last, besides its stored bytes.
-    page_bytes: Arc<AtomicU64>,
 }
 
 struct Shared {
@@ -39,18 +35,13 @@ impl Window {
     /// Begins by holding a prefix of the file.
     pub(super) fn new(file: InputFile, first_bytes: Bytes) -> Window {
         let (end, held) = (file.object.bytes, Arc::new(Mutex::new((0, first_bytes))));
-        Window {
-            shared: Arc::new(Shared { file, failure: OnceLock::new() }),
-            end,
-            held,
-            page_bytes: Arc::default(),
-        }
+        Window { shared: Arc::new(Shared { file, failure: OnceLock::new() }), end, held }
     }
 
     /// Another window on the same file, which begins by holding what this one holds.
     pub(super) fn ending_at(&self, end: u64) -> Window {
         let held = Arc::new(Mutex::new(self.held.lock().clone()));
-        Window { shared: self.shared.clone(), end: end.min(self.end), held, page_bytes: Arc::default() }
+        Window { shared: self.shared.clone(), end: end.min(self.end), held }
     }
 
     /// Reads `range` at once if it is small, for the windows that are made from this one to share. Small
@@ -127,13 +118,17 @@ impl ChunkReader for Window {
     type T = Cursor;
 
     fn get_read(&self, start: u64) -> Result<Cursor> {
-        Ok(Cursor { window: self.clone(), ready: Bytes::new(), start, next: start })
+        Ok(Cursor { window: self.clone(), ready: Bytes::new(), next: start })
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
-        let bytes = length as u64 + self.page_bytes.load(Relaxed);
-        self.shared.file.room.admit(self.url(), "a page", bytes).map_err(|error| self.fail(error))?;
         Ok(self.at_least(start, length as u64)?.slice(..length))
+    }
+}
+
+impl Source for Window {
+    fn admit(&self, bytes: u64) -> Result<()> {
+        self.shared.file.room.admit(self.url(), "a page", bytes).map_err(|error| self.fail(error))
     }
 }
 
@@ -142,7 +137,6 @@ impl ChunkReader for Window {
 pub(super) struct Cursor {
     window: Window,
     ready: Bytes,
-    start: u64,
     /// The offset of the byte after `ready`.
     next: u64,
 }
@@ -150,11 +144,7 @@ pub(super) struct Cursor {
 impl Read for Cursor {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.ready.is_empty() && !into.is_empty() {
-            let left = self.window.end.saturating_sub(self.next);
-            self.ready = self.window.at_least(self.next, left.clamp(1, HEADER_SIZES_BYTES))?;
-            if self.next == self.start {
-                self.window.page_bytes.store(decoding_bytes(&self.ready).unwrap_or(0), Relaxed);
-            }
+            self.ready = self.window.at_least(self.next, 1)?;
             self.next += self.ready.len() as u64;
         }
         (&mut self.ready).reader().read(into)

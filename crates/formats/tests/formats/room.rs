@@ -5,7 +5,7 @@ use std::io::Write;
 use lockstep_formats::{Error, Listing, Reader, Room, Weights};
 use lockstep_protocol::InputSpec;
 
-use crate::support::{Folder, read_splits};
+use crate::support::{Folder, assert_bad_input, read, read_splits};
 
 /// Gives the number of edges, or the MiB that were refused.
 fn read_within(input: &InputSpec, limit_mib: u64) -> Result<usize, u64> {
@@ -38,26 +38,38 @@ pq.write_table(pa.table({'src': few, 'dst': many}), 'dictionary.parquet', **larg
 }
 
 #[test]
-#[should_panic(expected = "known bug: a page is unpacked beyond the size in its header")]
-fn a_page_that_understates_its_size_is_not_unpacked_beyond_it() {
+fn a_page_is_not_unpacked_beyond_the_size_for_which_it_was_admitted() {
     let folder = Folder::new();
     folder.python(
         "ids = pa.repeat(7, 2**20)
 one_page = dict(data_page_size=2**30, max_rows_per_page=2**30, use_dictionary=False, data_page_version='1.0')
 schema = pa.schema([pa.field(name, pa.int64(), nullable=False) for name in ['src', 'dst']])
-pq.write_table(pa.table([ids, ids], schema=schema), 'true.parquet', compression='gzip', **one_page)
-# A header begins with the page's type and its size, which is 8 MiB and becomes 1 MiB.
-true, false = bytes.fromhex('15001580808008'), bytes.fromhex('15001580808001')
-file = open('true.parquet', 'rb').read()
-assert file.count(true) == 2
-open('edges.parquet', 'wb').write(file.replace(true, false))",
+for codec in 'gzip', 'brotli', 'lz4', 'snappy', 'zstd':
+    pq.write_table(pa.table([ids, ids], schema=schema), codec, compression=codec, **one_page)
+    file = open(codec, 'rb').read()
+    # A header begins with the page's type and its size, which is 8 MiB.
+    true = bytes.fromhex('1500 1580808008')
+    assert file.count(true) == 2
+    for name, false in ('less', '1500 1580808001'), ('more', '1500 1580808009'):
+        open(f'{codec}-{name}', 'wb').write(file.replace(true, bytes.fromhex(false)))
+    # These keep the file's length by taking the place of a part of the statistics.
+    start, end = file.index(true), file.index(bytes.fromhex('1c1808'))
+    head, rest = file[start + len(true):end], file[end:]
+    length = rest.index(bytes.fromhex('0000'), rest.index(bytes.fromhex('1808'), 30) + 10) + 2
+    for name, false in ('reordered', '2580808008 050200 0506'), ('twice', '1500 1502 050480808008 0506'):
+        header = bytes.fromhex(false) + head[1:]
+        padding = end - start + length - len(header) - 3
+        header += bytes([0xf8, padding]) + bytes(padding) + b'\\0'
+        open(f'{codec}-{name}', 'wb').write(file[:start] + header + rest[length:])",
     );
-    let why = Listing::list(&folder.input("edges.parquet")).unwrap_err().to_string();
-    // The library says how many bytes it has unpacked.
-    assert!(
-        !why.contains(&(8 << 20).to_string()),
-        "known bug: a page is unpacked beyond the size in its header: {why}"
-    );
+    for codec in ["gzip", "brotli", "lz4", "snappy", "zstd"] {
+        assert_eq!(read_within(&folder.input(codec), 9), Ok(1 << 20));
+        for forgery in ["less", "more", "reordered", "twice"] {
+            let input = folder.input(&format!("{codec}-{forgery}"));
+            let why = if forgery == "reordered" { "does not begin with" } else { "does not unpack to" };
+            assert_bad_input(read(&input, Weights::Ignored, 1), &["damaged", why]);
+        }
+    }
 }
 
 #[test]
