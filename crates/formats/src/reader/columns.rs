@@ -79,6 +79,7 @@ pub(crate) struct Request {
     pub(crate) names: Vec<String>,
     pub(crate) header: Option<bool>,
     pub(crate) quotes: Option<bool>,
+    pub(crate) is_undirected: bool,
     /// The choice for the input's first file, which the listing makes and all other files must agree with.
     pub(crate) first_choice: OnceLock<Choice>,
     /// Where the reader notes the numeric ids that it meets.
@@ -128,6 +129,7 @@ impl Request {
             names,
             header,
             quotes: input.quotes,
+            is_undirected: input.undirected,
             first_choice,
             id_notes: Arc::default(),
         }

@@ -14,13 +14,19 @@ const CONVINCING_EDGES: usize = 4;
 /// `top` is the start of a file, and `is_whole` says that nothing follows it. The smallest METIS graphs are
 /// also plausible lists of edges, so they count only if the file `is_named` like one.
 pub(super) fn is_metis(top: &[u8], is_whole: bool, is_named: bool) -> bool {
-    let complete = if is_whole { top.len() } else { memchr::memrchr(b'\n', top).unwrap_or(0) };
-    let edges = edges_listed_at_both_ends(&top[..complete], is_whole);
+    let edges = edges_listed_at_both_ends(top, is_whole);
     edges.is_some_and(|edges| edges >= if is_named && is_whole { 1 } else { CONVINCING_EDGES })
 }
 
-/// Gives `None` if anything in `text` breaks the format's rules.
-fn edges_listed_at_both_ends(text: &[u8], is_whole: bool) -> Option<usize> {
+/// Whether the start of a longer file keeps to the format, but shows too few edges from both ends. That is usual for
+/// a large METIS graph, while a list of edges soon has an id above its first.
+pub(super) fn is_in_doubt(top: &[u8]) -> bool {
+    edges_listed_at_both_ends(top, false).is_some_and(|edges| edges < CONVINCING_EDGES)
+}
+
+/// Gives `None` if anything in `top` breaks the format's rules.
+fn edges_listed_at_both_ends(top: &[u8], is_whole: bool) -> Option<usize> {
+    let text = if is_whole { top } else { &top[..memchr::memrchr(b'\n', top)?] };
     let lines = text.split_inclusive(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"%"));
     let mut lines = lines.map(|line| words(line).map(whole_number).collect::<Option<Vec<u64>>>());
     let (vertices, edges, format, vertex_weights) = match lines.next()??[..] {
@@ -29,7 +35,8 @@ fn edges_listed_at_both_ends(text: &[u8], is_whole: bool) -> Option<usize> {
         [vertices, edges, format, vertex_weights] => (vertices, edges, format, vertex_weights),
         _ => return None,
     };
-    if ![0, 1, 10, 11, 100, 101, 110, 111].contains(&format) {
+    // Each vertex has a line, so a number such as a hash is no count of them.
+    if ![0, 1, 10, 11, 100, 101, 110, 111].contains(&format) || vertices > u32::MAX.into() {
         return None;
     }
     // The format's three digits say whether there are vertex sizes, vertex weights and edge weights.

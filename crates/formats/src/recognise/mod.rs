@@ -1,8 +1,8 @@
-//! The format of a file that is not Parquet, judged by its first 8 KiB after decompression.
+//! The format of a file that is not Parquet, judged by its start after decompression.
 //!
 //! Many formats parse as a list of edges, and nearly all text does if the ids are strings. So a format that
-//! shows itself is either read by its own rules or refused by name. The verdict depends only on those bytes
-//! and the file's name, so all splits of a file agree on it.
+//! shows itself is either read by its own rules or refused by name. The start is 8 KiB, or more while that
+//! settles nothing. The verdict depends only on those bytes and the file's name, so all splits of a file agree on it.
 
 mod foreign;
 mod metis;
@@ -19,6 +19,9 @@ use crate::text::BYTE_ORDER_MARK;
 use crate::text::declared::{Declared, dimacs, matrix_market};
 use crate::{Error, Result};
 
+/// Every reader of a file judges it anew, so the search for a verdict must end somewhere.
+const MOST_JUDGED_BYTES: u64 = 8 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Format {
     /// Delimited text, with an edge or a vertex on each line.
@@ -32,7 +35,7 @@ impl Format {
     /// Fails if Lockstep does not read the format. `first_bytes` is a prefix of the file, which this lengthens
     /// if too little of it can be decompressed.
     pub(crate) fn of(file: &InputFile, encoding: Encoding, first_bytes: &mut Vec<u8>) -> Result<Format> {
-        let top = decoded_top(file, encoding, first_bytes)?;
+        let (top, is_whole) = telling_top(file, encoding, first_bytes)?;
         let text = top.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&top);
         if matrix_market::has_banner(text) {
             return Ok(Format::Declared(Declared::MatrixMarket));
@@ -40,8 +43,7 @@ impl Format {
         if dimacs::has_problem_line(text) {
             return Ok(Format::Declared(Declared::Dimacs));
         }
-        let (is_whole, extension) = ((top.len() as u64) < GLANCE_BYTES, extension(&file.object.path));
-        if let Some((what, advice)) = foreign::identify(text, is_whole, &extension) {
+        if let Some((what, advice)) = foreign::identify(text, is_whole, &extension(&file.object.path)) {
             let url = &file.url;
             return Err(Error::BadInput(format!("{url} is {what}, which Lockstep does not read; {advice}")));
         }
@@ -82,15 +84,51 @@ pub(crate) fn extension(path: &str) -> String {
     name.rsplit_once('.').map_or("", |(_, extension)| extension).to_ascii_lowercase()
 }
 
-/// Damage shortens the result and is not reported here, because reading the file reports it.
+/// Says what a comment among rows shows the text below it to be, if it is the mark of a format that rows are not.
+/// Such a line may stand anywhere in files that were joined.
+pub(crate) fn marked_by(comment: &[u8], is_undirected: bool) -> Option<&'static str> {
+    match foreign::konect_kind(comment) {
+        Some("bip") => Some("a bipartite KONECT graph"),
+        Some("sym") if !is_undirected => Some("a KONECT graph that needs --undirected"),
+        _ => matrix_market::has_banner(comment).then_some("a Matrix Market file"),
+    }
+}
+
+/// Gives as much of a file's start as it takes to judge it, and whether that is all of the file.
+fn telling_top(file: &InputFile, encoding: Encoding, first_bytes: &mut Vec<u8>) -> Result<(Vec<u8>, bool)> {
+    let mut bytes = GLANCE_BYTES;
+    loop {
+        let top = decoded_top(file, encoding, first_bytes, bytes)?;
+        let text = top.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&top);
+        let is_whole = (top.len() as u64) < bytes;
+        if is_whole
+            || bytes >= MOST_JUDGED_BYTES
+            || !(is_nearly_all_comments(text) || metis::is_in_doubt(text))
+        {
+            return Ok((top, is_whole));
+        }
+        bytes *= 4;
+    }
+}
+
+/// Whether little follows the comments with which the text begins, in any of the formats.
+fn is_nearly_all_comments(text: &[u8]) -> bool {
+    let is_comment =
+        |line: &&[u8]| matches!(line.trim_ascii(), [] | [b'#' | b'%', ..] | [b'c'] | [b'c', b' ', ..]);
+    let rest = text.split_inclusive(|&byte| byte == b'\n').skip_while(is_comment);
+    rest.map(|line| line.len() as u64).sum::<u64>() < GLANCE_BYTES / 2
+}
+
+/// Gives the first `bytes`. Damage shortens the result and is not reported here, because reading the file reports it.
 pub(crate) fn decoded_top(
     file: &InputFile,
     encoding: Encoding,
     first_bytes: &mut Vec<u8>,
+    bytes: u64,
 ) -> Result<Vec<u8>> {
     loop {
         let (stored, mut top) = (&first_bytes[..], Vec::new());
-        let mut fill = |decoder: &mut dyn Read| drop(decoder.take(GLANCE_BYTES).read_to_end(&mut top));
+        let mut fill = |decoder: &mut dyn Read| drop(decoder.take(bytes).read_to_end(&mut top));
         match encoding {
             Encoding::Gzip => fill(&mut MultiGzDecoder::new(stored)),
             Encoding::Zstd => zstd::Decoder::with_buffer(stored).iter_mut().for_each(|it| fill(it)),
@@ -98,7 +136,7 @@ pub(crate) fn decoded_top(
         }
         // zstd decodes only whole blocks, which have up to 128 KiB.
         let have = first_bytes.len() as u64;
-        if top.len() as u64 == GLANCE_BYTES || file.read(have..FOLDER_READ_BYTES, first_bytes)? == 0 {
+        if top.len() as u64 == bytes || file.read(have..bytes + FOLDER_READ_BYTES, first_bytes)? == 0 {
             return Ok(top);
         }
     }

@@ -1,4 +1,5 @@
-//! The comments above a file's first row, which may be prose, a header, or rows that start with `#` or `%`.
+//! The comments above a file's first row, which may be prose, a header, or rows that start with `#` or `%`. Those below
+//! it may show that another file was joined to it.
 
 use std::collections::VecDeque;
 
@@ -6,6 +7,7 @@ use super::fields::{Dialect, could_be_header};
 use super::grammar::{Grammar, Problem, excerpt};
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
+use crate::recognise;
 
 /// A header or a row among the comments would be near their end.
 const MOST_KEPT: usize = 32;
@@ -78,6 +80,31 @@ impl Comments {
     }
 }
 
+pub(super) fn check_no_mark(comment: &[u8], is_undirected: bool) -> Result<(), Problem> {
+    recognise::marked_by(comment, is_undirected)
+        .map_or(Ok(()), |what| Err(Problem::Mark(excerpt(comment), what)))
+}
+
+/// Whether a comment is a list of columns in another order than that of the `header`, or else than the usual one.
+pub(super) fn reorders_columns(comment: &[u8], header: Option<&[String]>, table: Table) -> bool {
+    let (text, header) =
+        (String::from_utf8_lossy(comment).to_lowercase(), header.map(|it| it.join(" ").to_lowercase()));
+    let (words, header) = (words_of(&text), words_of(header.as_deref().unwrap_or_default()));
+    let are_known = |words: &[&str]| words.iter().all(|word| names::is_well_known(word));
+    if header.is_empty() {
+        return are_known(&words) && puts_ids_elsewhere(comment, table, words.len());
+    }
+    let ends =
+        |words: &[&str]| [names::is_source, names::is_target].map(|is| words.iter().position(|it| is(it)));
+    let has_other_ends = are_known(&words) && !ends(&words).contains(&None) && ends(&words) != ends(&header);
+    has_other_ends
+        || words != header && words.len() == header.len() && header.iter().all(|it| words.contains(it))
+}
+
+fn words_of(text: &str) -> Vec<&str> {
+    text.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty()).collect()
+}
+
 /// A comment may be prose, as `format: src dst` is, so it can move the ids from the first columns only if
 /// it has a well-known name for each column. If it has not, it is unclear which columns are meant.
 fn may_be_prose(words: &[String], table: Table, width: usize) -> bool {
@@ -98,9 +125,6 @@ fn numbers_the_rows(line: &[u8], dialect: Dialect, width: usize) -> bool {
 
 /// Whether the comment's words speak against the usual order of the columns, as `columns: dst src` does.
 fn puts_ids_elsewhere(line: &[u8], table: Table, width: usize) -> bool {
-    fn words_of(text: &str) -> Vec<&str> {
-        text.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty()).collect()
-    }
     let text = String::from_utf8_lossy(line).to_lowercase();
     let (words, list) = (words_of(&text), words_of(text.rsplit(':').next().unwrap_or_default()));
     if table != Table::Edges {

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use lockstep_protocol::Ids;
 
+use super::comments::{check_no_mark, reorders_columns};
 use super::fields::{Dialect, Field, as_text};
 use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
@@ -98,6 +99,13 @@ pub(super) enum Problem {
          them in CSV. If the file has other columns, choose among them with {1}"
     )]
     TooManyColumns(String, &'static str),
+    #[error("{0:?} is the start of {1}, as if files were joined here; give that part as a file of its own")]
+    Mark(String, &'static str),
+    #[error(
+        "{0:?} puts the columns in another order than above, as if files were joined here; keep the files in a \
+         folder instead, or pass {1} with positions from 1"
+    )]
+    LateOrder(String, &'static str),
     #[error(transparent)]
     Declared(#[from] super::declared::Problem),
 }
@@ -121,6 +129,8 @@ pub(super) struct Grammar {
     /// How many fields the first line has.
     first_width: usize,
     has_strings: bool,
+    has_given_positions: bool,
+    is_undirected: bool,
     /// Whether text after the ids is an error, as it is most likely the rest of an id that holds the delimiter.
     refuses_further_text: bool,
 }
@@ -163,6 +173,8 @@ impl Grammar {
             table,
             first_width,
             has_strings,
+            has_given_positions: request.positions().is_some(),
+            is_undirected: request.is_undirected,
             refuses_further_text,
         }
     }
@@ -192,10 +204,19 @@ impl Grammar {
         let line = checked_line(line)?;
         // If the first column may hold text, then `#rust` may be the start of a row.
         let starts_with_id = self.columns.source == 0 || self.columns.target == Some(0);
-        if line.trim_ascii().is_empty() || starts_with_id && is_comment(line) {
-            return Ok(None);
+        if starts_with_id && is_comment(line) {
+            return self.check_late_comment(line).map(|()| None);
         }
-        self.wanted_fields(line).map(Some)
+        (!line.trim_ascii().is_empty()).then(|| self.wanted_fields(line)).transpose()
+    }
+
+    /// Fails if a comment says that the rows below it are not like those above.
+    #[cold]
+    fn check_late_comment(&self, comment: &[u8]) -> Result<(), Problem> {
+        if !self.has_given_positions && reorders_columns(comment, self.header.as_deref(), self.table) {
+            return Err(Problem::LateOrder(excerpt(comment), self.table.option()));
+        }
+        check_no_mark(comment, self.is_undirected)
     }
 
     /// Every column of [`Self::columns`] has its field, but a weight may be missing.

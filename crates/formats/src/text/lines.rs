@@ -71,6 +71,18 @@ impl<'a> Lines<'a> {
         Ok(starting_by(text, last_start.try_into().unwrap_or(usize::MAX)))
     }
 
+    /// As many of the next lines as have been read, which are at least so many `bytes` unless the file ends.
+    pub(super) fn peek_ahead(&mut self, bytes: u64) -> Result<&[u8], Stop> {
+        while ((self.buffer.len() - self.consumed) as u64) < bytes {
+            if self.stream.append_to(&mut self.buffer)? == 0 {
+                self.buffer.extend(self.buffer.last().filter(|&&last| last != b'\n').map(|_| b'\n'));
+                break;
+            }
+        }
+        self.complete = memrchr(b'\n', &self.buffer).map_or(0, |newline| newline + 1);
+        self.peek_lines_before(u64::MAX)
+    }
+
     fn refill(&mut self) -> Result<(), Stop> {
         self.buffer.drain(..self.consumed);
         self.buffer_offset += self.consumed as u64;

@@ -3,7 +3,7 @@
 use lockstep_protocol::Ids;
 
 use super::BYTE_ORDER_MARK;
-use super::comments::Comments;
+use super::comments::{Comments, check_no_mark};
 use super::fields::{Dialect, could_be_header, possible_delimiters};
 use super::first_row::{self, is_integer};
 use super::grammar::{Grammar, Problem, checked_line, excerpt, is_comment};
@@ -15,6 +15,8 @@ use crate::reader::names;
 
 /// How many rows are compared with the first line.
 const MOST_ROWS_BELOW: usize = 1000;
+/// However long the comments are, this much is seen below them. The first read of a file mostly has it.
+const LEAST_BYTES_AHEAD: u64 = GLANCE_BYTES * 3 / 4;
 
 /// Passes over what comes before the first row. `None` means that no row starts before `end`.
 pub(super) fn read(
@@ -44,10 +46,11 @@ pub(super) fn read(
         }
         let line = checked_line(line).map_err(stop)?;
         if matches!(line, [b'#'] | [b'#' | b'%', b' ', ..]) || starts_with_number && is_comment(line) {
+            check_no_mark(line, request.is_undirected).map_err(stop)?;
             let text = FirstLine { line: &line.trim_ascii_start()[1..], below: b"", url, request };
             comments.add(line, text.names_in_comment());
         } else if !line.trim_ascii().is_empty() {
-            let (line, text) = (&line.to_vec(), lines.peek_lines_before(u64::MAX)?);
+            let (line, text) = (&line.to_vec(), lines.peek_ahead(LEAST_BYTES_AHEAD)?);
             let below = text.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
             let (grammar, is_header) =
                 FirstLine { line, below, url, request }.grammar(&comments).map_err(stop)?;

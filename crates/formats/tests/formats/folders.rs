@@ -191,3 +191,16 @@ fn unfinished_output_of_spark_is_refused_between_its_tasks_and_from_its_partitio
     folder.write("out/_SUCCESS", "");
     assert!(urls.iter().all(|url| Listing::list(&folder.input(url)).is_ok()));
 }
+
+#[test]
+fn shards_that_are_fewer_than_their_names_say_are_refused() {
+    let folder = Folder::new();
+    folder.write("links/edges-00000-of-00003.csv", "5,6\n");
+    folder.write("links/edges-00002-of-00003.csv", "7,8\n");
+    for url in ["links", "links/*.csv"] {
+        assert_bad_input(Listing::list(&folder.input(url)), &["one of 3 files", "only 2"]);
+    }
+    folder.write("links/edges-00001-of-00003.csv", "6,7\n");
+    assert_eq!(edges(&folder.input("links")).len(), 3);
+    assert_eq!(edges(&folder.input("links/edges-00001-*")).len(), 1);
+}

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use lockstep_formats::{Listing, Reader, Result, Weights};
 use lockstep_protocol::{Ids, InputSpec};
 
-use crate::support::{Folder, assert_bad_input, edges, gzip, read};
+use crate::support::{Folder, assert_bad_input, edges, gzip, read, with_columns};
 
 /// Nearly any text is a list of edges between strings, so these ids are the harder case.
 fn read_strings(input: &InputSpec) -> Result<()> {
@@ -96,6 +96,68 @@ fn text_in_another_format_is_refused_whether_plain_or_compressed() {
         assert_refused(&folder.write(name, text), phrase);
         assert_refused(&folder.write(&format!("{name}.gz"), gzip(text.as_bytes())), phrase);
     }
+}
+
+#[test]
+fn a_format_is_judged_by_what_follows_comments_of_any_length() {
+    let folder = Folder::new();
+    let counted = String::from_iter((0..900).map(|at| format!("{} {}\n", at % 97, at % 89)));
+    for bytes in [8_150, 8_192, 262_100, 300_000] {
+        let comments = |mark: &str| format!("{mark} {}\n", "x".repeat(47)).repeat(bytes / 50);
+        for (text, phrase) in [
+            (comments("%") + "5 5\n5 2\n1 3\n2 4\n3 5\n4 1\n", "METIS"),
+            (comments("%") + "*Vertices 2\n*Arcs 1\n1 2\n", "Pajek"),
+            (comments("#") + "100 900\n" + &counted, "numbers of vertices and edges"),
+        ] {
+            assert_refused(&folder.write("links", &text), phrase);
+            assert_refused(&folder.write("links.gz", gzip(text.as_bytes())), phrase);
+        }
+        assert_eq!(edges(&folder.write("roads", comments("c") + "p sp 2 1\na 1 2 5\n")), [(1, 2, 5.0)]);
+        assert_eq!(edges(&folder.write("links", comments("#") + "1 2\n")), [(1, 2, 1.0)]);
+    }
+}
+
+#[test]
+fn a_metis_graph_whose_start_shows_no_edge_from_both_ends_is_refused() {
+    let (folder, vertices) = (Folder::new(), 20_000);
+    let line =
+        |at: u64| format!("{} {}\n", (at + 7_001) % vertices + 1, (at + vertices - 7_001) % vertices + 1);
+    let text = format!("{vertices} {vertices}\n{}", String::from_iter((0..vertices).map(line)));
+    assert_refused(&folder.write("links", &text), "METIS");
+    assert_refused(&folder.write("links.gz", gzip(text.as_bytes())), "METIS");
+}
+
+#[test]
+fn a_comment_that_shows_another_kind_of_file_to_be_joined_on_is_refused() {
+    let (folder, rows) = (Folder::new(), "1 2\n".repeat(5_000));
+    let joined = |top: &str, comment: &str| folder.write("links", format!("{top}{rows}{comment}\n3 4\n"));
+    for (top, comment, phrase) in [
+        ("", "%%MatrixMarket matrix coordinate pattern symmetric", "Matrix Market"),
+        ("% asym unweighted\n", "% sym unweighted", "--undirected"),
+        ("# Some links\n% bip unweighted\n", "", "bipartite"),
+        ("", "# dst src", "another order"),
+        ("# src dst\n", "# ToNodeId\tFromNodeId", "another order"),
+        ("# dst src\n", "# src dst", "another order"),
+    ] {
+        assert_bad_input(read(&joined(top, comment), Weights::Ignored, 3), &["line", phrase]);
+    }
+    for (top, comment) in
+        [("", "# src dst"), ("# dst src\n", "# dst src"), ("", "# to be taken from here"), ("", "# to")]
+    {
+        assert_eq!(edges(&joined(top, comment)).len(), 5_001);
+    }
+    assert_eq!(edges(&with_columns(joined("", "# dst src"), &["1", "2"])).len(), 5_001);
+    let symmetric = joined("% sym unweighted\n", "% sym unweighted");
+    assert_eq!(edges(&InputSpec { undirected: true, ..symmetric }).len(), 5_001);
+}
+
+#[test]
+fn the_last_row_counts_as_evidence_even_without_its_newline() {
+    let indexed = Folder::new();
+    assert_bad_input(
+        read(&indexed.write("links.csv", "0,7,8\n1,8,9"), Weights::Ignored, 1),
+        &["pandas' index"],
+    );
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod commits;
 mod exports;
 mod mixtures;
 mod partitions;
+mod shards;
 mod tables;
 
 use lockstep_protocol::InputSpec;
@@ -34,6 +35,7 @@ pub(super) fn check(set: &FileSet, all: &[Object], role: Role, input: &InputSpec
     tables::check(set, all)?;
     commits::check(set, all)?;
     exports::check(set, all)?;
+    shards::check(set, all)?;
     mixtures::check(set, role)?;
     partitions::check(set, role, input)
 }

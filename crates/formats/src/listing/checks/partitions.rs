@@ -6,7 +6,7 @@
 use lockstep_protocol::{Ids, InputSpec};
 
 use super::{Role, split_path};
-use crate::file::InputFile;
+use crate::file::{GLANCE_BYTES, InputFile};
 use crate::listing::find::{self, FileSet};
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
@@ -66,7 +66,7 @@ fn has_column(file: &InputFile, column: &str) -> Result<bool> {
     Ok(match Opened::read(file, false)? {
         Opened::Parquet(footer) => footer.column_names().any(is_column),
         Opened::Text { encoding, mut first_bytes, .. } => {
-            let top = recognise::decoded_top(file, encoding, &mut first_bytes)?;
+            let top = recognise::decoded_top(file, encoding, &mut first_bytes, GLANCE_BYTES)?;
             let top = String::from_utf8_lossy(&top);
             let header = top.lines().next().unwrap_or_default();
             header.split(|it: char| !it.is_alphanumeric() && it != '_').any(is_column)
