@@ -15,7 +15,8 @@ gives the answer for the version that it read.
 
 **Test.** `initial_values_that_are_replaced_in_disguise_while_they_are_read_fail_the_job`, since `--initial` is checked likewise;
 `a_rebuild_from_other_edges_fails_the_job_although_the_size_and_time_are_the_same` and
-`a_file_that_is_replaced_in_disguise_while_loading_fails_the_job_unless_it_is_equal`.
+`a_file_that_is_replaced_in_disguise_while_loading_fails_the_job_unless_it_is_equal`. A member that has missed an attempt may hold an earlier
+reading than the others, which `a_member_whose_partitions_are_from_another_reading_of_the_input_fails_the_job` covers.
 
 **Cost.** Loading hashes 16 or 24 bytes an edge, and a rebuild takes one more round. The saved survey and a checkpoint's header
 grow by 8 bytes. Prepared graphs keep their format.

@@ -294,3 +294,63 @@ pub fn agree_on_plan(
 fn numbering_of(survey: &Survey) -> Numbering {
     Numbering(survey.renumbering.map(|renumbering| renumbering.0))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lockstep_formats::IdsSeen;
+    use lockstep_graph::{Alone, Chunk};
+    use lockstep_net::Mesh;
+    use lockstep_protocol::{Exchange, Rank, Resources};
+
+    use super::*;
+    use crate::member::fixture;
+
+    /// Two members plan with partitions that fit together, and with these digests of what they were built from.
+    fn plan_with(digests: [u64; 2]) -> Vec<Result<u64, String>> {
+        let ring =
+            Chunk { sources: (0..100).collect(), targets: (1..100).chain([0]).collect(), ..Chunk::default() };
+        let cuts = Arc::new(Alone::cut(&ring, 1, 2, false));
+        let partitions = Vec::from_iter(Alone::build(&ring, &cuts).into_iter().map(Arc::new));
+        let meshes = Mesh::on_loopback(2, Exchange::Direct, Duration::from_secs(60)).unwrap();
+        let resources = Resources {
+            worker: String::new(),
+            store_url: String::new(),
+            threads: 1,
+            memory_bytes: 1 << 40,
+            scratch: PathBuf::new(),
+            build: Default::default(),
+        };
+        let member = |mesh: Mesh| {
+            let rank = mesh.rank().index();
+            let (line, plan) = fixture::job_on([Rank(0), Rank(1)]);
+            let survey = Survey {
+                cuts: cuts.clone(),
+                chunk_bytes: 0,
+                renumbering: None,
+                grouping: None,
+                ids: IdsSeen::default().decide().unwrap(),
+                input_digest: digests[rank],
+            };
+            let (assignment, budget) =
+                (Assignment::new(plan, mesh, line), Budget::for_preparing(&resources, false));
+            let own = vec![(PartitionId(rank as u32), partitions[rank].clone())];
+            let plan =
+                agree_on_plan(&assignment, &budget, &survey, own, Purpose::Supersteps { by_slot: false });
+            // Its links must stay up until the other member has its answer too.
+            (assignment, plan.map(|plan| plan.vertices).map_err(|error| format!("{error:?}")))
+        };
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter(meshes.into_iter().map(|mesh| scope.spawn(move || member(mesh))));
+            let ended = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
+            ended.into_iter().map(|(_, outcome)| outcome).collect()
+        })
+    }
+
+    #[test]
+    fn a_member_whose_partitions_are_from_another_reading_of_the_input_fails_the_job() {
+        assert_eq!(plan_with([7, 7]), [Ok(100), Ok(100)]);
+        assert_eq!(plan_with([7, 8]), [(); 2].map(|()| Err(format!("{:?}", Error::input_changed()))));
+    }
+}

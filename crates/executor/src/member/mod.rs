@@ -6,6 +6,8 @@
 
 mod assignment;
 mod data;
+#[cfg(test)]
+pub mod fixture;
 mod line;
 pub mod whereabouts;
 

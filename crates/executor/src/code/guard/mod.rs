@@ -152,37 +152,17 @@ impl Guard {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_protocol::{Attempt, AttemptPlan, InputSpec, JobId, JobKey, JobSpec, ProgramSpec, Rank};
+    use lockstep_protocol::{Attempt, Rank};
 
     use super::*;
+    use crate::member::fixture;
 
     /// Looks at a member of two partitions that computes in a process which is far over its limit. Returns the reason for
     /// which the job fails, and the trouble that the member reports.
     fn look(is_library: bool) -> (Option<String>, Option<Trouble>) {
-        let line = Arc::new(Line::new(Arc::new(JobSetup {
-            id: JobId("job".into()),
-            key: JobKey(1),
-            spec: JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "out".into()),
-            folder: String::new(),
-            listing: String::new(),
-            prepared: None,
-            staging_url: String::new(),
-            partitions: 2,
-            failure_timeout: Duration::from_secs(1),
-        })));
-        let plan = AttemptPlan {
-            attempt: Attempt(1),
-            author: Default::default(),
-            members: 1,
-            machines: [0].into(),
-            rows: 1,
-            addresses: BTreeMap::new(),
-            owners: [Rank(0); 2].into(),
-            graph: Vec::new(),
-            restore: None,
-        };
+        let (line, plan) = fixture::job_on([Rank(0); 2]);
         line.drive(|member, _| {
-            member.handle_begin(Arc::new(plan), Rank(0));
+            member.handle_begin(plan, Rank(0));
             let progress = member.progress_of(Attempt(1)).unwrap();
             (progress.phase, progress.own.footprint) = (Phase::Running, Some(Footprint::default()));
         });
