@@ -19,7 +19,10 @@ class Fold(Generic[T]):
 
     def __init__(self, of: type[T], function: Callable[[T, T], T], identity: T) -> None:
         self.layout = Layout(of)
-        self.function = least if function is min else greatest if function is max else function
+        self.function = function
+        # A record with an order of its own, which only an uncompiled run accepts, is left to that.
+        if function in (min, max) and not (self.layout.record and has_its_own_order(of)):
+            self.function = least if function is min else greatest
         self._identity = self.layout.convert(identity)
 
     @property
@@ -69,6 +72,12 @@ class Broadcast(Fold[T]):
 
     def __init__(self, of: type[T]) -> None:
         super().__init__(of, keep, Layout(of).zero())
+
+
+def has_its_own_order(record: type) -> bool:
+    return any(
+        getattr(record, it) is not getattr(tuple, it) for it in ("__lt__", "__le__", "__gt__", "__ge__")
+    )
 
 
 def least(earlier: Any, later: Any) -> Any:

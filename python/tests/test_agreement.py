@@ -159,6 +159,17 @@ def test_a_nan_that_min_or_max_would_lose_fails_both_ways(merge, route, cluster)
         cluster.run(careless, [(1, 2, 0.0)])
 
 
+class Cheapest(NamedTuple):
+    price: float
+
+    def __gt__(self, other):
+        return self.price < other.price
+
+
+def test_max_keeps_to_the_order_that_a_record_defines():
+    assert Fold(Cheapest, max, Cheapest(9.0)).merge(Cheapest(1.0), Cheapest(2.0)) == (1.0,)
+
+
 @program()
 def echo(vertex: Vertex[float, int], messages, source: set[VertexId], factor=1.0, limit: float | None = None):
     vertex.value = factor * (vertex.id in source) if limit is None else limit
