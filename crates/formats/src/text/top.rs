@@ -306,9 +306,9 @@ impl FirstLine<'_> {
     fn may_be_pandas_header(&self, fields: &[&str], below: &[Vec<String>], comments: &Comments) -> bool {
         // Columns with names may have been added, as in `index,0,1` and `0,1,weight`.
         let numbers = Vec::from_iter(fields.iter().filter(|field| !could_be_header(field.as_bytes())));
-        if numbers.len() < fields.len().clamp(1, 2)
-            || !numbers.iter().zip(0..).all(|(field, nth): (_, usize)| **field == nth.to_string())
-        {
+        let has_number = |nth: usize| numbers.iter().any(|field| **field == nth.to_string());
+        let are_in_order = numbers.iter().zip(0..).all(|(field, nth): (_, usize)| **field == nth.to_string());
+        if numbers.len() < fields.len().clamp(1, 2) || !(0..numbers.len()).all(has_number) {
             return false;
         }
         // The index has an empty name, which between spaces shows only in the width of the rows.
@@ -330,7 +330,8 @@ impl FirstLine<'_> {
             _ if fields.len() == 1 => {
                 self.is_named_csv() && below.first().is_some_and(|row| !["0", "1"].contains(&&*row[0]))
             }
-            _ if self.has_commas() => true,
+            // The columns may have been reordered, but `1,0` is also how many a list begins.
+            _ if self.has_commas() => are_in_order || is_out_of_place(1),
             // Graphalytics names its lists of edges `NAME.e`.
             _ => {
                 comments.is_empty()

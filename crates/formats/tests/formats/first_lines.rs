@@ -53,6 +53,8 @@ fn what_pandas_writes_above_and_beside_unnamed_columns_is_refused() {
         ("index,0,1\n0,100,200\n", &["2", "3"]),
         ("0,1,kind\n100,200,road\n", &[]),
         ("0,1,2,3\n5,6,7,8\n", &["1", "2"]),
+        ("1,0\n100,200\n", &[]),
+        ("1\t0\t2\n100\t200\t5\n", &[]),
     ] {
         let input = with_columns(folder.write("edges", text), columns);
         assert_bad_input(Listing::list(&input), &["pandas", "--no-header", "--header"]);
@@ -60,6 +62,7 @@ fn what_pandas_writes_above_and_beside_unnamed_columns_is_refused() {
     }
     assert_bad_input(Listing::list(&folder.write("edges", "0\t1\tweight\n1\t2\t0.5\n")), &["--header"]);
     assert_eq!(edges(&with_header(folder.write("edges", "0,1\n1,2\n"), false)).len(), 2);
+    assert_eq!(edges(&folder.write("edges", "1,0\n2,0\n")).len(), 2);
     for text in ["0,10,20\n1,30,40\n", "0\t10\t20\n1\t30\t40\n2\t50\t60\n"] {
         assert_bad_input(Listing::list(&folder.write("edges", text)), &["index", "--columns"]);
         assert_eq!(edges(&with_columns(folder.input("edges"), &["2", "3"]))[0], (10, 20, 1.0));
