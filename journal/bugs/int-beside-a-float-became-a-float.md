@@ -5,12 +5,11 @@
 **How it showed.** Found during the fixes. After `either = n if x > 0 else x`, `either * either % 7` was wrong for an `n` of 3^25, and
 `-sum(messages)` of no floats was -0.0.
 
-**Cause.** Such a variable was a float. The int was checked to fit, but what was computed from it was rounded. A plain tuple that shared a variable
-with a record likewise became that record.
+**Cause.** Such a variable was a float. The int was checked to fit, but what was computed from it was rounded.
 
 **Fix.** Such a variable holds either kind, and each operator does what suits the kind that it meets. So an int beyond 2^53 no longer fails the job
-there. A tuple and a record share a variable as tuples.
+there.
 
-**Test.** `test_what_is_sometimes_an_int_and_sometimes_a_float_is_each_in_its_turn` and `test_what_would_differ_from_python_is_refused`.
+**Test.** `test_what_is_sometimes_an_int_and_sometimes_a_float_is_each_in_its_turn`.
 
 **Cost.** An operator tests the kind, unless its other operand is surely a float.

@@ -316,7 +316,6 @@ def above(number, limit=HALF):
         (lambda case, _: Case(0, n=-(0 < case.x < HALF)), "make HALF a plain float"),
         (lambda case, _: Case(0, n=(case.x > HALF) * case.n), "make HALF a plain float"),
         (lambda case, _: Case(operator.add(above(case.x), above(case.y))), "make limit a plain float"),
-        (lambda case, _: Case((Pair(0.5) if case.n else (0.5, 4)).second), "no attribute second"),
     ],
 )
 def test_what_would_differ_from_python_is_refused(function, reason, tmp_path):

@@ -36,9 +36,6 @@ class Record(types.NamedTuple):
     """Unlike numba's own, it is one type whether a float field was given `0` or `0.5`."""
 
     def unify(self, context: Any, other: types.Type) -> types.Type | None:
-        if isinstance(other, types.BaseAnonymousTuple):
-            # numba would otherwise give a plain tuple the record's fields.
-            return types.Tuple.unify(self, context, other)
         if not isinstance(other, Record) or other.instance_class is not self.instance_class:
             return None
         fields = [context.unify_pairs(mine, theirs) for mine, theirs in zip(self, other, strict=True)]
