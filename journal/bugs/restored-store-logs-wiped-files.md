@@ -1,13 +1,13 @@
-# After the store is put back to a copy from the same attempt, the leader logs files that the restore has wiped
+# After the store was put back to a copy from the same attempt, the leader logged files that the restore had wiped
 
-**Harm:** broken promise. **Status:** open.
+**Harm:** broken promise. **Status:** fixed.
 
-**How it showed.** Found during the fixes. In about one seed of 2,000 of the simulator's `--restore`, the log names a checkpoint whose graph or own file is not in the store. No wrong answer was seen. A recovery that needs such a file treats it as damaged, so it rebuilds the partition from the input or goes back to an older checkpoint.
+**How it showed.** Found during the fixes. In about one seed of 2,000 of the simulator's `--restore`, the log named a checkpoint whose graph or own file was not in the store. No wrong answer was seen. A recovery that needed such a file treated it as damaged, so it rebuilt the partition from the input or went back to an older checkpoint.
 
-**Cause.** The restored log still has the attempt, so the executors live on. They report files that they saved after the copy was made, and the new leader logs what members report without looking at the store.
+**Cause.** The restored log still has the attempt, so the executors live on. They reported files that they had saved after the copy was made, and the leader logged what members reported without looking at the store.
 
-**Fix.** None has been tried. A leader could list the job's folder before it logs files under an attempt that it has inherited. Members would then have to be told to save the missing ones again, or the job would get no further checkpoint in the store.
+**Fix.** Every leader lists the files that an entry names before it appends that entry, and asks once more for each that is not listed. A member whose graph file is gone is ordered to save those partitions again. A checkpoint that has lost a file is given up, and no longer holds up the next. The simulator no longer excuses files that a restore has wiped.
 
-**Test.** `a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped`, which is expected to fail.
+**Test.** `a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped`, `a_checkpoint_that_has_lost_a_file_before_it_is_logged_gives_way_to_the_next_under_any_leader`, `a_graph_file_that_the_store_has_lost_is_saved_again_once_under_another_name`, and `a_checkpoint_that_the_store_has_lost_holds_up_no_later_one`.
 
-**Cost.** None.
+**Cost.** One listing for the graph and one for each checkpoint in the store. A recovery waits for one if the attempt has left files that are not yet logged. The protocol changes.

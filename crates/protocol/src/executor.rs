@@ -102,12 +102,20 @@ pub struct AttemptPlan {
     pub restore: Option<Checkpoint>,
 }
 
-/// A durable object in the store. Its path has the writer's attempt and rank, so no other writes it.
+/// A durable object in the store. Its path has the writer's attempt, that attempt's author and the writer's rank or first
+/// partition, so no other writes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedFile {
     pub path: String,
     pub partitions: Vec<PartitionId>,
     pub bytes: u64,
+}
+
+impl SavedFile {
+    /// Stands for this file in [`Orders`].
+    pub fn path_hash(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.path.as_bytes())
+    }
 }
 
 /// Names the state of every partition at the start of one superstep.
@@ -136,6 +144,11 @@ pub struct Orders {
     pub attempt: Attempt,
     /// The newest checkpoint in the log. No snapshot is taken until the one before it shows here.
     pub complete: Option<CheckpointId>,
+    /// A checkpoint that all members have saved, but that the store no longer has whole. The next need not wait for it.
+    pub lost_checkpoint: Option<CheckpointId>,
+    /// The [hash](SavedFile::path_hash) of a graph file that this member reports and the store no longer has. The member saves
+    /// those partitions again.
+    pub lost_graph_file: Option<u64>,
     /// Whether the store has the whole graph, or the job saves none. Snapshots are uploaded only from then on.
     pub is_graph_saved: bool,
     /// A snapshot is taken at the first barrier where this holds for every member. That is besides

@@ -21,6 +21,8 @@ pub struct Kept<D: Data> {
     pub final_checkpoint: Option<CheckpointId>,
     /// See [`Inventory::has_failed_to_rebuild`].
     pub has_failed_to_rebuild: bool,
+    /// How many of this member's graph files the store has lost.
+    pub lost_files: u32,
     pub progress: Progress,
     /// Whether the progress has changed in a way that should not wait for the next regular report.
     pub is_urgent: bool,
@@ -35,6 +37,7 @@ impl<D: Data> Kept<D> {
             schedule: Schedule::default(),
             final_checkpoint: None,
             has_failed_to_rebuild: false,
+            lost_files: 0,
             progress: Progress::default(),
             is_urgent: false,
         }
@@ -67,6 +70,16 @@ impl<D: Data> Kept<D> {
             }
             _ => {}
         }
+    }
+
+    /// Takes back the report of a graph file, so that its partitions are saved again.
+    pub fn lose_graph_file(&mut self, path_hash: u64) {
+        let Some(nth) = self.progress.graph.iter().position(|file| file.path_hash() == path_hash) else {
+            return;
+        };
+        let file = self.announce().graph.remove(nth);
+        self.partitions.mark_unsaved(&file.partitions, self.progress.attempt);
+        self.lost_files += 1;
     }
 
     fn take_up_survey(&mut self, numbering: Option<Numbering>) {

@@ -54,6 +54,7 @@ impl<D: Data> Member<D> {
     pub fn handle_orders(&mut self, orders: Orders) {
         if orders.attempt >= self.orders.attempt {
             self.orders = orders;
+            orders.lost_graph_file.into_iter().for_each(|file| self.kept.lose_graph_file(file));
         }
     }
 

@@ -135,6 +135,14 @@ impl<D: Data> Partitions<D> {
         batch
     }
 
+    pub fn mark_unsaved(&mut self, lost: &[PartitionId], attempt: Attempt) {
+        for id in lost {
+            if let Some(held) = self.held.get_mut(id) {
+                held.unsaved_since.get_or_insert(attempt);
+            }
+        }
+    }
+
     /// An upload may outlast its `attempt`. It says nothing of a partition that a later attempt has built again.
     pub fn mark_saved(&mut self, saved: &[PartitionId], attempt: Attempt) {
         for id in saved {

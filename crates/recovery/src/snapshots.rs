@@ -85,9 +85,9 @@ impl<S> Snapshots<S> {
         self.last.filter(|_| self.is_saving(orders))
     }
 
-    /// Whether the last snapshot for the store is incomplete there.
+    /// Whether the last snapshot for the store is incomplete there, and may yet be completed.
     pub fn is_saving(&self, orders: &Orders) -> bool {
-        self.last > orders.complete
+        self.last > orders.complete.max(orders.lost_checkpoint)
     }
 
     pub fn last_for_store(&self) -> Option<CheckpointId> {
@@ -146,5 +146,15 @@ mod tests {
         snapshots.send_to_store(id(2, 5));
         assert!(!snapshots.vote(10, &complete(id(1, 40))));
         assert!(snapshots.vote(15, &complete(id(2, 5))));
+    }
+
+    #[test]
+    fn a_checkpoint_that_the_store_has_lost_holds_up_no_later_one() {
+        let mut snapshots = Snapshots::<()>::new(Some(5));
+        let orders = Orders { lost_checkpoint: Some(id(2, 5)), ..Orders::default() };
+        snapshots.send_to_store(id(2, 5));
+        assert!(snapshots.vote(10, &orders));
+        snapshots.send_to_store(id(2, 10));
+        assert!(!snapshots.vote(15, &orders));
     }
 }

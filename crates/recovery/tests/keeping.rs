@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, AttemptPlan, CheckpointId, Footprint, InputSpec, JobId, JobKey, JobSetup, JobSpec, Orders,
-    PartitionId, Position, ProgramSpec, Rank, SavedFile, Stop, Trouble,
+    Attempt, AttemptPlan, CheckpointId, CoordinatorId, Footprint, InputSpec, JobId, JobKey, JobSetup,
+    JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, SavedFile, Stop, Trouble,
 };
 use lockstep_recovery::inventory::{self, Numbering};
 use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, Task, Upload};
@@ -420,4 +420,43 @@ fn a_complete_checkpoint_outlasts_an_attempt_that_resumes_from_a_newer_one_witho
     team.lose(1);
     team.run_until(is_superstep);
     assert_eq!(team.superstep, 2);
+}
+
+fn graph_file(upload: Option<Upload<Team>>) -> SavedFile {
+    let Some(Upload::Graph { path, partitions }) = upload else { panic!("the graph is not being saved") };
+    SavedFile { path, partitions: partitions.into_iter().map(|(id, ())| id).collect(), bytes: 1 }
+}
+
+#[test]
+fn a_graph_file_that_the_store_has_lost_is_saved_again_once_under_another_name() {
+    let mut team = Team::start(true);
+    let lost = graph_file(team.next_upload(0));
+    team.tell(0, Event::GraphSaved(lost.clone()));
+    assert!(team.next_upload(0).is_none());
+    team.order(|orders| orders.lost_graph_file = Some(lost.path_hash()));
+    let again = graph_file(team.next_upload(0));
+    assert!(again.partitions == lost.partitions && again.path != lost.path);
+    team.tell(0, Event::GraphSaved(again.clone()));
+    team.order(|_| {});
+    assert!(team.next_upload(0).is_none());
+    assert_eq!(team.members[0].take_report().graph, [again]);
+}
+
+#[test]
+fn attempts_that_have_one_number_and_different_authors_write_no_file_in_common() {
+    let [first, second] = [1, 2].map(|author| {
+        let mut team = Team::start(true);
+        Arc::make_mut(&mut team.plan).author = CoordinatorId(author);
+        team.members[0] = Member::new(team.job.clone());
+        team.lose(1);
+        team.run_until(is_superstep);
+        team.save_graph();
+        team.order(|orders| orders.is_graph_saved = true);
+        team.run(1);
+        let Some(Upload::Snapshot { path, .. }) = team.next_upload(0) else {
+            panic!("no checkpoint is saved")
+        };
+        [team.plan.graph[0].path.clone(), path]
+    });
+    assert!(first[0] != second[0] && first[1] != second[1], "{first:?}, {second:?}");
 }

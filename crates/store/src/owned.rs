@@ -41,11 +41,12 @@ impl Owned {
     }
 
     /// In a pattern, `#` is a number without leading zeros, `$` is the job's key, `?` is one
-    /// digit, `%` is 16 hexadecimal digits, and `*` is the rest of a name.
+    /// digit, `%` is 16 hexadecimal digits, and `*` is the rest of a name. `~` is a dot and the number that
+    /// marks a saved file's writer, or nothing in the files of an earlier version.
     fn patterns(self) -> &'static [&'static str] {
         match self {
             Owned::Job { .. } => {
-                &["code/%%", "input-%.$", "graph/#-#.$", "checkpoints/#-#/#.$", "checkpoints/#-#/#-#.$"]
+                &["code/%%", "input-%.$", "graph/#-#~.$", "checkpoints/#-#/#~.$", "checkpoints/#-#/#-#~.$"]
             }
             Owned::Checkup => &[
                 "input-%.%",
@@ -57,7 +58,7 @@ impl Owned {
                 "trials/.output.lockstep/staging-%/trial-%/output/copy",
                 "trials/.output.lockstep/staging-%/open",
             ],
-            Owned::Checkpoint { .. } => &["#.$", "#-#.$"],
+            Owned::Checkpoint { .. } => &["#~.$", "#-#~.$"],
             Owned::History => &["0?????????"],
             Owned::Client => &[
                 "in-use",
@@ -93,6 +94,9 @@ impl Owned {
                     let (Owned::Job { key } | Owned::Checkpoint { key }) = self else { return None };
                     path.starts_with(&format!("{key:016x}")).then_some(16)?
                 }
+                '~' => path
+                    .rfind('.')
+                    .filter(|&key| key == 0 || self.remainder(".#", &path[..key]) == Some(""))?,
                 '?' => (run(u8::is_ascii_digit) >= 1).then_some(1)?,
                 '%' => (run(u8::is_ascii_hexdigit) >= 16).then_some(16)?,
                 '*' => run(|byte| *byte != b'/'),
@@ -111,7 +115,13 @@ mod tests {
     #[test]
     fn only_the_names_that_a_job_would_choose_are_its_own() {
         let job = Owned::Job { key: 0xabc };
-        for name in ["graph/2-11", "checkpoints/1-0/15", "input-0123456789abcdef"] {
+        for name in [
+            "graph/2-11",
+            "graph/2-11.7",
+            "checkpoints/1-0/15",
+            "checkpoints/1-0/2-15.70",
+            "input-0123456789abcdef",
+        ] {
             let (own, anothers) = (format!("{name}.0000000000000abc"), format!("{name}.0000000000000abd"));
             assert!(job.has_file(&own) && !job.has_folder(&own), "{own}");
             assert!(!job.has_file(name) && !job.has_file(&anothers), "{name}");

@@ -38,7 +38,7 @@ use lockstep_protocol::{
 
 use self::admission::{Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
-use self::checkpoints::{Pacer, Sweeper};
+use self::checkpoints::{Pacer, RollCall, Sweeper};
 use self::ending::{Ending, Precommit};
 use self::health::{Health, Monitor};
 use self::history::Historian;
@@ -103,6 +103,7 @@ pub(crate) struct Job {
     vacancies: Vacancies,
     reserves: Reserves,
     pacer: Pacer,
+    roll_call: RollCall,
     sweeper: Sweeper,
     precommit: Option<Precommit>,
     ending: Ending,
@@ -132,6 +133,7 @@ impl Job {
             vacancies: Vacancies::default(),
             reserves: Reserves::default(),
             pacer: Pacer::default(),
+            roll_call: RollCall::default(),
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
@@ -236,17 +238,24 @@ impl Job {
             .iter()
             .all(|event| matches!(event, JobEvent::GraphSaved(_) | JobEvent::CheckpointComplete(_)))
         {
-            self.meter.obstruct(context.log_obstacle.clone());
+            self.meter.obstruct(self.log_obstacle(context));
         }
         let (state, reason) = self.meter.state();
         self.meter.span().in_scope(|| self.narrator.tell_state(state, reason));
         self.historian.step(record, self.attempt.as_ref(), &self.meter, context.membership);
-        let last = events.last()?;
+        // Until the files that it names have been seen, an entry waits as it does for a busy log.
+        let files = events.iter().flat_map(checkpoints::files_of);
+        let has_seen_files = self.roll_call.has_seen(&self.io, &context.config.store_url, files);
+        let last = events.last().filter(|_| has_seen_files)?;
         let mut tally =
             Box::new(self.meter.tally_for(last, record, self.attempt.as_ref(), context.membership));
         tally.status.ended_unix_seconds =
             (*last == JobEvent::Ended).then(|| context.config.unix_seconds(&self.io));
         Some(Entry::Job { id: self.id.clone(), events, tally })
+    }
+
+    fn log_obstacle(&self, context: &Context) -> Option<String> {
+        context.log_obstacle.clone().or_else(|| self.roll_call.obstacle(&self.io))
     }
 
     /// Members that may yet report know better, since they can tell whether the time went to computing.
@@ -268,7 +277,7 @@ impl Job {
         if record.stage != Stage::Active {
             self.retire_attempt(context.membership);
             (self.preparation, self.precommit) = (None, None);
-            self.sweeper = Sweeper::default();
+            (self.roll_call, self.sweeper) = Default::default();
             return;
         }
         let Some(logged) = &record.attempt else { return };
@@ -298,6 +307,7 @@ impl Job {
         self.monitor.begin_attempt(&logged.seats);
         self.holdup = Holdup::default();
         self.pacer.begin_attempt(is_move);
+        self.roll_call = RollCall::default();
         self.precommit = None;
     }
 
@@ -330,13 +340,16 @@ impl Job {
     }
 
     fn step_attempt(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
+        let lost_files = self.roll_call.poll();
+        let log_obstacle = self.log_obstacle(context);
         let attempt = self.attempt.as_mut().expect("the caller has checked");
+        attempt.lose_files(lost_files);
         self.meter.observe(record, attempt, context.membership);
         self.reserves.release_if_needless(record, attempt);
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
         }
-        let (timeout, log_obstacle) = (context.config.failure_timeout, context.log_obstacle.as_ref());
+        let (timeout, log_obstacle) = (context.config.failure_timeout, log_obstacle.as_ref());
         self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
         self.sweeper.step(&self.io, &context.config.store_url, record);
         let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
@@ -428,6 +441,7 @@ impl Job {
         reason: String,
         context: &mut Context,
     ) -> Option<JobEvent> {
+        let is_obstructed = self.log_obstacle(context).is_some();
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         // After a further loss, an evicted worker may have the only copies left. If it is at fault, it is evicted again.
         if attempt.risks_checkpoint_without(record, |rank| attempt.is_lost(rank, context.membership)) {
@@ -445,7 +459,7 @@ impl Job {
             Staffing::Ready(roster) | Staffing::FallBack(roster) => {
                 context.take_workers(&roster);
                 // The job then shows as paused, and a member that only we have lost must not keep it going.
-                if context.log_obstacle.is_some() {
+                if is_obstructed {
                     attempt.halt();
                 }
                 self.meter.show_recovery(record, attempt, reason.clone());

@@ -243,7 +243,6 @@ fn the_default_bound_on_writers_follows_the_speed_of_the_store() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a checkpoint is logged without its graph")]
 fn a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped() {
     let mut world = World::running(1, spec("out", 1));
     world.kill_coordinator(0);
@@ -253,9 +252,36 @@ fn a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped() {
     world.run(2 * SECOND);
     world.save_snapshot(0, 3);
     world.run(SECOND);
+    assert_eq!(world.status().checkpoint_superstep, None);
+
+    let executor = world.executor(0);
+    assert_eq!(executor.orders.lost_graph_file, Some(executor.progress.graph[0].path_hash()));
+    executor.progress.graph[0].path += "-again";
+    let url = format!("/store/{}", executor.progress.graph[0].path);
+    world.storage.objects.insert(url, "saved".into());
+    world.run(SECOND);
     assert_eq!(
-        world.status().checkpoint_superstep,
-        None,
-        "known bug: a checkpoint is logged without its graph"
+        (world.status().checkpoint_superstep, world.executor(0).orders.lost_graph_file),
+        (Some(3), None)
     );
+}
+
+#[test]
+fn a_checkpoint_that_has_lost_a_file_before_it_is_logged_gives_way_to_the_next_under_any_leader() {
+    let mut world = World::running(2, spec("out", 2));
+    world.checkpoint(2);
+    world.save_snapshot(0, 4);
+    world.run(MOMENT);
+    world.storage.objects.retain(|path, _| !path.contains("/1-4/"));
+    world.save_snapshot(1, 4);
+    for leader in 0..2 {
+        world.run(2 * SECOND);
+        assert_eq!(world.status().checkpoint_superstep, Some(2));
+        assert_eq!(world.executor(1).orders.lost_checkpoint.map(|id| id.superstep), Some(4));
+        world.kill_coordinator(leader);
+        world.add_coordinator();
+    }
+    world.run(2 * SECOND);
+    world.checkpoint(6);
+    assert_eq!(world.status().checkpoint_superstep, Some(6));
 }

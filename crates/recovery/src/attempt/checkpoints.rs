@@ -191,13 +191,19 @@ impl<D: Data> Course<D> {
         kept.partitions.time_saving(now, !partitions.is_empty());
         let folder = &self.job.folder;
         if let Some((first, _)) = partitions.first() {
-            let path = self.job.key.mark(&format!("{folder}/graph/{}-{first}", self.plan.attempt));
+            let path = self.mark(&format!("{folder}/graph/{}-{first}", self.plan.attempt), kept.lost_files);
             return Next::Run(Upload::Graph { path, partitions });
         }
         match self.queued.filter(|_| is_prepared || orders.is_graph_saved) {
             Some((taken, upload_at)) if upload_at <= now => self.upload_states(taken, kept),
             queued => Next::Wait(queued.map(|(_, upload_at)| upload_at)),
         }
+    }
+
+    /// Makes a path this writer's alone. A log that has lost its tail gives out an attempt's number again, but never under
+    /// the same author. A file that replaces a lost one has another `edition`, since the leader knows files by their paths.
+    fn mark(&self, path: &str, edition: u32) -> String {
+        self.job.key.mark(&format!("{path}.{}", (self.plan.author.0 as u32).wrapping_add(edition)))
     }
 
     /// Whether reports need not repeat this file of the graph. Of a file that only replaces another, the next plan will tell.
@@ -225,7 +231,7 @@ impl<D: Data> Course<D> {
         }
         let state = |it| (it, kept.state(id, it).expect("a checkpoint is kept while it is uploaded"));
         self.uploading = Some(id);
-        let path = self.job.key.mark(&format!("{}/{name}", id.folder(&self.job.folder)));
+        let path = self.mark(&format!("{}/{name}", id.folder(&self.job.folder)), 0);
         Next::Run(Upload::Snapshot { path, id, states: unsaved.into_iter().map(state).collect() })
     }
 

@@ -38,11 +38,6 @@ impl Saboteur {
             world.see(Seen::StoreRestored);
             for (path, _) in world.storage.list(STORES[0]) {
                 world.storage.tamper(&path, None, world.now());
-                // To members that have saved such a file and live on, this is the same fault as its deletion.
-                let is_saved_state = ["/graph/", "/checkpoints/"].iter().any(|folder| path.contains(folder));
-                if is_saved_state && !objects.iter().any(|(kept, _)| *kept == path) {
-                    world.checks.damaged.borrow_mut().insert(path);
-                }
             }
             for (path, stored) in objects {
                 world.storage.tamper(&path, Some(stored.bytes), stored.written_at);

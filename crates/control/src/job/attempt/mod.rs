@@ -12,9 +12,9 @@ use std::time::Duration;
 use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, Attempt, CheckpointId, Duty, Incarnation, JobSetup, Orders, Part, Permit, Phase, Progress,
-    Rank, Stop, Trouble, Wait, Work, WorkerInfo,
+    Rank, SavedFile, Stop, Trouble, Wait, Work, WorkerInfo,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::briefing::Briefing;
 pub(super) use self::briefing::number_machines;
@@ -41,6 +41,8 @@ pub(crate) struct LiveAttempt {
     stop: Option<StopOrder>,
     /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
     rejected: Option<(Rank, String)>,
+    /// The paths of files that members have saved and the store no longer has.
+    lost_files: FxHashSet<String>,
     known_since: Tick,
     is_inherited: bool,
 }
@@ -113,6 +115,7 @@ impl LiveAttempt {
             },
             stop: None,
             rejected: None,
+            lost_files: FxHashSet::default(),
             known_since: io.now(),
             is_inherited,
         }
@@ -178,7 +181,13 @@ impl LiveAttempt {
         let transfer = self.work(rank).map_or(0, |work| work.transfer);
         let permit = permit_for(self.transfer(rank, transfer));
         let stop = self.stop.as_ref().map(|it| Stop { id: it.id, is_leaving: it.leavers.contains(&rank) });
-        Some(Duty { job: self.setup.key, orders: Orders { permit, stop, ..self.orders }, transfer })
+        let graph = self.progress(rank).map_or(&[][..], |progress| &progress.graph);
+        let lost_graph_file = graph.iter().find(|file| self.has_lost(file)).map(SavedFile::path_hash);
+        Some(Duty {
+            job: self.setup.key,
+            orders: Orders { permit, stop, lost_graph_file, ..self.orders },
+            transfer,
+        })
     }
 
     pub fn wish(&self, rank: Rank) -> Option<Wish> {
@@ -228,6 +237,19 @@ impl LiveAttempt {
         self.io.step_soon();
     }
 
+    /// Has the members save their graph files again, and give up their checkpoint, if those are at these paths.
+    pub(super) fn lose_files(&mut self, paths: Vec<String>) {
+        let Some(first) = paths.first() else { return };
+        tracing::warn!(
+            "{first} and {} other saved files are gone from the store, as after a restore; the job saves anew",
+            paths.len() - 1
+        );
+        self.lost_files.extend(paths);
+        let parts = self.reports().filter_map(|(_, work)| work.progress.checkpoint.as_ref());
+        let lost = parts.filter(|part| part.files.iter().any(|file| self.has_lost(file))).map(|part| part.id);
+        self.orders.lost_checkpoint = self.orders.lost_checkpoint.max(lost.max());
+    }
+
     pub(super) fn halt(&mut self) {
         self.orders.halt = true;
     }
@@ -247,6 +269,10 @@ impl LiveAttempt {
     /// Why the members are ordered to stop, if they are.
     pub(super) fn stop_reason(&self) -> Option<&String> {
         self.stop.as_ref().map(|order| &order.reason)
+    }
+
+    pub(super) fn has_lost(&self, file: &SavedFile) -> bool {
+        self.lost_files.contains(&file.path)
     }
 
     pub(super) fn is_halted(&self) -> bool {

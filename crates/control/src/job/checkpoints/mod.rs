@@ -1,16 +1,19 @@
-//! Which saved state goes in the log. `interval` says when a checkpoint is due, and `sweeper` when it may go.
+//! Which saved state goes in the log. `interval` says when a checkpoint is due, `roll_call` whether its files are
+//! in the store, and `sweeper` when it may go.
 //!
 //! Invariant: a checkpoint is logged only when the files of one snapshot, which one attempt took at one barrier, hold every
 //! partition's state, and the log, with that entry, names a saved graph file for every partition,
 //! unless the partitions are those of a prepared input.
 
 mod interval;
+mod roll_call;
 mod sweeper;
 
 use lockstep_protocol::{Checkpoint, SavedFile, Trouble};
 use rustc_hash::FxHashSet;
 
 pub(super) use self::interval::Pacer;
+pub(super) use self::roll_call::RollCall;
 pub(super) use self::sweeper::Sweeper;
 use super::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord};
@@ -21,7 +24,8 @@ pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> 
     let partitions = attempt.plan().owners.len();
     let logged: FxHashSet<&str> = record.graph.iter().map(|file| file.path.as_str()).collect();
     let reported = attempt.reports().flat_map(|(_, work)| &work.progress.graph);
-    let unlogged: Vec<&SavedFile> = reported.filter(|file| !logged.contains(file.path.as_str())).collect();
+    let unlogged: Vec<&SavedFile> =
+        reported.filter(|file| !logged.contains(file.path.as_str()) && !attempt.has_lost(file)).collect();
     let graph_is_saved = || complete_the_graph(attempt, record.graph.iter().chain(unlogged.iter().copied()));
 
     let mut events = Vec::new();
@@ -30,6 +34,7 @@ pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> 
     }
     if let Some(checkpoint) = unlogged_checkpoint(record, attempt)
         && hold_all(partitions, &checkpoint.files)
+        && !checkpoint.files.iter().any(|file| attempt.has_lost(file))
         && graph_is_saved()
     {
         events.push(JobEvent::CheckpointComplete(checkpoint));
@@ -41,6 +46,14 @@ pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> 
         events.push(JobEvent::CheckpointDamaged(restored.id));
     }
     events
+}
+
+/// The files that an event would put in the log.
+pub(super) fn files_of(event: &JobEvent) -> &[SavedFile] {
+    match event {
+        JobEvent::GraphSaved(files) | JobEvent::CheckpointComplete(Checkpoint { files, .. }) => files,
+        _ => &[],
+    }
 }
 
 /// Whether the log has all of the graph that a checkpoint needs.
