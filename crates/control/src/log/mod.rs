@@ -5,8 +5,8 @@
 //! it: its successor's entry is in the way. Nothing is ever deleted, or a sleeper could write it again.
 //!
 //! The store may still lose or damage an object. A coordinator scrubs the log before its first decision and
-//! regularly after that, and one that may have fallen behind makes sure that it is not appending into a hole.
-//! Any fault that it finds ends the process.
+//! regularly after that, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
+//! cannot be taken back. Any fault that it finds ends the process.
 //!
 //! Nothing is appended that cannot be read back, and an entry counts only if the store still has the one before it.
 
@@ -25,7 +25,7 @@ use self::link::{Cursor, Link};
 pub use self::link::{decode, encode};
 pub(crate) use self::readable::check_readable;
 use crate::io::{Io, Operation, Outcome, Task};
-use crate::ledger::{Entry, Ledger};
+use crate::ledger::{Entry, JobEvent, Ledger};
 use crate::periods::{beat_interval, scrub_interval};
 use crate::sealed;
 use crate::time::Tick;
@@ -162,7 +162,7 @@ impl Log {
         if entries.is_empty() {
             return;
         }
-        let may_be_a_hole = self.may_be_behind || matches!(entries[..], [Entry::Leader(_)]);
+        let may_be_a_hole = self.may_be_behind || entries.iter().any(is_irrevocable);
         self.is_appending = true;
         self.begin(|io| async move {
             if may_be_a_hole {
@@ -210,6 +210,13 @@ impl Log {
         self.begun = (self.begun.0 + 1, self.io.clock().real);
         self.access = Some(Task::start(&self.io, access));
     }
+}
+
+/// Whether the entry takes the lead, or is one on which a client or an output then relies. Even a leader that has just read the
+/// log may have been replaced since. Only recoveries and checkpoints are spared the time that it takes to look.
+fn is_irrevocable(entry: &Entry) -> bool {
+    let Entry::Job { events, .. } = entry else { return true };
+    events.iter().any(|event| matches!(event, JobEvent::Committed(_) | JobEvent::Stopping { .. }))
 }
 
 /// Tries again after any error but a fault in the log. Even a refusal may pass, since credentials are renewed

@@ -232,3 +232,17 @@ fn a_job_with_more_workers_or_partitions_than_the_log_can_hold_harms_no_other() 
     world.run(SECOND);
     world.assert_job(Done, 1, "");
 }
+
+#[test]
+fn a_leader_that_is_replaced_while_awake_does_not_write_where_its_successors_entry_was() {
+    let mut world = World::running(1, spec("out", 1));
+    let hole = length(&world);
+    // A coordinator that starts at the leader's address bids at once.
+    world.add_coordinator_with(|config| config.address = "0".into());
+    world.kill_coordinator(1);
+    world.storage.objects.remove(&url(hole)).expect("the successor's bid");
+    let request = world.send(0, Request::Submit(id("next"), spec("next", 1).into(), SUBMISSION));
+    assert_eq!(world.reply(request), None);
+    assert!(world.exits[&0].contains(&format!("{} is missing", url(hole))), "{:?}", world.exits);
+    assert!(!world.storage.objects.contains_key(&url(hole)));
+}
