@@ -56,7 +56,7 @@ class RunningCluster:
 
     def scratch(self) -> Scratch:
         # By this form of name, the cluster's retention knows what a killed client has left.
-        return Scratch(f"{self._store_url}/clients/{secrets.token_hex(8)}", expires=True)
+        return Scratch(f"{self._store_url}/clients/lockstep-{secrets.token_hex(8)}", expires=True)
 
     def status(self) -> dict[str, Any]:
         try:

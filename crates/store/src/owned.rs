@@ -45,9 +45,13 @@ impl Owned {
     /// marks a saved file's writer, or nothing in the files of an earlier version.
     fn patterns(self) -> &'static [&'static str] {
         match self {
-            Owned::Job { .. } => {
-                &["code/%%", "input-%.$", "graph/#-#~.$", "checkpoints/#-#/#~.$", "checkpoints/#-#/#-#~.$"]
-            }
+            Owned::Job { .. } => &[
+                "code/lockstep-%%",
+                "input-%.$",
+                "graph/#-#~.$",
+                "checkpoints/#-#/#~.$",
+                "checkpoints/#-#/#-#~.$",
+            ],
             Owned::Checkup => &[
                 "input-%.%",
                 "trials/#",

@@ -155,9 +155,10 @@ fn mentions(spec: &JobSpec, folder: &str) -> bool {
     urls(spec).any(|url| url.contains(folder))
 }
 
-/// A store may share its bucket with other things, such as somebody's `clients/acme`.
+/// A store may share its bucket with other things, such as somebody's `clients/acme`, or a folder for each customer's number.
 fn is_named_by_a_client(name: &str) -> bool {
-    name.len() == 16 && name.bytes().all(|it| it.is_ascii_hexdigit())
+    name.strip_prefix("lockstep-")
+        .is_some_and(|it| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Survey, Error> {

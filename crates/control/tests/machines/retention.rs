@@ -6,7 +6,7 @@ use lockstep_protocol::{JobState, Reply, Request};
 
 use crate::world::{DAY, SECOND, World, assert_refused, id, spec};
 
-const CODE: &str = "code/0123456789abcdef0123456789abcdef";
+const CODE: &str = "code/lockstep-0123456789abcdef0123456789abcdef";
 
 /// Coordinators that start from now on take over at once, and sweep.
 fn restart_after(world: &mut World, time: Duration) {
@@ -58,7 +58,7 @@ fn files_that_only_share_a_folder_with_an_expired_history_stay() {
 #[test]
 fn no_sweep_deletes_a_file_that_the_cluster_did_not_write() {
     let theirs = [
-        "clients/000000000000000b/contract.pdf",
+        "clients/lockstep-000000000000000b/contract.pdf",
         "coordinators/rota.txt",
         "history/job/1700000000",
         "jobs/job/checkpoints/1-2/0",
@@ -71,7 +71,7 @@ fn no_sweep_deletes_a_file_that_the_cluster_did_not_write() {
     ];
     let mut world = World::running(2, spec("ranks", 2));
     theirs.iter().for_each(|path| put(&mut world, path));
-    put(&mut world, "clients/000000000000000b/edges.parquet");
+    put(&mut world, "clients/lockstep-000000000000000b/edges.parquet");
     put(&mut world, "history/job/0000000001");
     [2, 4, 6, 8].into_iter().for_each(|superstep| world.checkpoint(superstep));
     world.finish();
@@ -88,13 +88,13 @@ fn no_sweep_deletes_a_file_that_the_cluster_did_not_write() {
 #[test]
 fn old_strays_go_unless_they_are_in_use_or_are_not_ours() {
     let mut job = spec("ranks", 2);
-    job.input.edges = "file:///store/clients/000000000000000a/edges.parquet".into();
+    job.input.edges = "file:///store/clients/lockstep-000000000000000a/edges.parquet".into();
     let mut world = World::running(2, job);
     let (own_code, refused_code) = (format!("jobs/job/{CODE}"), format!("jobs/refused/{CODE}"));
-    let doomed = ["clients/000000000000000b/result/_SUCCESS", &refused_code];
+    let doomed = ["clients/lockstep-000000000000000b/result/_SUCCESS", &refused_code];
     let kept = [
-        "clients/000000000000000a/edges.parquet",
-        "clients/000000000000000c/edges.parquet",
+        "clients/lockstep-000000000000000a/edges.parquet",
+        "clients/lockstep-000000000000000c/edges.parquet",
         "clients/acme/contract.pdf",
         "history/rome/fall.txt",
         "jobs/vacancies/engineer.txt",
@@ -102,7 +102,7 @@ fn old_strays_go_unless_they_are_in_use_or_are_not_ours() {
     ];
     doomed.iter().chain(&kept).for_each(|path| put(&mut world, path));
     world.storage.age_by(31 * DAY);
-    put(&mut world, "clients/000000000000000c/vertices.parquet");
+    put(&mut world, "clients/lockstep-000000000000000c/vertices.parquet");
     restart_after(&mut world, DAY);
 
     let exists = |path: &&str| world.storage.objects.contains_key(&format!("/store/{path}"));
@@ -127,11 +127,28 @@ fn a_short_retention_spares_code_that_is_about_to_be_submitted() {
 #[test]
 fn files_that_are_older_than_the_cluster_are_no_strays() {
     let mut world = World::default();
-    let theirs = ["clients/4000123412341234/edges.parquet".to_owned(), format!("jobs/crawler/{CODE}")];
+    let theirs =
+        ["clients/lockstep-4000123412341234/edges.parquet".to_owned(), format!("jobs/crawler/{CODE}")];
     theirs.iter().for_each(|path| put(&mut world, path));
     world.storage.age_by(90 * DAY);
     world.add_coordinator();
     world.run(3 * SECOND);
+    restart_after(&mut world, 90 * DAY);
+    assert!(theirs.iter().all(|path| world.storage.objects.contains_key(&format!("/store/{path}"))));
+}
+
+#[test]
+fn a_users_later_files_stay_although_their_names_are_hexadecimal() {
+    let mut world = World::running(2, spec("ranks", 2));
+    let hashed = "code/d41d8cd98f00b204e9800998ecf8427e";
+    let theirs = [
+        "clients/4000123412341234/edges.parquet".to_owned(),
+        format!("jobs/crawler/{hashed}"),
+        format!("jobs/job/{hashed}"),
+    ];
+    world.storage.age_by(DAY);
+    theirs.iter().for_each(|path| put(&mut world, path));
+    world.finish();
     restart_after(&mut world, 90 * DAY);
     assert!(theirs.iter().all(|path| world.storage.objects.contains_key(&format!("/store/{path}"))));
 }

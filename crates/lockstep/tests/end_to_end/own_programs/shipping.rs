@@ -157,7 +157,9 @@ fn code_that_is_missing_damaged_or_foreign_fails_its_job_at_once() {
     for (number, (named, stored, phrase)) in cases.into_iter().enumerate() {
         let job = JobId(format!("case-{number}"));
         if let Some(stored) = stored {
-            store.put(&format!("jobs/{job}/code/{:032x}", code::hash(named)), stored.clone().into()).unwrap();
+            store
+                .put(&format!("jobs/{job}/code/lockstep-{:032x}", code::hash(named)), stored.clone().into())
+                .unwrap();
         }
         let submission = Submission { id: Some(job.clone()), spec: job_of(&site, named), code: None };
         Client::of(store.clone()).submit(submission).unwrap();
