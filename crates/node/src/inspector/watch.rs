@@ -3,11 +3,14 @@
 use std::io::{self, BufReader, ErrorKind, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use lockstep_protocol::channel;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Finding, Report};
@@ -19,9 +22,53 @@ const TICK: Duration = Duration::from_millis(10);
 /// Listing a graph in WebGraph's format may decode all of it. That takes a small part of this.
 const CPU_MICROS_A_BYTE: u64 = 10;
 
-/// Every queued job has an inspector. Those that need more than this take turns, so that their limits do not add up.
+/// Every queued job has an inspector, and their limits must not add up. So one at a time has the *turn*, with which it may reach
+/// its limit. What the others need beyond this much comes from a pool, and they are stopped only while that is used up.
 const LARGE_BYTES: u64 = 64 << 20;
-static LARGE_TURN: Mutex<()> = Mutex::new(());
+const POOLS_IN_LIMIT: u64 = 4;
+static ROOM: Room = Room::new();
+
+struct Room {
+    turn: Mutex<()>,
+    pooled_bytes: AtomicU64,
+}
+
+impl Room {
+    const fn new() -> Room {
+        Room { turn: Mutex::new(()), pooled_bytes: AtomicU64::new(0) }
+    }
+}
+
+/// What one inspector has of the room.
+struct Share<'a> {
+    room: &'a Room,
+    turn: Option<MutexGuard<'a, ()>>,
+    pooled_bytes: u64,
+}
+
+impl Share<'_> {
+    /// Returns whether an inspector of this size may run now.
+    fn fits(&mut self, bytes: u64, limits: Limits) -> bool {
+        let excess_bytes = bytes.saturating_sub(LARGE_BYTES);
+        if excess_bytes > 0 && self.turn.is_none() {
+            self.turn = self.room.turn.try_lock();
+        }
+        let pooled_bytes = if self.turn.is_some() { 0 } else { excess_bytes };
+        self.pool(pooled_bytes) <= limits.memory_bytes / POOLS_IN_LIMIT || pooled_bytes == 0
+    }
+
+    /// Returns what all inspectors then have of the pool.
+    fn pool(&mut self, bytes: u64) -> u64 {
+        let change = bytes.wrapping_sub(std::mem::replace(&mut self.pooled_bytes, bytes));
+        self.room.pooled_bytes.fetch_add(change, Relaxed).wrapping_add(change)
+    }
+}
+
+impl Drop for Share<'_> {
+    fn drop(&mut self) {
+        self.pool(0);
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
@@ -76,7 +123,7 @@ fn follow(
     reports: &Receiver<io::Result<Report>>,
     limits: Limits,
 ) -> Result<Finding, Fault> {
-    let (pid, mut turn) = (Pid::from_child(child), None);
+    let (pid, mut share) = (Pid::from_child(child), Share { room: &ROOM, turn: None, pooled_bytes: 0 });
     let (mut read_bytes, mut before, mut still_for) = (0, ChildUsage::default(), Duration::ZERO);
     loop {
         match reports.recv_timeout(TICK) {
@@ -103,9 +150,11 @@ fn follow(
             return Err(Fault::Lasting(format!("computed for {} s without an end", cpu_time.as_secs())));
         } else if still_for > limits.standstill {
             return Err(Fault::Passing(format!("has had no answer for {} s", limits.standstill.as_secs())));
-        } else if usage.memory_bytes > LARGE_BYTES && turn.is_none() {
+        } else if !share.fits(usage.memory_bytes, limits) {
             kill_process(pid, Signal::STOP).ok();
-            turn = Some(LARGE_TURN.lock());
+            while !share.fits(usage.memory_bytes, limits) {
+                thread::sleep(TICK);
+            }
             kill_process(pid, Signal::CONT).ok();
         }
     }
@@ -156,6 +205,17 @@ mod tests {
             let fault = fault_of(script, limits);
             assert!(matches!(&fault, Fault::Lasting(it) if it.contains(deed)), "{script}: {fault:?}");
         }
+    }
+
+    #[test]
+    fn a_large_inspector_waits_for_another_only_if_the_pool_has_no_room_for_it() {
+        let room = Room::new();
+        let [mut long, mut modest, mut huge, mut small] =
+            [(); 4].map(|()| Share { room: &room, turn: None, pooled_bytes: 0 });
+        assert!(long.fits(900 << 20, AMPLE) && modest.fits(200 << 20, AMPLE));
+        assert!(!huge.fits(400 << 20, AMPLE) && small.fits(LARGE_BYTES, AMPLE));
+        drop(long);
+        assert!(huge.fits(400 << 20, AMPLE) && modest.fits(300 << 20, AMPLE));
     }
 
     #[test]
