@@ -4,6 +4,7 @@ use std::env::consts::ARCH;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::thread;
@@ -35,7 +36,8 @@ pub fn machine(code: &[u8]) -> Result<(), String> {
 /// The binary reads what the worker and the coordinator write, so it must have their source. Its dependencies may
 /// differ from theirs, because every member of the job runs this same binary.
 pub fn source(binary: &Path, build: Build) -> Result<(), String> {
-    let answer = ask(binary).map_err(|error| format!("the program cannot start on a worker: {error}"))?;
+    let answer = ask(Command::new(binary))
+        .map_err(|error| format!("the program cannot start on a worker: {error}"))?;
     match String::from_utf8_lossy(&answer.stdout).lines().last().and_then(|line| line.parse::<u32>().ok()) {
         Some(source) if source == build.source => Ok(()),
         Some(other) => Err(format!(
@@ -50,8 +52,7 @@ pub fn source(binary: &Path, build: Build) -> Result<(), String> {
     }
 }
 
-fn ask(binary: &Path) -> io::Result<Output> {
-    let mut command = Command::new(binary);
+fn ask(mut command: Command) -> io::Result<Output> {
     command.arg("protocol").stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn()?;
     for _ in 0..ANSWER_POLLS {
@@ -61,5 +62,29 @@ fn ask(binary: &Path) -> io::Result<Output> {
         thread::sleep(POLL_GAP);
     }
     child.kill()?;
-    child.wait_with_output()
+    Ok(Output { status: child.wait()?, stdout: drain(child.stdout)?, stderr: drain(child.stderr)? })
+}
+
+/// Reads what the pipe holds now. A process that the binary has started may keep it open for ever.
+fn drain(pipe: Option<impl Read + AsFd>) -> io::Result<Vec<u8>> {
+    let (pipe, mut bytes) = (pipe.expect("it is a pipe"), Vec::new());
+    let held_bytes = rustix::io::ioctl_fionread(&pipe)?;
+    pipe.take(held_bytes).read_to_end(&mut bytes).map(|_| bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn a_binary_has_answered_although_its_child_keeps_the_pipes_open() {
+        // The child ends only when this pipe is closed, after the answer.
+        let (gate, _open) = io::pipe().unwrap();
+        let gate = format!("/proc/{}/fd/{}", std::process::id(), gate.as_raw_fd());
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("exec 3< {gate}; cat <&3 & echo 7")]);
+        assert_eq!(ask(command).unwrap().stdout, b"7\n");
+    }
 }

@@ -42,7 +42,8 @@ struct Page {
 pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result<Vec<Listed>, Error> {
     let (mut uploads, mut markers) = (Vec::new(), Vec::new());
     loop {
-        let query = [("uploads", String::new()), ("prefix", prefix.to_owned())].into_iter().chain(markers);
+        let query =
+            [("uploads", String::new()), ("prefix", prefix.to_owned())].into_iter().chain(markers.clone());
         let request = PageRequest {
             query: query.collect(),
             credentials: s3.credentials().clone(),
@@ -59,8 +60,15 @@ pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result
         if !page.is_truncated {
             return Ok(uploads);
         }
-        markers =
+        let next =
             vec![("key-marker", page.next_key_marker), ("upload-id-marker", page.next_upload_id_marker)];
+        if next == markers {
+            let url = &folder.url;
+            return Err(Error::Refused(format!(
+                "cannot list the uploads in {url}: the server gives one page for ever"
+            )));
+        }
+        markers = next;
     }
 }
 

@@ -167,3 +167,10 @@ fn a_deletion_that_is_turned_away_inside_a_batch_is_sent_again() {
         assert_eq!(tries.load(Ordering::Relaxed), 3);
     }
 }
+
+#[test]
+fn a_listing_of_uploads_that_never_gets_past_its_first_page_is_refused() {
+    let page = "<ListMultipartUploadsResult><IsTruncated>true</IsTruncated></ListMultipartUploadsResult>";
+    let endless = serve(|_| ("200 OK".into(), page.into()));
+    assert_fails!(s3(&endless, &[]).unwrap().list_uploads("a"), Refused, "one page for ever");
+}
