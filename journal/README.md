@@ -9,6 +9,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [parsing](parsing.md): One strict parser defines the text format, and vector parsers either take a line or pass it on to that one.
 - [parquet-encodings](parquet-encodings.md): The library finds and decompresses Parquet's pages, and our own decoders write their values straight into batches.
 - [columns](columns.md): Names choose the columns, and a table that could be read in two ways is refused with the option to pass.
+- [waiting-loops](waiting-loops.md): Each loop that waits or retries in `node`, `executor` and `store`, and what bounds it.
 - [webgraph](webgraph.md): Workers read ranges of a BVGraph through the `webgraph` crate's traits, from marks that the listing holds.
 - [recognising-input](recognising-input.md): A file's first bytes decide its format, and a folder whose files are not one graph is refused, tables with a log among them.
 - [string-ids](string-ids.md): A string's number is its place in byte order, not a hash, so none collide and a site stays together.

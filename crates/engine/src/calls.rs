@@ -1,12 +1,14 @@
 //! Which call of the program each thread is in, for the report of a panic, and for a watchdog on another thread.
 //!
 //! A loop over vertices pays one plain store for each call. All else is done once for the whole loop, a *stint*.
-//! The engine also calls the program to build it, to combine, fold and encode its data, and to write its values. Those
-//! calls are too many to note, so they are known only by their [`Chore`]: one thread's share of such work.
+//! The engine also calls the program to build it, to combine, fold and encode its data, to write its values, and to drop
+//! any of them. Those calls are too many to note, so they are known only by their [`Chore`]: one thread's share of such work.
 //!
 //! Invariant: a thread in a stint or a chore waits for a peer, a disk or the store only within [`Caller::waiting`].
 
 use std::cell::OnceCell;
+use std::mem::{ManuallyDrop, needs_drop};
+use std::ops::{Deref, DerefMut};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,6 +54,7 @@ pub enum Chore {
     Data,
     Aggregating,
     Writing,
+    Dropping,
 }
 
 impl Chore {
@@ -74,6 +77,39 @@ impl Chore {
             Chore::Data => "encoding, decoding, a combiner or along_edge",
             Chore::Aggregating => "an aggregator",
             Chore::Writing => "writing its values",
+            Chore::Dropping => "a destructor",
+        }
+    }
+}
+
+/// Holds a program or some of its data, so that dropping that is a chore wherever it happens.
+pub struct Watched<T>(ManuallyDrop<T>);
+
+impl<T> Watched<T> {
+    pub fn new(inner: T) -> Watched<T> {
+        Watched(ManuallyDrop::new(inner))
+    }
+}
+
+impl<T> Deref for Watched<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> DerefMut for Watched<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
+    }
+}
+
+impl<T> Drop for Watched<T> {
+    fn drop(&mut self) {
+        if needs_drop::<T>() {
+            // SAFETY: nothing uses the value after this.
+            Chore::Dropping.run(|| unsafe { ManuallyDrop::drop(&mut self.0) });
         }
     }
 }

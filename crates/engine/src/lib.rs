@@ -26,7 +26,7 @@ mod strict;
 mod supersteps;
 
 pub use barrier::Spent;
-pub use calls::{CallId, Caller, Chore};
+pub use calls::{CallId, Caller, Chore, Watched};
 pub use coding::{Compression, history_bytes};
 pub use computation::{AnyProgram, Computation, Settings, Step, Traits, erase};
 pub use error::{Error, Result};

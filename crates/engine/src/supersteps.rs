@@ -15,7 +15,8 @@ use lockstep_protocol::Span;
 use crate::barrier::Tally;
 use crate::snapshot::Snapshotter;
 use crate::{
-    Chore, Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, parallel_map, snapshot,
+    Chore, Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, Watched, parallel_map,
+    snapshot,
 };
 
 /// One way to call a program and to deliver its messages. It holds this member's vertices and their mail.
@@ -60,7 +61,7 @@ pub(crate) struct Supersteps<P: Program> {
     program: Arc<P>,
     plan: Arc<Plan>,
     tally: Tally<P>,
-    engine: Box<dyn Engine<P>>,
+    engine: Watched<Box<dyn Engine<P>>>,
     snapshotter: Snapshotter,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
@@ -68,7 +69,7 @@ pub(crate) struct Supersteps<P: Program> {
 
 impl<P: Program> Supersteps<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<dyn Engine<P>>) -> Self {
-        let snapshotter = Snapshotter::new(plan.clone());
+        let (snapshotter, engine) = (Snapshotter::new(plan.clone()), Watched::new(engine));
         Supersteps { program, tally: Tally::new(&plan), plan, engine, snapshotter, must_resend: false }
     }
 

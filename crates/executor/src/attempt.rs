@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lockstep_engine::{
     AnyProgram, Compression, Computation, Error, InitialValues, KnownVertices, Plan, Result, Settings, Spill,
-    Traits, settling_pays,
+    Traits, Watched, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
@@ -26,14 +26,14 @@ use crate::scratch::Warden;
 use crate::storage::{failure, open_store};
 use crate::strings::{self, Spellings};
 
-pub type BuildProgram<'a> = &'a dyn Fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>>;
+pub type BuildProgram<'a> = &'a dyn Fn(&ProgramSpec) -> Result<Watched<Arc<dyn AnyProgram>>>;
 
 /// What lasts from one attempt to the next, besides the partitions and snapshots that the state machine keeps.
 pub struct Executor {
     job: Arc<JobSetup>,
     store: Store,
     staging: Store,
-    program: Arc<dyn AnyProgram>,
+    program: Watched<Arc<dyn AnyProgram>>,
     /// What the program was built from. Until string ids are numbered, those in it have stand-ins.
     options: ProgramSpec,
     traits: Traits,

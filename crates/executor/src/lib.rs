@@ -31,7 +31,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use lockstep_engine::{AnyProgram, Traits};
-use lockstep_engine::{Chore, Error, erase};
+use lockstep_engine::{Chore, Error, Watched, erase};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
 pub use member::whereabouts::Whereabouts;
@@ -98,7 +98,10 @@ fn run_program(
             let fetch = |code| CodeFile::fetch(assignment, resources, &job.folder, code);
             let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
             let path = library.as_ref().map(CodeFile::path);
-            Chore::Building.run(|| find_program(spec, path.as_deref())).map_err(Error::fatal)
+            Chore::Building
+                .run(|| find_program(spec, path.as_deref()))
+                .map(Watched::new)
+                .map_err(Error::fatal)
         };
         let executor = match &mut executor {
             Some(executor) => executor,

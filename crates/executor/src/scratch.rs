@@ -4,13 +4,12 @@
 //! them when its disk is full. It also watches the disk for that, since the member that needs the room may be another.
 //! A spill waits meanwhile, so no attempt ends while there is room to be made.
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_engine::{Error, MakeRoom, Result};
+use lockstep_engine::{Error, MakeRoom, Result, Scratch};
 use lockstep_protocol::Trouble;
 
 use crate::load::SpoolMap;
@@ -45,7 +44,8 @@ impl Warden {
         let (watcher, assignment) = (warden.clone(), assignment.clone());
         let watch = move || {
             while !assignment.mesh.interrupt().wait(2 * POLL_GAP) {
-                if watcher.disk_bytes().is_ok_and(|(free, all)| free < LEAST_FREE_BYTES.max(all / FULL_SHARE))
+                if Scratch::disk_bytes(&watcher.folder)
+                    .is_ok_and(|(free, all)| free < LEAST_FREE_BYTES.max(all / FULL_SHARE))
                 {
                     watcher.shed(&assignment);
                 }
@@ -53,12 +53,6 @@ impl Warden {
         };
         let unfit = |error| Error::Trouble(Trouble::Unfit(format!("cannot start a thread: {error}")));
         thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(unfit)
-    }
-
-    /// Returns what is free, and the disk's size.
-    fn disk_bytes(&self) -> io::Result<(u64, u64)> {
-        let disk = rustix::fs::statvfs(&self.folder)?;
-        Ok((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
     }
 
     /// Returns whether the end of an upload may free more.
@@ -91,7 +85,7 @@ impl MakeRoom for Warden {
         // The members of one machine usually share a disk.
         let machines = &assignment.plan.machines;
         let siblings = machines.iter().filter(|&&it| it == machines[assignment.mesh.rank().index()]).count();
-        match self.disk_bytes() {
+        match Scratch::disk_bytes(&self.folder) {
             Ok((_, all)) if own_bytes * siblings as u64 > all / BLAMELESS_SHARE => {
                 Err(Error::Trouble(Trouble::Overflow(format!(
                     "{} MiB of its messages have filled {}, on a disk of {} MiB",

@@ -10,6 +10,7 @@
 //! | `event_loop` | The loop between a machine and its driver |
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
+//! | `mounts`, `hung_calls` | Telling a missing mount from a new store, and naming one that does not answer |
 //! | `inspector` | The child process that looks at a job's input for a coordinator |
 //! | `own_program` | Starting children that run the same code as their parent |
 
@@ -20,7 +21,9 @@ mod error;
 mod event_loop;
 mod host;
 mod http;
+mod hung_calls;
 mod inspector;
+mod mounts;
 mod notice;
 mod operations;
 pub mod own_program;
@@ -31,6 +34,7 @@ pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
 pub use host::machine_memory_bytes;
 pub use http::read_token;
+pub use hung_calls::warn_of_hung_calls;
 pub use inspector::inspect;
 pub use lockstep_control::describe;
 pub use worker::{WorkerOptions, serve_worker};

@@ -13,6 +13,7 @@ use lockstep_store::{Error, Store, cluster, outputs};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
+use crate::mounts::Mounts;
 use crate::{connection, host};
 
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -32,8 +33,10 @@ pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, E
 }
 
 /// Makes a cluster's store and its secret if they do not exist, and refuses them if a stranger may have done so.
+/// It waits for a mount that is known to be missing.
 pub(crate) fn set_up_store(store: &Store) -> Result<Secret, Error> {
     await_store(|| {
+        Mounts::of_this_machine().check(store)?;
         store.make_private("")?;
         let secret = Secret::read_or_create(store)?;
         cluster::check_trusted(store).map(|()| secret)

@@ -69,6 +69,7 @@ pub enum ToCoordinator {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are directives")]
 pub enum FromCoordinator {
     /// A standby's sign of life to a worker. The connection stays open, ready for a takeover.
     Standby,

@@ -33,6 +33,11 @@ impl Calls {
         Call { calls: self, number: *count }
     }
 
+    #[cfg(test)]
+    pub(crate) fn places(&self) -> Vec<Arc<str>> {
+        self.0.lock().1.values().cloned().collect()
+    }
+
     /// Gives the number and the place of the call that has been under way for longest.
     pub fn oldest(&self) -> Option<(u64, Arc<str>)> {
         self.0.lock().1.first_key_value().map(|(&number, place)| (number, place.clone()))
@@ -46,6 +51,6 @@ impl Drop for Call<'_> {
 }
 
 /// Begins a call to the store at this URL, if that is a folder.
-pub(crate) fn begin_if_folder(url: &Arc<str>) -> Option<Call<'static>> {
+pub fn begin_if_folder(url: &Arc<str>) -> Option<Call<'static>> {
     url.starts_with('/').then(|| FOLDER_CALLS.begin(url))
 }

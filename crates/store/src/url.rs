@@ -5,7 +5,7 @@
 
 use std::fs;
 
-use crate::{Error, Result};
+use crate::{Error, Result, calls};
 
 /// Linux follows as many links in one path.
 const MOST_LINKS: usize = 40;
@@ -105,6 +105,7 @@ fn absolute_folder(path: &str) -> Result<String> {
 /// Unlike [`fs::canonicalize`], this accepts an absolute path whose last folders do not exist yet.
 fn follow_links(path: &str) -> Result<String> {
     let refuse = |why: &str| Error::Refused(format!("cannot follow the links in {path}: {why}; mend them"));
+    let _call = calls::begin_if_folder(&path.into());
     let mut ahead: Vec<String> = path.rsplit('/').map(Into::into).collect();
     let (mut real, mut links) = (String::new(), 0);
     while let Some(name) = ahead.pop() {

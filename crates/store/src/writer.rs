@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::backend::Upload;
-use crate::{Result, calls};
+use crate::{Error, Result, calls};
 
 /// Writes one object in bounded memory. It is invisible until finished, and abandoned if dropped.
 pub struct Writer {
@@ -30,10 +30,22 @@ impl Writer {
     }
 
     /// Makes the object visible and durable, in place of any other at its path, and gives its size.
-    pub fn finish(self) -> Result<u64> {
+    pub fn finish(mut self) -> Result<u64> {
         let _call = calls::begin_if_folder(&self.store_url);
-        self.upload?.finish()?;
+        self.take_upload()?.finish()?;
         Ok(self.written_bytes)
+    }
+
+    fn take_upload(&mut self) -> Result<Box<dyn Upload>> {
+        std::mem::replace(&mut self.upload, Err(Error::Refused("the writer has ended".to_owned())))
+    }
+}
+
+impl Drop for Writer {
+    /// Abandoning a file closes and removes it, which a dead mount does not answer either.
+    fn drop(&mut self) {
+        let _call = calls::begin_if_folder(&self.store_url);
+        drop(self.take_upload());
     }
 }
 
@@ -45,5 +57,38 @@ impl io::Write for Writer {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{self, Sender};
+
+    use super::*;
+
+    /// It tells which calls are under way when it is dropped.
+    struct Witness(Sender<Vec<Arc<str>>>);
+
+    impl Upload for Witness {
+        fn write(&mut self, _: &[u8]) -> Result<()> {
+            Ok(())
+        }
+
+        fn finish(self: Box<Self>) -> Result<()> {
+            Ok(())
+        }
+    }
+
+    impl Drop for Witness {
+        fn drop(&mut self) {
+            self.0.send(calls::FOLDER_CALLS.places()).unwrap();
+        }
+    }
+
+    #[test]
+    fn abandoning_a_file_counts_as_a_call_to_its_folder() {
+        let (sender, places) = mpsc::channel();
+        drop(Writer::new(Box::new(Witness(sender)), "/abandoned".into()));
+        assert!(places.recv().unwrap().contains(&"/abandoned".into()));
     }
 }

@@ -6,6 +6,7 @@
 
 mod operation;
 mod remote;
+mod silence;
 mod task;
 
 use std::cell::RefCell;
@@ -21,6 +22,7 @@ pub use operation::*;
 pub(crate) use remote::Remote;
 pub(crate) use task::Task;
 
+use self::silence::Silence;
 use crate::time::{Clock, Tick, WAKE_INTERVAL};
 
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -32,6 +34,8 @@ pub(crate) struct Io {
     shared: Rc<RefCell<Shared>>,
     /// The error that the task which holds this handle is now retrying past.
     obstacle: Rc<RefCell<Option<String>>>,
+    /// That task's calls to folders.
+    silence: Rc<RefCell<Silence>>,
 }
 
 struct Shared {
@@ -61,7 +65,7 @@ impl Io {
             awaited: BTreeMap::new(),
             puts_in_flight: BTreeMap::new(),
         };
-        Io { shared: Rc::new(RefCell::new(shared)), obstacle: Rc::default() }
+        Io { shared: Rc::new(RefCell::new(shared)), obstacle: Rc::default(), silence: Rc::default() }
     }
 
     pub fn advance(&self, now: Tick) {
@@ -156,6 +160,7 @@ impl Io {
             _ => None,
         };
         shared.puts_in_flight.extend(written.map(|place| (id, place)));
+        self.silence.borrow_mut().begin(&shared, id, &operation);
         shared.unsent.push_back((id, operation));
         shared.awaited.insert(id, None);
         Pending { shared: self.shared.clone(), id }

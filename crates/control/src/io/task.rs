@@ -19,7 +19,7 @@ enum State<T> {
 impl<T> Task<T> {
     /// Runs the procedure up to its first wait.
     pub fn start<F: Future<Output = T> + 'static>(io: &Io, procedure: impl FnOnce(Io) -> F) -> Task<T> {
-        let io = Io { shared: io.shared.clone(), obstacle: Rc::default() };
+        let io = Io { shared: io.shared.clone(), obstacle: Rc::default(), silence: Rc::default() };
         let mut task = Task { state: State::Running(Box::pin(procedure(io.clone()))), io };
         task.poll();
         task
@@ -46,8 +46,9 @@ impl<T> Task<T> {
         }
     }
 
-    /// The error that the procedure is now retrying past, if any.
+    /// The error that the procedure is now retrying past, or the folder that has long left it without an answer.
     pub fn obstacle(&self) -> Option<String> {
-        self.io.obstacle.borrow().clone()
+        let silence = self.io.silence.borrow_mut().complaint(&self.io.shared.borrow());
+        silence.or_else(|| self.io.obstacle.borrow().clone())
     }
 }

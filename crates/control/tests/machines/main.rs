@@ -6,6 +6,7 @@ mod connections;
 mod culprits;
 mod handover;
 mod history;
+mod hung_calls;
 mod leadership;
 mod log_faults;
 mod long_lives;

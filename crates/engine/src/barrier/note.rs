@@ -7,7 +7,7 @@ use lockstep_program::{Aggregate, Datum, Fold, Program};
 use serde::{Deserialize, Serialize};
 
 use super::account::Account;
-use crate::{Chore, Error, Result};
+use crate::{Chore, Error, Result, Watched};
 
 /// Of one member, one row, or all.
 #[derive(Default, Serialize, Deserialize)]
@@ -53,8 +53,10 @@ impl Late {
 
 impl Note {
     /// Gives the aggregate both in the note and decoded.
-    pub fn merge<P: Program>(notes: Vec<Note>) -> Result<(Note, Aggregate<P>)> {
-        Chore::Aggregating.run(|| Note::fold::<P>(notes))
+    pub fn merge<P: Program>(notes: Vec<Note>) -> Result<(Note, Watched<Aggregate<P>>)> {
+        Chore::Aggregating
+            .run(|| Note::fold::<P>(notes))
+            .map(|(all, aggregate)| (all, Watched::new(aggregate)))
     }
 
     fn fold<P: Program>(notes: Vec<Note>) -> Result<(Note, Aggregate<P>)> {

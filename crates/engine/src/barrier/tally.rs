@@ -15,12 +15,12 @@ use lockstep_protocol::{Span, Totals};
 use super::account::Account;
 use super::note::{Late, Note};
 use crate::calls::Stint;
-use crate::{Chore, Error, Plan, Position, Result, Spent, Step};
+use crate::{Chore, Error, Plan, Position, Result, Spent, Step, Watched};
 
 pub(crate) struct Tally<P: Program> {
     pub position: Position,
     input_digest: u64,
-    aggregated: Aggregate<P>,
+    aggregated: Watched<Aggregate<P>>,
     /// What the last superstep cost this member, until it has told the others.
     untold: Late,
     began: Instant,
@@ -32,7 +32,8 @@ impl<P: Program> Tally<P> {
     pub fn new(plan: &Plan) -> Self {
         let totals = Totals { vertices: plan.vertices, edges: plan.edges, ..Totals::default() };
         let position = Position { totals, ..Position::default() };
-        let (aggregated, untold) = (Chore::Aggregating.run(P::Aggregator::identity), Late::default());
+        let (aggregated, untold) =
+            (Watched::new(Chore::Aggregating.run(P::Aggregator::identity)), Late::default());
         Tally {
             position,
             input_digest: plan.input_digest,
@@ -54,13 +55,13 @@ impl<P: Program> Tally<P> {
     }
 
     /// The next one, as vertices see it.
-    pub fn superstep(&self) -> Superstep<P> {
+    pub fn superstep(&self) -> Watched<Superstep<P>> {
         let Position { superstep: number, totals, .. } = self.position;
-        Superstep {
+        Watched::new(Superstep {
             number,
             vertex_count: totals.vertices,
             aggregated: Chore::Aggregating.run(|| self.aggregated.clone()),
-        }
+        })
     }
 
     /// The start of this member's note. `vote` is for a snapshot.
@@ -174,7 +175,7 @@ impl<P: Program> Tally<P> {
         if input_digest != self.input_digest {
             return Err(Error::input_changed());
         }
-        (self.position, self.aggregated) = (position, aggregated);
+        (self.position, self.aggregated) = (position, Watched::new(aggregated));
         Ok(rest)
     }
 }

@@ -13,7 +13,7 @@ use crate::bits::Set;
 use crate::cache::{prefetch_past, scattered};
 use crate::calls::Stint;
 use crate::snapshot::Writer;
-use crate::{Caller, InitialValues, Plan, Result, bits, snapshot};
+use crate::{Caller, InitialValues, Plan, Result, Watched, bits, snapshot};
 
 /// What a message costs that leaves the district, in edges within it.
 const EXIT_WORK: u64 = 8;
@@ -48,7 +48,7 @@ pub struct Outcome<P: Program> {
 pub struct Scene<'a, P: Program> {
     pub program: &'a P,
     pub plan: &'a Arc<Plan>,
-    pub superstep: Superstep<P>,
+    pub superstep: Watched<Superstep<P>>,
     pub initial: InitialValues,
     pub limit: Key,
 }

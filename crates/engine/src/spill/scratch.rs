@@ -9,43 +9,68 @@ use std::sync::Arc;
 use lockstep_store::calls::Calls;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Caller;
+
 /// The calls to scratch files that this process has under way.
 pub static SCRATCH_CALLS: Calls = Calls::new();
 
 pub struct Scratch {
-    folder: Arc<str>,
-    file: Arc<File>,
+    file: Arc<OpenFile>,
     bytes: u64,
 }
 
 /// Some bytes in a scratch file, which lasts as long as any of its extents.
 pub struct Extent {
-    folder: Arc<str>,
-    file: Arc<File>,
+    file: Arc<OpenFile>,
     offset: u64,
     bytes: usize,
     checksum: u64,
 }
 
+struct OpenFile {
+    folder: Arc<str>,
+    /// It is taken only to be closed.
+    file: Option<File>,
+}
+
+impl OpenFile {
+    fn call<T>(&self, call: impl FnOnce(&File) -> T) -> T {
+        let _call = SCRATCH_CALLS.begin(&self.folder);
+        call(self.file.as_ref().expect("it is open until it is dropped"))
+    }
+}
+
+impl Drop for OpenFile {
+    /// Closing a file that has no name frees its blocks, which waits for the disk as a write does.
+    fn drop(&mut self) {
+        let _call = SCRATCH_CALLS.begin(&self.folder);
+        Caller::waiting(|| drop(self.file.take()));
+    }
+}
+
 impl Scratch {
+    /// Returns what is free on the folder's disk, and that disk's size.
+    pub fn disk_bytes(folder: &Path) -> io::Result<(u64, u64)> {
+        let _call = SCRATCH_CALLS.begin(&folder.to_string_lossy().into());
+        let disk = rustix::fs::statvfs(folder)?;
+        Ok((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
+    }
+
     pub fn create(folder: &Path) -> io::Result<Scratch> {
         let name = folder.to_string_lossy().into();
         let _call = SCRATCH_CALLS.begin(&name);
         std::fs::create_dir_all(folder)?;
-        Ok(Scratch { folder: name, file: Arc::new(tempfile::tempfile_in(folder)?), bytes: 0 })
+        Ok(Scratch {
+            file: Arc::new(OpenFile { folder: name, file: Some(tempfile::tempfile_in(folder)?) }),
+            bytes: 0,
+        })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<Extent> {
-        let (offset, _call) = (self.bytes, SCRATCH_CALLS.begin(&self.folder));
-        self.file.write_all_at(bytes, offset)?;
+        let offset = self.bytes;
+        self.file.call(|file| file.write_all_at(bytes, offset))?;
         self.bytes += bytes.len() as u64;
-        Ok(Extent {
-            folder: self.folder.clone(),
-            file: self.file.clone(),
-            offset,
-            bytes: bytes.len(),
-            checksum: xxh3_64(bytes),
-        })
+        Ok(Extent { file: self.file.clone(), offset, bytes: bytes.len(), checksum: xxh3_64(bytes) })
     }
 }
 
@@ -53,11 +78,37 @@ impl Extent {
     /// Replaces the contents of `into`.
     pub fn read(&self, into: &mut Vec<u8>) -> io::Result<()> {
         into.resize(self.bytes, 0);
-        let _call = SCRATCH_CALLS.begin(&self.folder);
-        self.file.read_exact_at(into, self.offset)?;
+        self.file.call(|file| file.read_exact_at(into, self.offset))?;
         if xxh3_64(into) != self.checksum {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a scratch file came back changed"));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::OwnedFd;
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// A socket that lingers over bytes which nobody reads stands in for a file on a frozen disk.
+    #[test]
+    fn closing_a_file_counts_as_a_call_to_scratch() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        while socket.write(&[0; 1 << 16]).is_ok() {}
+        rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::from_secs(60))).unwrap();
+        let file = OpenFile { folder: "/frozen".into(), file: Some(OwnedFd::from(socket).into()) };
+        let closing = thread::spawn(move || drop(file));
+        while SCRATCH_CALLS.oldest().is_none_or(|(_, folder)| &*folder != "/frozen") {
+            assert!(!closing.is_finished());
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 }

@@ -284,8 +284,9 @@ impl Room {
 
     fn write(&mut self, frame: &[u8]) -> Option<Frame> {
         if let Some((folder, taken_bytes)) = self.unopened.take() {
-            let (scratch, disk) = (Scratch::create(&folder).ok()?, rustix::fs::statvfs(&folder).ok()?);
-            let share_bytes = (disk.f_bavail * disk.f_frsize + taken_bytes) / self.scratch_share;
+            let (scratch, (free_bytes, _)) =
+                (Scratch::create(&folder).ok()?, Scratch::disk_bytes(&folder).ok()?);
+            let share_bytes = (free_bytes + taken_bytes) / self.scratch_share;
             self.scratch = Some((scratch, share_bytes.saturating_sub(taken_bytes)));
         }
         let ((scratch, left), bytes) = (self.scratch.as_mut()?, frame.len() as u64);

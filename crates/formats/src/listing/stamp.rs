@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 
-use lockstep_store::Object;
+use lockstep_store::{Object, calls};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Listing, Split};
@@ -20,7 +20,8 @@ pub struct Stamp(u64, i64, i64);
 
 impl Stamp {
     pub(crate) fn of(url: &str) -> Option<Stamp> {
-        let file = url.starts_with('/').then(|| fs::metadata(url))?.ok()?;
+        let _call = calls::begin_if_folder(&url.into())?;
+        let file = fs::metadata(url).ok()?;
         Some(Stamp(file.ino(), file.ctime(), file.ctime_nsec()))
     }
 }

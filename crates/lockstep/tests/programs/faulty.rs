@@ -5,6 +5,8 @@ use std::cmp::Ordering;
 use std::hint::black_box;
 use std::process::{self, ExitCode};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{env, fs, thread};
 
@@ -12,6 +14,7 @@ use lockstep::{
     Column, Datum, Delivery, Fold, Messages, NamedColumn, Output, Parameters, Program, Vertex, VertexId,
 };
 
+static HAS_COMPUTED: AtomicBool = AtomicBool::new(false);
 static STUCK_IN: OnceLock<Option<String>> = OnceLock::new();
 
 fn enter(function: &str) {
@@ -25,6 +28,14 @@ fn enter(function: &str) {
 
 #[derive(Clone, Default)]
 struct Value;
+
+impl Drop for Value {
+    fn drop(&mut self) {
+        if HAS_COMPUTED.load(Relaxed) {
+            enter("drop-value");
+        }
+    }
+}
 
 impl Datum for Value {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -115,6 +126,7 @@ impl Program for Faulty {
 
     fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
         if vertex.superstep() == 0 {
+            HAS_COMPUTED.store(true, Relaxed);
             vertex.aggregate(1);
             return vertex.send_to_neighbours(0);
         }
@@ -133,6 +145,12 @@ impl Program for Faulty {
             process::abort();
         }
         Vec::new()
+    }
+}
+
+impl Drop for Faulty {
+    fn drop(&mut self) {
+        enter("drop");
     }
 }
 

@@ -19,6 +19,7 @@ use self::driver::CoordinatorDriver;
 use crate::connection::Keyring;
 use crate::connection::port::Port;
 use crate::http::HttpPort;
+use crate::mounts::Mounts;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store, set_up_store};
 use crate::{Error, event_loop, host};
@@ -63,6 +64,9 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         _ => Ok(()),
     })?;
     let secret = set_up_store(&store)?;
+    if !options.ephemeral {
+        Mounts::of_this_machine().note(&store);
+    }
     let operations = Operations::at_home_in(&cluster::in_use(&store));
     await_store(|| store.check_atomic_create())?;
     let port = Port::open(&options.listen, options.advertise)?;

@@ -23,6 +23,7 @@ use crate::{Error, host};
 
 const DIAL_PATIENCE: Duration = Duration::from_secs(2);
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are events")]
 pub(super) enum Input {
     Peer(Call, TcpStream),
     Probe(Answer<WorkerHealth>),

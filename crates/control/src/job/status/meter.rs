@@ -260,7 +260,14 @@ impl Meter {
         let least_phase = attempt.furthest_phase().min(Phase::Running);
         let mut current = attempt.reports().filter(|(_, work)| work.progress.phase >= least_phase);
         self.obstruct(current.find_map(|(rank, work)| {
-            Some(format!("worker {} is waiting: {}", attempt.name(rank), work.progress.waiting_for.as_ref()?))
+            // In the other phases, a call that has no answer is an upload behind the computation.
+            let needs_answer = matches!(work.progress.phase, Phase::Loading | Phase::Writing);
+            let unanswered = work.progress.unanswered.as_ref().filter(|_| needs_answer);
+            Some(format!(
+                "worker {} is waiting: {}",
+                attempt.name(rank),
+                work.progress.waiting_for.as_ref().or(unanswered)?
+            ))
         }));
     }
 

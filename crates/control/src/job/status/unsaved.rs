@@ -52,5 +52,6 @@ impl Unsaved {
 
 fn hindrance(progress: &Progress, notable_silence: Duration) -> Option<&str> {
     let is_unanswered = progress.store_silence > notable_silence;
-    progress.cannot_save.as_deref().or(is_unanswered.then_some("the store does not answer"))
+    let named = progress.cannot_save.as_deref().or(progress.unanswered.as_deref());
+    named.or(is_unanswered.then_some("the store does not answer"))
 }

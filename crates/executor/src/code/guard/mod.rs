@@ -35,6 +35,8 @@ struct Guard {
     vertex_timeout: Duration,
     limit_bytes: u64,
     is_library: bool,
+    /// The most edges and vertices that this member has had. A new attempt reports none while the last one's are freed.
+    most_items: u64,
     /// By thread.
     stays: BTreeMap<i32, Stay>,
 }
@@ -49,6 +51,7 @@ pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources) -> io::Resu
         vertex_timeout,
         limit_bytes: resources.memory_bytes,
         is_library,
+        most_items: 0,
         stays: BTreeMap::new(),
     };
     thread::Builder::new().name("guard".into()).spawn(move || {
@@ -84,9 +87,10 @@ impl Guard {
         }
     }
 
-    fn overdue_call(&self) -> Option<String> {
+    fn overdue_call(&mut self) -> Option<String> {
         let Share { edges, vertices, .. } = self.line.state.lock().member.progress().own;
-        let chore_time = Duration::from_micros((edges + vertices) * CHORE_MICROS_AN_EDGE);
+        self.most_items = self.most_items.max(edges + vertices);
+        let chore_time = Duration::from_micros(self.most_items * CHORE_MICROS_AN_EDGE);
         let chore_timeout = self.vertex_timeout.saturating_add(chore_time);
         let timeout =
             |stay: &Stay| if stay.call.chore.is_some() { chore_timeout } else { self.vertex_timeout };
@@ -171,6 +175,7 @@ mod tests {
             vertex_timeout: Duration::MAX,
             limit_bytes: 1000,
             is_library,
+            most_items: 0,
             stays: BTreeMap::new(),
         };
         let reason = guard.excess_memory(memory::private_resident_bytes());

@@ -77,6 +77,7 @@ fn a_program_that_hangs_outside_the_calls_of_its_vertices_fails_its_job_too() {
         ("aggregator --strict", "an aggregator within 300ms in superstep 0"),
         ("describe", "an aggregator within 300ms"),
         ("encode --checkpoint-every 1", "encoding, decoding, a combiner or along_edge within 300ms"),
+        ("drop", "a destructor within 300ms while the job was loading"),
         ("columns", "writing its values within 300ms"),
     ];
     let site = site();
@@ -98,6 +99,18 @@ fn a_program_that_hangs_in_a_restore_fails_its_job() {
     signal(site.processes_running("execute")[0].pid, Signal::KILL);
     let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
     assert!(status.reason.as_ref().unwrap().contains("did not return from encoding, decoding"), "{status:?}");
+}
+
+#[test]
+fn a_program_whose_values_hang_as_an_attempt_drops_them_fails_its_job() {
+    let site = site();
+    let mut cluster = Cluster::new(&site, "store").with_processes(2, "--threads 1");
+    let options = "--workers 2 --min-workers 1 --checkpoint-every 0 --vertex-timeout 1s";
+    let job = submit(&cluster, &format!("--fault stay-awake --stuck-in drop-value {options}"));
+    cluster.await_status(&job, |status| status.superstep > 1);
+    cluster.workers.pop_first();
+    let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
+    assert!(status.reason.as_ref().unwrap().contains("did not return from a destructor"), "{status:?}");
 }
 
 #[test]

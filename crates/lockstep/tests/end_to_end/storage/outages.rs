@@ -197,9 +197,10 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_its_input_or_output() 
 
 #[test]
 fn a_job_goes_on_without_a_worker_whose_mount_or_scratch_disk_hangs() {
-    in_each_case([(FOLDER, INPUT), (FOLDER, STAGING), (FOLDER, "/hung-scratch")], |rig, files| {
+    in_each_case([INPUT, "/input/", STAGING, "/hung-scratch"].map(|files| (FOLDER, files)), |rig, files| {
         let tap = Tap::new(rig.storage);
         match files {
+            "/input/" => tap.hold_looks(files),
             INPUT => tap.hold_reads(files),
             _ => tap.hold_writes(files),
         }
@@ -211,6 +212,17 @@ fn a_job_goes_on_without_a_worker_whose_mount_or_scratch_disk_hangs() {
         tap.await_struck(files);
         let report = rig.finish(&job);
         assert!(report.workers.iter().all(|it| it.name != "lonely"), "{report:?}");
+    });
+}
+
+#[test]
+fn a_process_that_starts_on_a_mount_which_hangs_says_so_and_goes_on_once_it_answers() {
+    in_each([FOLDER], |rig| {
+        rig.coordinator_tap.take_down(Outage::Silent);
+        let coordinator = rig.spawn("coordinator", &rig.coordinator_tap);
+        coordinator.await_log("which has not answered for");
+        rig.coordinator_tap.heal();
+        coordinator.await_log("leading in term 1");
     });
 }
 

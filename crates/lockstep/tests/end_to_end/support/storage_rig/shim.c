@@ -91,6 +91,9 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
     const char *volatile name = path;  // Rust asks with NULL whether the call exists.
     bool is_stale = name && strstr(path, "/volume/") && applies("stale", path) &&
                     !((flags & AT_SYMLINK_NOFOLLOW) && readlink(path, target, 1) > 0);
+    bool may_hold = name && strstr(path, "/volume/");
+    if (may_hold && applies("hold-looks", path)) record(path);
+    while (may_hold && applies("hold-looks", path)) usleep(HOLD_CHECK_MICROSECONDS);
     static int looks;
     if (is_stale && number("stale-looks") && looks++ >= number("stale-looks")) is_stale = false;
     return is_stale && strike(path, ESTALE) ? -1 : REAL(statx)(folder, path, flags, mask, found);

@@ -128,6 +128,11 @@ impl Tap {
         self.add_rule(&format!("stale {fragment}"));
     }
 
+    /// Makes looking at a file hang. On a dead mount that comes before opening it.
+    pub fn hold_looks(&self, fragment: &str) {
+        self.add_rule(&format!("hold-looks {fragment}"));
+    }
+
     /// Like [`Tap::make_stale`], but only for the first two looks of each process.
     pub fn make_stale_at_first(&self, fragment: &str) {
         self.add_rule("stale-looks 2");

@@ -1,0 +1,45 @@
+//! Notices that a task waits for a folder which answers none of its calls.
+//!
+//! A request to a bucket ends in an error, which the task then shows. A call to a dead mount never ends.
+
+use std::time::Duration;
+
+use super::{Operation, OperationId, Shared};
+use crate::Tick;
+
+const NOTABLE_SILENCE: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Silence {
+    /// The calls that were awaited and unanswered at the last look, each with its folder.
+    calls: Vec<(OperationId, String)>,
+    since: Tick,
+}
+
+impl Silence {
+    pub fn begin(&mut self, shared: &Shared, id: OperationId, operation: &Operation) {
+        if let Operation::Store { url, .. }
+        | Operation::MakeStaging { url, .. }
+        | Operation::CheckOutputFolder(url)
+        | Operation::IdentifyFolder(url) = operation
+            && url.starts_with('/')
+        {
+            self.review(shared);
+            self.calls.push((id, url.clone()));
+        }
+    }
+
+    pub fn complaint(&mut self, shared: &Shared) -> Option<String> {
+        self.review(shared);
+        let (_, url) = self.calls.first()?;
+        (shared.clock.awake - self.since > NOTABLE_SILENCE).then(|| format!("{url} does not answer"))
+    }
+
+    fn review(&mut self, shared: &Shared) {
+        let before = self.calls.len();
+        self.calls.retain(|(id, _)| matches!(shared.awaited.get(id), Some(None)));
+        if before == 0 || self.calls.len() < before {
+            self.since = shared.clock.awake;
+        }
+    }
+}

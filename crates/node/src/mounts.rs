@@ -1,0 +1,163 @@
+//! Keeps a process from founding a new store where a mount is missing.
+//!
+//! A mount that is gone leaves a folder that is just like a new one, so the evidence must lie elsewhere. A coordinator
+//! leaves a *note* in its user's home of the mount point under its store, and `/etc/fstab` may name it too.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use lockstep_control::log;
+use lockstep_store::{Error, Result, Store, calls, real_url};
+
+pub(crate) struct Mounts {
+    /// The places at which something is mounted now.
+    present: Vec<PathBuf>,
+    /// The places at which the machine means to have something mounted.
+    expected: Vec<PathBuf>,
+    /// The folder of the notes. Each has a mount point and a store's URL, on two lines.
+    notes: Option<PathBuf>,
+}
+
+impl Mounts {
+    pub fn of_this_machine() -> Mounts {
+        let read = |path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+        let folder = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
+        let state = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")));
+        Mounts {
+            present: mount_points(&read("/proc/self/mounts")),
+            expected: mount_points(&read("/etc/fstab")),
+            notes: state.map(|state| state.join("lockstep/mounts")),
+        }
+    }
+
+    /// Gives an outage if the store has no log, and lies where something should be mounted and is not.
+    pub fn check(&self, store: &Store) -> Result<()> {
+        if !store.is_local() || self.present.is_empty() {
+            return Ok(());
+        }
+        let (url, real) = (store.url(), PathBuf::from(real_url(store.url())?));
+        let _call = calls::begin_if_folder(&url.into());
+        let is_missing = |point: &Path| !self.present.iter().any(|it| it == point);
+        let by_note = self.note_of(url).and_then(|note| {
+            let (point, _) = read_note(&note).filter(|(point, _)| is_missing(point))?;
+            Some((point, format!("delete {}", note.display())))
+        });
+        // A container may have another machine's table, so only a mount point that is still bare counts.
+        let is_bare = |point: &Path| fs::read_dir(point).is_ok_and(|mut names| names.next().is_none());
+        let by_table = || {
+            let point =
+                self.expected.iter().find(|it| real.starts_with(it) && is_missing(it) && is_bare(it))?;
+            Some((point.clone(), "take it out of /etc/fstab".to_owned()))
+        };
+        match (by_note.or_else(by_table), store.head(&log::path(0))) {
+            (Some((point, remedy)), Err(Error::NotFound(_))) => Err(Error::Unavailable(format!(
+                "{url} belongs on a file system at {}, and nothing is mounted there; mount it, or to begin a new store \
+                 without it, {remedy}",
+                point.display()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Notes the mount point under a store that is there, and drops the notes of that mount's stores that have been deleted.
+    /// A home that cannot be written to only leaves the store without this guard.
+    pub fn note(&self, store: &Store) -> Option<()> {
+        let note = self.note_of(store.url()).filter(|_| store.is_local())?;
+        let (real, folder) = (PathBuf::from(real_url(store.url()).ok()?), note.parent()?);
+        let point = self.present.iter().filter(|it| real.starts_with(it)).max()?;
+        let _call = calls::begin_if_folder(&folder.to_string_lossy().into());
+        if point == Path::new("/") {
+            return fs::remove_file(note).ok();
+        }
+        fs::create_dir_all(folder).ok()?;
+        for other in fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()) {
+            if read_note(&other).is_some_and(|(it, url)| it == *point && matches!(fs::exists(url), Ok(false)))
+            {
+                fs::remove_file(other).ok();
+            }
+        }
+        let content = format!("{}\n{}", point.to_str()?, store.url());
+        Store::open(folder.to_str()?).ok()?.put(note.file_name()?.to_str()?, content.into()).ok()
+    }
+
+    fn note_of(&self, store_url: &str) -> Option<PathBuf> {
+        Some(self.notes.as_ref()?.join(format!("{:032x}", lockstep_store::code::hash(store_url.as_bytes()))))
+    }
+}
+
+fn read_note(note: &Path) -> Option<(PathBuf, String)> {
+    let content = fs::read_to_string(note).ok()?;
+    content.split_once('\n').map(|(point, url)| (point.into(), url.to_owned()))
+}
+
+/// Reads a table in the format of `/etc/fstab`, without the lines that are mounted only on demand.
+fn mount_points(table: &str) -> Vec<PathBuf> {
+    let point = |line: &str| match Vec::from_iter(line.split_ascii_whitespace())[..] {
+        [device, point, _, options, ..]
+            if !device.starts_with('#') && !options.split(',').any(|it| it == "noauto") =>
+        {
+            let escapes = [(r"\040", " "), (r"\011", "\t"), (r"\012", "\n"), (r"\134", r"\")];
+            let point =
+                escapes.iter().fold(point.to_owned(), |point, (code, sign)| point.replace(code, sign));
+            Some(PathBuf::from(point)).filter(|point| point.is_absolute())
+        }
+        _ => None,
+    };
+    table.lines().filter_map(point).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The table of a machine that has a file system at each of these places, besides its root.
+    fn table(points: &[&Path]) -> Vec<PathBuf> {
+        let line =
+            |point: &&Path| format!("nas:/x {} nfs rw 0 0\n", point.to_str().unwrap().replace(' ', r"\040"));
+        mount_points(&format!(
+            "# a b c d\n/dev/a / ext4 rw 0 0\n{}",
+            String::from_iter(points.iter().map(line))
+        ))
+    }
+
+    fn outage(outcome: Result<()>) -> String {
+        let Err(Error::Unavailable(why)) = outcome else { panic!("{outcome:?} is no outage") };
+        why
+    }
+
+    #[test]
+    fn a_store_that_lay_on_a_mount_is_not_founded_anew_while_that_is_gone() {
+        let site = tempfile::tempdir().unwrap();
+        let (point, notes) = (site.path().canonicalize().unwrap().join("my disk"), site.path().join("notes"));
+        let mounts =
+            |present| Mounts { present: table(present), expected: Vec::new(), notes: Some(notes.clone()) };
+        let points = [&*point];
+        let (mounted, gone) = (mounts(&points), mounts(&[]));
+        let [store, other] =
+            ["store", "other"].map(|name| Store::open(point.join(name).to_str().unwrap()).unwrap());
+        gone.check(&store).unwrap();
+        mounted.note(&store).unwrap();
+        let note = mounted.note_of(store.url()).unwrap();
+        assert!(outage(gone.check(&store)).ends_with(&format!("delete {}", note.display())));
+        // An emptied store on its mount, another store, and one that has been copied off the mount all work.
+        mounted.check(&store).and(gone.check(&other)).unwrap();
+        store.put(&log::path(0), "first".into()).unwrap();
+        gone.check(&store).unwrap();
+
+        fs::remove_dir_all(store.url()).unwrap();
+        mounted.note(&other).unwrap();
+        assert!(!note.exists());
+    }
+
+    #[test]
+    fn no_store_is_founded_in_a_bare_mount_point_that_the_machine_lists() {
+        let site = tempfile::tempdir().unwrap();
+        let point = site.path().canonicalize().unwrap();
+        let store = Store::open(point.join("store").to_str().unwrap()).unwrap();
+        let mounts = |present| Mounts { present, expected: table(&[&point]), notes: None };
+        assert!(outage(mounts(table(&[])).check(&store)).contains("/etc/fstab"));
+        mounts(table(&[&point])).check(&store).unwrap();
+        fs::write(point.join("in use"), "").unwrap();
+        mounts(table(&[])).check(&store).unwrap();
+    }
+}

@@ -1,0 +1,13 @@
+# A job or a command waited for a mount that hung, and did not say so
+
+**Harm:** hang. **Status:** fixed.
+
+**How it showed.** Found during the fixes. With a FUSE mount stopped under the coordinator, or under all workers, a job stayed `queued`, `loading` or `writing` with no reason or a misleading one. A process that started on such a store wrote nothing.
+
+**Cause.** Only errors were shown, and a dead mount gives none.
+
+**Fix.** A coordinator's task names a folder that has answered none of its calls for 10 s, and the status shows the calls that members report as unanswered. Every process warns of a call that has lasted 5 s, and again each minute.
+
+**Test.** `a_job_names_the_output_that_does_not_answer_its_coordinator`, `a_job_names_the_folder_that_answers_none_of_its_members` and `a_process_that_starts_on_a_mount_which_hangs_says_so_and_goes_on_once_it_answers`.
+
+**Cost.** One more thread in each process, which wakes once a second.
