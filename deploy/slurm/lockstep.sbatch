@@ -64,10 +64,10 @@ requeue_without_node() {
 
 # Slurm runs no script for a batch job that is cancelled while it waits after a requeue, so its job is cancelled here.
 cancel_abandoned_jobs() {
-    local batch_jobs id
-    batch_jobs=$(squeue --all --noheader --format=slurm-%A) || return
-    for id in $(lockstep status --store "$store" | awk '$1 ~ /^slurm-[0-9]+$/ && !/ s +(done|failed|cancelled)/ { print $1 }'); do
-        grep -qxF "$id" <<<"$batch_jobs" || [[ $id == "$job" ]] || lockstep cancel "$id" --store "$store"
+    local status batch_jobs id
+    status=$(lockstep status --store "$store") && batch_jobs=$(squeue --all --noheader --format=slurm-%A) || return
+    for id in $(awk '$1 ~ /^slurm-[0-9]+$/ && !/ s +(done|failed|cancelled)/ { print $1 }' <<<"$status"); do
+        grep -qxF "$id" <<<"$batch_jobs" || [[ $id == "$job" ]] || lockstep cancel "$id" --store "$store" || return
     done
 }
 
@@ -105,7 +105,10 @@ if ((${#nodes[@]} > 1)); then
     keep_running watcher --exclude="$SLURMD_NODENAME" --output=/dev/null --error=/dev/null \
         bash -c "$(declare -f watch_script requeue_without_node); watch_script $SLURMD_NODENAME" &
 fi
-cancel_abandoned_jobs
+# A coordinator may start later than `lockstep status` waits for one.
+until cancel_abandoned_jobs || ((SECONDS > 90)); do
+    sleep 1
+done
 for entry in "${nodes[@]}"; do
     read -r node address <<<"$entry"
     keep_running worker --nodelist="$node" bash -c "$(declare -f worker); worker \"\$@\"" worker \

@@ -1,6 +1,7 @@
 """deploy/slurm/lockstep.sbatch, on a real Slurm."""
 
 import os
+import shutil
 import signal
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +22,13 @@ SAVED = ("--checkpoint-every", CHECKPOINT_SUPERSTEPS)
 
 @pytest.fixture(scope="module")
 def slurm(tmp_path_factory):
+    with slurm_cluster.running(tmp_path_factory.mktemp("slurm")) as slurm:
+        yield slurm
+
+
+@pytest.fixture
+def own_slurm(tmp_path_factory):
+    """For a test that makes a node miss Slurm's calls. Slurm may then give it no work for 100 s."""
     with slurm_cluster.running(tmp_path_factory.mktemp("slurm")) as slurm:
         yield slurm
 
@@ -70,8 +78,10 @@ class Batch:
 
     def end(self):
         """Slurm's state and exit code for the batch job, once nothing of it is left."""
-        eventually("the batch job ends", lambda: not self.slurm("squeue", "-h", "-j", self.id))
-        print(self.log.read_text())
+        try:
+            eventually("the batch job ends", lambda: not self.slurm("squeue", "-h", "-j", self.id))
+        finally:
+            print(self.slurm("squeue"), self.log.read_text())
         eventually("no process is left", lambda: not self.processes(), patience_seconds=5)
         fields = dict(it.partition("=")[::2] for it in self.slurm("scontrol", "show", "job", self.id).split())
         return fields["JobState"], int(fields["ExitCode"].split(":")[0])
@@ -124,7 +134,8 @@ def test_a_requeued_batch_job_resumes_from_its_checkpoint(slurm, tmp_path):
     assert "Restarts=1" in slurm("scontrol", "show", "job", batch.id)
 
 
-def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(slurm, tmp_path):
+def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(own_slurm, tmp_path):
+    slurm = own_slurm
     batch = Batch(slurm, tmp_path, *LONG_JOB, *SAVED, allocation=("--nodes=3", "--mem=1000"))
     batch.await_checkpoint()
     # Its step daemons are stopped, so that Slurm learns nothing from that node, as after a power cut.
@@ -132,7 +143,8 @@ def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(slurm,
     daemons = step_daemons_of(on_node)
     send(signal.SIGSTOP, [*daemons, *on_node])
     try:
-        send(signal.SIGKILL, on_node)
+        # Once a group's leader is dead the kernel wakes the rest, and an srun that wakes cancels its step.
+        send(signal.SIGKILL, [-group for group in groups_of(on_node)])
         slurm("scontrol", "update", "NodeName=n1", "State=DOWN", "Reason=test")
         eventually("it is requeued", lambda: "Restarts=1" in slurm("scontrol", "show", "job", batch.id))
         send(signal.SIGKILL, daemons)
@@ -152,19 +164,47 @@ def step_daemons_of(pids):
     return found
 
 
+def groups_of(pids):
+    found = set()
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            found.add(os.getpgid(pid))
+    return found
+
+
 def send(number, pids):
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, number)
 
 
-def test_the_next_batch_job_cancels_a_job_whose_batch_job_was_cancelled_while_it_waited(slurm, tmp_path):
+def delay_coordinators(folder):
+    """Gives a folder with a `lockstep` whose coordinators start only once a status has given up on them."""
+    real, mark, path = shutil.which("lockstep"), folder / "gave-up", folder / "bin/lockstep"
+    path.parent.mkdir()
+    path.write_text(
+        "#!/bin/sh\n"
+        f'[ "$1" != coordinator ] || until [ -e {mark} ]; do sleep 0.1; done\n'
+        f'[ "$1" = status ] || exec {real} "$@"\n'
+        f'{real} "$@" || {{ touch {mark}; exit 1; }}\n'
+    )
+    path.chmod(0o755)
+    return path.parent
+
+
+@pytest.mark.parametrize("coordinators_are_late", [False, True])
+def test_the_next_batch_job_cancels_a_job_whose_batch_job_was_cancelled_while_it_waited(
+    slurm, tmp_path, coordinators_are_late
+):
     abandoned = Batch(slurm, tmp_path, *ENDLESS_JOB)
     abandoned.await_checkpoint()
     slurm("scontrol", "requeuehold", abandoned.id)
     eventually("it waits", lambda: slurm("squeue", "-h", "-j", abandoned.id, "-o", "%T").strip() == "PENDING")
     slurm("scancel", abandoned.id)
-    assert Batch(slurm, tmp_path, "wcc", *GRAPH).end() == ("COMPLETED", 0)
+    options = ["--cpus-per-task=1", "--mem=1000"]
+    if coordinators_are_late:
+        options.append(f"--export=ALL,PATH={delay_coordinators(tmp_path)}:{os.environ['PATH']}")
+    assert Batch(slurm, tmp_path, "wcc", *GRAPH, allocation=options).end() == ("COMPLETED", 0)
     assert abandoned.last_status()["state"] == "cancelled"
 
 
