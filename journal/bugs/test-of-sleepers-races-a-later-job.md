@@ -6,7 +6,7 @@
 
 **Cause.** The test moved both jobs on until the sleepers had logged that they cannot write, which took them three to four seconds. The later job's 1,000 supersteps could take less. The sleepers also had to reach their end before their workers held them for want of a leader.
 
-**Fix.** The later job stops at about superstep 750 until the sleepers have tried, and their executors wake before their workers. The assertions are unchanged.
+**Fix.** The later job stands still, and only the links between the sleepers are let through until they have tried. Stopping it once a status showed superstep 750 only made the failure rarer, since a status can be late. The sleepers' executors wake before their workers. The assertions are unchanged.
 
 **Test.** The same test.
 

@@ -115,16 +115,20 @@ fn a_worker_may_be_lost_at_any_stage_of_finding_communities() {
 
 #[test]
 fn communities_are_found_again_to_fit_a_checkpoint_and_pagerank_keeps_its_bits() {
-    side_by_side([0, usize::MAX], |lost_files| {
+    let cases = [(0, false), (usize::MAX, false), (0, true), (usize::MAX, true)];
+    side_by_side(cases, |(lost_files, loses_copies)| {
         let mut rig = start(&hashed_crawl(), 4);
         let mut job = rig.submit("job", ("pagerank --iterations 60 --damping 0.99", ""), [3, 3], OFTEN);
         let before = job.advance_past_checkpoint(10);
         delete_saved_graph(&rig, lost_files);
         rig.kill(&before.workers[1].name, Target::Both);
-        // It has copies of some of the lost partitions.
-        rig.kill(&before.workers[2].name, Target::Executor);
+        if loses_copies {
+            rig.kill(&before.workers[2].name, Target::Executor);
+        }
         assert!(before.phases.regions > 0.0 && job.await_recovery(&before).superstep >= 10);
         let report = job.finish_with_the_same_bits();
-        assert_eq!(report.phases.regions > before.phases.regions, lost_files > 0, "{report:?}");
+        // Where the lost partitions have copies, nothing is renumbered again.
+        let is_renumbered = report.phases.regions > before.phases.regions;
+        assert!(is_renumbered == (lost_files > 0) || (!loses_copies && !is_renumbered), "{report:?}");
     });
 }

@@ -10,7 +10,10 @@ use crate::support::side_by_side;
 
 /// Lets the job go on until each mishap has struck a connection from `w0` to `w1`, and the job has got past them.
 pub(super) fn advance_through(rig: &NetworkRig, job: &Job, mishaps: &[Mishap]) {
-    let replacements = || rig.logs()["w1"].matches("replaced the connection").count();
+    // If both ends dial at once, the sender can use and lose a connection that the receiver never takes.
+    let rank = job.until(|_| true).workers.iter().position(|worker| worker.name == "w1").unwrap();
+    let replacements =
+        || rig.logs()["w0"].matches(&format!("replaced the connection to member {rank} ")).count();
     let before = replacements();
     rig.network().strike_in_mid_frame("w0", "w1", mishaps);
     let struck = job.advance_until(|_| rig.network().mishaps_left() == 0);

@@ -1,7 +1,7 @@
 //! A holder is sent only what has changed since the checkpoint before, and its copy is as good as a whole one.
 
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use lockstep_protocol::{JobState, JobStatus};
@@ -11,40 +11,51 @@ use crate::support::Storage::Bucket;
 use crate::support::network_rig::{CHECKSUM, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, SSSP, Target, WCC};
 use crate::support::{graphs, side_by_side};
 
+const DEFAULT_SCHEDULE: &str = "";
 const EVERY_SUPERSTEP: &str = "--checkpoint-every 1";
+/// A copy may have begun this long before a status shows it.
+const REPORT_LAG: Duration = Duration::from_millis(100);
 
-/// Pairs each program with the default schedule of checkpoints, and with [`EVERY_SUPERSTEP`].
-fn on_each_schedule<Program: Copy>(programs: &[Program]) -> impl Iterator<Item = (Program, &'static str)> {
-    programs.iter().flat_map(|&program| [(program, ""), (program, EVERY_SUPERSTEP)])
-}
-
-/// Stops the job at its next checkpoint on the peers. The default schedule goes by the clock, so the job stands still
-/// for ever longer until one is due. It must not do so in a copy, whose cost would put the next one off.
-fn linger_past_copy(job: &Job, older: Option<u64>) -> JobStatus {
-    let mut pause = Duration::from_secs(5) * u32::from(older.is_some());
-    loop {
+/// Stops the job at its `count`th checkpoint on the peers, and gives that status.
+///
+/// The default schedule spends a twelfth of the time on checkpoints, so the job stands still for longer than twelve of
+/// them take. It must not do so in a copy, whose cost would put the next one off.
+fn linger_through_copies(job: &Job, count: usize) -> JobStatus {
+    job.step_until(usize::MAX, |status| status.superstep >= 1);
+    let began = Instant::now();
+    let mut status = job.step_until(usize::MAX, |status| status.peer_checkpoint_superstep.is_some());
+    let (mut copies, pause) = (1, 15 * (began.elapsed() + REPORT_LAG));
+    while copies < count {
         thread::sleep(pause);
-        let superstep = job.statuses.latest().map_or(0, |status| status.superstep);
-        let is_copied = |status: &JobStatus| status.peer_checkpoint_superstep > older;
-        let status = job.step_until(usize::MAX, |it| is_copied(it) || it.superstep > superstep + 3);
-        if is_copied(&status) {
-            return status;
-        }
-        pause *= 3;
+        let is_copied = |it: &JobStatus| it.peer_checkpoint_superstep > status.peer_checkpoint_superstep;
+        let next = job.step_until(usize::MAX, |it| {
+            assert_eq!(it.state, JobState::Running);
+            is_copied(it) || it.superstep > status.superstep + 3
+        });
+        copies += usize::from(is_copied(&next));
+        status = next;
     }
+    status
 }
 
 #[test]
 fn a_loss_after_many_incremental_checkpoints_resumes_from_the_last() {
-    side_by_side(on_each_schedule(&[CHECKSUM, PAGERANK, SSSP]), |(program, schedule)| {
+    lose_a_worker_after_many_copies(EVERY_SUPERSTEP);
+}
+
+#[test]
+fn on_the_default_schedule_a_loss_resumes_from_the_last_incremental_checkpoint() {
+    lose_a_worker_after_many_copies(DEFAULT_SCHEDULE);
+}
+
+fn lose_a_worker_after_many_copies(schedule: &str) {
+    side_by_side([CHECKSUM, PAGERANK, SSSP], |program| {
         let mut rig = NetworkRig::start(Bucket, 3);
         block_saving(&rig);
         let mut job = rig.submit("job", program, [2, 3], schedule);
         let copied = match schedule {
             EVERY_SUPERSTEP => advance_past_copy(&job, 20),
-            _ => {
-                (0..4).fold(None, |older, _| linger_past_copy(&job, older).peer_checkpoint_superstep).unwrap()
-            }
+            _ => linger_through_copies(&job, 4).peer_checkpoint_superstep.unwrap(),
         };
         rig.kill("w1", Target::Both);
         let (_, resumed) = finish(&mut job);
@@ -54,22 +65,28 @@ fn a_loss_after_many_incremental_checkpoints_resumes_from_the_last() {
 
 #[test]
 fn paths_and_components_that_may_settle_resume_from_an_incremental_checkpoint() {
-    side_by_side(on_each_schedule(&[("sssp --source 0", ""), WCC]), |(program, schedule)| {
+    lose_a_worker_of_a_short_job(EVERY_SUPERSTEP);
+}
+
+#[test]
+fn on_the_default_schedule_paths_and_components_resume_from_an_incremental_checkpoint() {
+    lose_a_worker_of_a_short_job(DEFAULT_SCHEDULE);
+}
+
+fn lose_a_worker_of_a_short_job(schedule: &str) {
+    side_by_side([("sssp --source 0", ""), WCC], |program| {
         let mut rig = NetworkRig::with_timeout(Bucket, 3, FAILURE_TIMEOUT);
         // Most edges stay within their partitions, and one path crosses between them at almost every step.
         let path = graphs::chain(300).renamed(|place| place * 3371 % 9001);
         rig.put_edges(graphs::self_loops(9001).and(path).tsv());
         block_saving(&rig);
         let mut job = rig.submit("job", program, [2, 3], schedule);
-        let past = |older: Option<u64>| {
-            let status = match schedule {
-                EVERY_SUPERSTEP => job.advance_by(1024, |status| status.peer_checkpoint_superstep > older),
-                _ => linger_past_copy(&job, older),
-            };
-            assert_eq!(status.state, JobState::Running);
-            status.peer_checkpoint_superstep
+        let status = match schedule {
+            EVERY_SUPERSTEP => job.advance_by(1024, |status| status.peer_checkpoint_superstep > Some(3)),
+            _ => linger_through_copies(&job, 3),
         };
-        let copied = if schedule == EVERY_SUPERSTEP { past(Some(3)) } else { past(past(None)) };
+        assert_eq!(status.state, JobState::Running);
+        let copied = status.peer_checkpoint_superstep;
         rig.kill("w1", Target::Both);
         let (report, resumed) = finish(&mut job);
         assert!(Some(resumed[0]) >= copied && resumed[0] < report.superstep, "{resumed:?}, not {copied:?}");

@@ -84,12 +84,11 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
             assert!(job.finish().attempt > Attempt(1));
             let beside_output = rig.place.store(".out.lockstep");
             assert_eq!(beside_output.list("").unwrap(), []);
-            let await_their_parts = |meanwhile: &dyn Fn()| {
+            let await_their_parts = || {
                 for sleeper in &sleepers {
                     assert!(rig.signal(&sleeper.name, Target::Executor, Signal::CONT));
                 }
                 eventually(|| {
-                    meanwhile();
                     let has_tried = |name: &str| rig.logs()[name].contains("/.out.lockstep/staging-");
                     let all_have = sleepers.iter().all(|sleeper| has_tried(&sleeper.name));
                     all_have.then_some(()).ok_or("the sleepers have not tried to write".into())
@@ -99,19 +98,15 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
                 assert!(!staged.iter().any(|it| it.path.contains("/part-")), "{staged:?}");
             };
             if !is_reused {
-                await_their_parts(&|| ());
+                await_their_parts();
                 job.output.assert_sound();
                 return;
             }
             job.empty_output();
             let mut later = rig.submit("later", ("pagerank --iterations 1000", ""), [2, 2], "");
             later.advance_until(|status| status.state == JobState::Running);
-            // The ticks move both jobs, and the sleepers say only after some seconds that they cannot write.
-            await_their_parts(&|| {
-                if later.statuses.latest().is_some_and(|status| status.superstep < 750) {
-                    rig.network().tick(usize::MAX);
-                }
-            });
+            rig.network().open_gate_among(&[&sleepers[0].name, &sleepers[1].name]);
+            await_their_parts();
             assert!(later.output.now().is_empty());
             later.finish();
         },

@@ -6,7 +6,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lockstep_protocol::{JobState, JobStatus};
+use lockstep_protocol::JobState;
 
 use super::admission::least_memory;
 use crate::support::storage_rig::*;
@@ -229,14 +229,17 @@ fn short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_c
         ["w0", "w1", "spare"].iter().for_each(|name| rig.add_worker(name, &options));
         rig.cluster.await_workers(3);
         let job = rig.submit("--workers 2 --checkpoint-every 2");
-        // An upload can overtake the copy of its checkpoint, and a loss just then rightly goes back to the store's.
-        let is_copied = |status: &JobStatus| status.peer_checkpoint_superstep >= status.checkpoint_superstep;
-        let before =
-            job.statuses.until(|it| it.checkpoint_superstep >= Some(4) && (is_full || is_copied(it)));
+        let mut before = job.statuses.until(|it| it.checkpoint_superstep >= Some(4));
+        if !is_full {
+            // An upload can overtake the copy of its checkpoint, and a loss just then rightly goes back to the store's.
+            let [_, stored] = rig.freeze_checkpoints(&job);
+            before = job.statuses.until(|it| it.peer_checkpoint_superstep >= Some(stored));
+            rig.worker_tap.hold_reads_too(CHECKPOINTS);
+        }
         assert_eq!(before.peer_checkpoint_superstep.is_none(), is_full, "{before:?}");
-        rig.worker_tap.hold_reads(if is_full { "/nothing/" } else { CHECKPOINTS });
         rig.kill_worker(&before.workers[0].name);
         assert!(job.until_running_after(&before).superstep >= 4);
+        rig.worker_tap.hold_reads(if is_full { "/nothing/" } else { CHECKPOINTS });
         assert_eq!(rig.finish(&job).attempt.0, 2);
     });
 }

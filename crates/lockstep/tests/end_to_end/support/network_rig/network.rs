@@ -74,6 +74,8 @@ struct State {
     /// the sender could learn in time what has arrived, and have nothing to repeat.
     awaits_repetition: Option<Route>,
     gate_is_open: bool,
+    /// The links between these workers pass the gate even while it is shut.
+    ungated: Vec<String>,
     ticks: u64,
     tick_bytes: usize,
     members: BTreeMap<(JobKey, Attempt, Rank), String>,
@@ -178,6 +180,11 @@ impl Network {
 
     pub fn set_gate_open(&self, is_open: bool) {
         self.change(|state| state.gate_is_open = is_open);
+    }
+
+    /// Lets the job of these workers run on, while any other stands still.
+    pub fn open_gate_among(&self, names: &[&str]) {
+        self.change(|state| state.ungated = names.iter().map(|&name| name.into()).collect());
     }
 
     /// Ends the network's threads.
@@ -298,7 +305,8 @@ impl Network {
             }
             let mut waiting = &buffer[..bytes];
             while !waiting.is_empty() {
-                let allowed = if gated && !is_handshake { self.await_gate(&mut used_tick) } else { bytes };
+                let allowed =
+                    if gated && !is_handshake { self.await_gate(route, &mut used_tick) } else { bytes };
                 let allowed = allowed.min(self.await_throttle(route));
                 self.await_passage(route, to);
                 to.write_all(waiting.split_off(..allowed.min(waiting.len())).unwrap())?;
@@ -372,12 +380,14 @@ impl Network {
     }
 
     /// Gives how many bytes may pass.
-    fn await_gate(&self, used_tick: &mut u64) -> usize {
+    fn await_gate(&self, (from, to): &Route, used_tick: &mut u64) -> usize {
         let (mut state, deadline) = (self.state.lock(), Instant::now() + TRICKLE_INTERVAL);
-        let is_shut = |state: &mut State| !state.gate_is_open && state.ticks == *used_tick;
+        let is_open =
+            |state: &State| state.gate_is_open || [from, to].iter().all(|it| state.ungated.contains(it));
+        let is_shut = |state: &mut State| !is_open(state) && state.ticks == *used_tick;
         self.changed.wait_while_until(&mut state, is_shut, deadline);
         match std::mem::replace(used_tick, state.ticks) {
-            _ if state.gate_is_open => usize::MAX,
+            _ if is_open(&state) => usize::MAX,
             used if used == state.ticks => 1,
             _ => state.tick_bytes,
         }

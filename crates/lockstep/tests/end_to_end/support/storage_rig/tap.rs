@@ -69,6 +69,11 @@ impl Tap {
         self.hold("hold-writes", &["PUT", "POST"], fragment);
     }
 
+    /// Of a folder. It adds to the other holds.
+    pub fn hold_reads_too(&self, fragment: &str) {
+        self.add_rule(&format!("hold-reads {fragment}"));
+    }
+
     fn hold(&self, fault: &str, methods: &'static [&str], fragment: &str) {
         let Some(proxy) = &self.proxy else {
             return self.set_rules(&format!("{fault} {fragment}\n{}", self.rules_but_holds()));
