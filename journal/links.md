@@ -92,7 +92,7 @@ rounds, so it polls them every millisecond. On a machine that was busy with othe
   sockets. It is now measured up to the last poll.
 - **A member that read slowly fell silent on all its links.** A read went on until the socket was empty, and the thread that sends pings waited for that link's lock.
   That thread now passes over a link that is in use, and a long read sends what falls due. We found this while tracing
-  `a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed`, but it is not the whole cause, and that test **still fails on an overloaded host**.
+  `a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed`, but it is not the whole cause, and that test still failed on an overloaded host until [a later fix](bugs/tests-of-relays-starve.md).
   With about 20 copies on two cores it failed in 7 of 56 runs before the change and in 3 of 53 after it, which is too few to show a gain. In the failures that we traced, the accused member
   had sent nothing for the whole timeout of one second. Its threads were waiting for a core, or were blocked in the kernel, most likely on the address space that
   all members of these tests share. The test then hangs, because a member that gives up keeps its links alive.

@@ -1,13 +1,13 @@
-# Two tests of relays failed on an overloaded host
+# A member that only waited for a core was accused of silence
 
-**Harm:** test. **Status:** open.
+**Harm:** broken promise. **Status:** fixed.
 
-**How it showed.** With 24 copies and 8 busy loops on two cores, `a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it` failed once in 72 runs, and `a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed` failed 11 times. With 12 copies and 4 loops neither failed in 36.
+**How it showed.** With 24 copies and 8 busy loops on two cores, `a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it` failed once in 72 runs, and `a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed` failed 11 times.
 
-**Cause.** In the first, one member left after three seconds, before the others' clocks had reached their timeout, and was then rightly named. In the second, the accused member had sent nothing for the whole timeout of one second, as [the journal of links](../links.md) describes.
+**Cause.** In the first, one member left after three seconds, before the others' clocks had reached their timeout, and was then rightly named. In the second, the kernel's figures showed that the accused member's threads had waited for a core for 1 to 3 s, often with a link's lock held. The accuser's clock stands still while the accuser does not run, which was meant to even that out. But the scheduler runs a thread that mostly sleeps far sooner than a busy one, so the clock of a member that only waited for its peer hardly stood still at all.
 
-**Fix.** The member of the first test now stays until the others have returned. The second is unchanged. A thread that waits for a core while it holds a link keeps that link silent, and pings that take no such lock have not been tried.
+**Fix.** The member of the first test stays until the others have returned. A member now gives a link up only after it has used 0.1 s of processor time itself and still heard nothing. It cannot get that much before the other threads on its cores have had their turns. Using it on one core only made the failure rarer, because one of the two cores had up to nine times as many threads waiting as the other. So it takes a part on each core that it may use.
 
-**Test.** The same tests. The failure of the second cannot be brought about on demand, so no test is marked as expected to fail.
+**Test.** `a_member_that_waits_for_a_core_while_it_holds_a_link_is_not_accused_of_silence` and `a_link_whose_making_waits_for_a_core_is_not_given_up`.
 
-**Cost.** None.
+**Cost.** A link that has really failed is given up 0.1 s later, and later still on overloaded cores.

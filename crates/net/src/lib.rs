@@ -9,6 +9,7 @@
 
 mod barrier;
 mod connect;
+mod fair_share;
 mod frame;
 mod interrupt;
 mod link;

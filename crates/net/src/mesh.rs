@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::{Attempt, Call, CoordinatorId, JobKey, LinkUse, Rank, Wait};
 use lockstep_security::{Identity, Stream};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::round::{Receive, RelayingReceive};
 use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
-use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect};
+use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect, fair_share};
 
 const MOST_BUFFER_BYTES: u64 = 32 << 20;
 
@@ -143,7 +143,13 @@ impl Mesh {
         while let Some(missing) = shared.unlinked().next() {
             shared.interrupt.check()?;
             if idle_ticks > TICKS_TO_LINK {
-                return Err(Error::Unreachable(missing));
+                let unlinked = shared.unlinked().count();
+                let is_stuck = || shared.is_wanted() && shared.unlinked().count() == unlinked;
+                if MutexGuard::unlocked(&mut changing, || fair_share::outlasts(is_stuck)) {
+                    return Err(Error::Unreachable(missing));
+                }
+                idle_ticks = 0;
+                continue;
             }
             let timed_out = shared.changed.wait_for(&mut changing, shared.tick()).timed_out();
             idle_ticks = if timed_out { idle_ticks + 1 } else { 0 };

@@ -16,7 +16,7 @@ use crate::frame::{Frame, HEADER_BYTES, Path};
 use crate::mesh::{Neighbour, Shared};
 use crate::round::Receive;
 use crate::transport::Summary;
-use crate::{Arrival, Barrier, Cost, Error, Header, Leg};
+use crate::{Arrival, Barrier, Cost, Error, Header, Leg, fair_share};
 
 /// Less than this waits on its link for more, or for the end of the leg, to share a system call.
 const FLUSH_BYTES: u64 = 32 << 10;
@@ -208,13 +208,25 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             // All links are read all along, but only those of the leg that is ending owe anything yet.
             let is_due = is_read && reader.leg == Some(neighbour.leg);
             neighbour.is_awaited.store(is_due || has_backlog, Ordering::Relaxed);
-            let is_lost = link.is_unreachable.load(Ordering::Relaxed)
-                || (link.is_broken.load(Ordering::Relaxed) && !self.mesh.options.replaces_connections);
-            if is_lost && (is_read || has_backlog) {
+            if (is_read || has_backlog) && self.is_lost(index) {
                 return Err(Error::Unreachable(neighbour.rank));
             }
         }
         Ok(())
+    }
+
+    fn is_lost(&self, index: usize) -> bool {
+        let link = self.mesh.summary(index);
+        if link.is_broken.load(Ordering::Relaxed) && !self.mesh.options.replaces_connections {
+            return true;
+        }
+        let is_unreachable = || link.is_unreachable.load(Ordering::Relaxed);
+        if !is_unreachable() || !fair_share::outlasts(|| self.mesh.is_wanted() && is_unreachable()) {
+            return false;
+        }
+        // The background thread may not have read what has come meanwhile.
+        self.mesh.transport.poll_now();
+        is_unreachable()
     }
 
     /// Delivers all the frames that have arrived and can be used now. Returns whether there were any.

@@ -1,3 +1,4 @@
+mod overload;
 mod replacement;
 
 use std::net::TcpListener;

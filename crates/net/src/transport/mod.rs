@@ -246,6 +246,12 @@ impl Transport {
         self.poll_with(&mut poller, timeout).0
     }
 
+    /// Reads all that has arrived by now, after any other thread that polls.
+    pub fn poll_now(&self) {
+        let mut poller = self.poller.lock();
+        poller.has_news |= self.poll_with(&mut poller, Duration::ZERO).1;
+    }
+
     pub fn poll_unless_polled(&self) {
         if let Some(mut poller) = self.poller.try_lock() {
             poller.has_news |= self.poll_with(&mut poller, Duration::ZERO).1;
