@@ -8,7 +8,7 @@ evidence about the first.
 
 **Cause.** The format and the first line were judged by what one read had brought, and no later comment was looked at.
 
-**Fix.** The start is read on, up to 8 MiB, while it shows only comments or keeps to the rules of METIS. At least 6 KiB are seen from the first line
+**Fix.** The start is read on, up to 2 MiB, while it shows only comments or keeps to the rules of METIS. At least 6 KiB are seen from the first line
 on, wherever that is. A comment anywhere that marks another format, or a later one that reorders the columns, is an error.
 
 **Test.** `a_format_is_judged_by_what_follows_comments_of_any_length`, `a_metis_graph_whose_start_shows_no_edge_from_both_ends_is_refused`,

@@ -12,4 +12,5 @@ there.
 
 **Test.** `test_what_is_sometimes_an_int_and_sometimes_a_float_is_each_in_its_turn`.
 
-**Cost.** An operator tests the kind, unless its other operand is surely a float.
+**Cost.** An operator tests the kind, unless its other operand is surely a float. The example of PageRank computed for 0.7 to 0.8 s
+instead of 0.5 to 0.6 s in three runs each, on a host too busy to tell whether that is the cause.

@@ -41,18 +41,16 @@ fn edges_listed_at_both_ends(top: &[u8], is_whole: bool) -> Option<usize> {
     }
     // The format's three digits say whether there are vertex sizes, vertex weights and edge weights.
     let leading = (format / 100).checked_add(format / 10 % 10 * vertex_weights)? as usize;
-    let (mut listed, mut last) = (BTreeSet::new(), 0);
+    let (last, mut in_sight) = (lines.clone().count() as u64, BTreeSet::new());
     for (vertex, numbers) in (1..).zip(lines) {
         for &neighbour in numbers?.iter().skip(leading).step_by(1 + format as usize % 10) {
-            if neighbour == vertex || !(1..=vertices).contains(&neighbour) || vertex > vertices {
+            let most = if is_whole { vertices.min(last) } else { vertices };
+            if neighbour == vertex || !(1..=most).contains(&neighbour) || vertex > vertices {
                 return None;
             }
-            listed.insert((vertex, neighbour));
+            in_sight.extend((neighbour <= last).then_some((vertex as u32, neighbour as u32)));
         }
-        last = vertex;
     }
-    let mut in_sight = listed.iter().filter(|&&(_, neighbour)| neighbour <= last);
-    let ends = in_sight.clone().count();
-    let is_symmetric = in_sight.all(|&(vertex, neighbour)| listed.contains(&(neighbour, vertex)));
-    (is_symmetric && (!is_whole || ends as u64 / 2 == edges && ends == listed.len())).then_some(ends / 2)
+    let is_symmetric = in_sight.iter().all(|&(vertex, neighbour)| in_sight.contains(&(neighbour, vertex)));
+    (is_symmetric && (!is_whole || in_sight.len() as u64 / 2 == edges)).then_some(in_sight.len() / 2)
 }

@@ -13,14 +13,15 @@ use flate2::bufread::MultiGzDecoder;
 use lockstep_protocol::{Ids, InputSpec};
 
 use crate::file::encoding::Encoding;
+use crate::file::room::UNASKED_BYTES;
 use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile};
 use crate::reader::batch::Content;
 use crate::text::BYTE_ORDER_MARK;
 use crate::text::declared::{Declared, dimacs, matrix_market};
 use crate::{Error, Result};
 
-/// Every reader of a file judges it anew, so the search for a verdict must end somewhere.
-const MOST_JUDGED_BYTES: u64 = 8 << 20;
+/// Every reader of a file judges it anew, and holds this much twice, as it is stored and decoded.
+const MOST_JUDGED_BYTES: u64 = UNASKED_BYTES / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Format {
@@ -96,7 +97,7 @@ pub(crate) fn marked_by(comment: &[u8], is_undirected: bool) -> Option<&'static 
 
 /// Gives as much of a file's start as it takes to judge it, and whether that is all of the file.
 fn telling_top(file: &InputFile, encoding: Encoding, first_bytes: &mut Vec<u8>) -> Result<(Vec<u8>, bool)> {
-    let mut bytes = GLANCE_BYTES;
+    let (mut bytes, kept_bytes) = (GLANCE_BYTES, first_bytes.len().max(2 * FOLDER_READ_BYTES as usize));
     loop {
         let top = decoded_top(file, encoding, first_bytes, bytes)?;
         let text = top.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&top);
@@ -105,6 +106,8 @@ fn telling_top(file: &InputFile, encoding: Encoding, first_bytes: &mut Vec<u8>) 
             || bytes >= MOST_JUDGED_BYTES
             || !(is_nearly_all_comments(text) || metis::is_in_doubt(text))
         {
+            first_bytes.truncate(kept_bytes);
+            first_bytes.shrink_to(kept_bytes);
             return Ok((top, is_whole));
         }
         bytes *= 4;
