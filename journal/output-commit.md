@@ -38,8 +38,7 @@ the job, the folder is emptied and given to a later job, and the sleeper's opera
 
 **Limits.**
 
-- A staged part that is lost after the commit fails the job and leaves the other parts, without `_SUCCESS`.
-  They are not deleted, because a delete in the output folder is just what a sleeper must not be able to do.
+- A part that was lost after the commit used to fail the job. [It is now written again](bugs/part-lost-after-the-commit-fails-the-job.md).
 - A committed job whose output store refuses it stays `paused` until that is mended.
 - A sleeper can leave a stale claim or a staged file *beside* the folder. The next job breaks the claim; the
   file stays.

@@ -10,7 +10,7 @@ output had since been deleted. The job computed everything again and then stayed
 
 **Fix.** The job's start records the inode and the time of birth of the folder above the output. If that folder is still there, the output
 is free and the log has the job as active, the coordinator claims the output again. If it is taken, the job fails. A folder above the output
-that has itself been deleted cannot be told from a vanished mount, so there the job still waits, and says which folder to make.
+that has itself been deleted [is told from a vanished mount](deleted-parent-folder-pauses-the-job.md) by those above it.
 
 **Test.** `a_job_whose_claim_and_staging_are_gone_claims_its_output_again` and
 `an_output_is_not_claimed_again_in_the_empty_folder_that_a_mount_has_left`.

@@ -15,7 +15,7 @@ same holds for `prepare`. The simulator now loses and cuts staged parts. Damage 
 was [another bug](altered-part-is-published.md).
 
 **Test.** `a_staged_part_that_is_cut_short_or_deleted_with_its_folder_is_written_again`,
-`a_file_of_a_prepared_graph_that_is_cut_short_is_written_again`, `a_part_that_is_missing_or_short_before_the_commit_is_written_again`,
+`a_file_of_a_prepared_graph_that_is_cut_short_or_altered_is_written_again`, `a_part_that_is_missing_or_short_before_the_commit_is_written_again`,
 `a_worker_whose_parts_keep_getting_lost_is_left_out`,
 `parts_that_do_not_hold_every_partition_once_and_a_row_for_every_vertex_are_never_committed` and
 `a_part_that_is_cut_short_after_the_commit_leaves_no_marker`.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,6 +20,8 @@ from .storage import Scratch, locate
 if TYPE_CHECKING:
     import pandas
     import polars
+
+REQUESTS_AT_ONCE = 32
 
 Stamp = tuple[int, int]
 """A file's size, and when it was written."""
@@ -41,6 +44,8 @@ class Result:
         self._scratch = scratch
         self._stamps: dict[str, Stamp] = {}
         """Of the job's files, by name, from the first time that this process saw them."""
+        self._tags: dict[str, bytes | None] = {}
+        """In a bucket, whose times may be whole seconds, the ETag of each part."""
         # An output may lie where only the workers can reach it.
         with suppress(Error, OSError, pa.ArrowException):
             self._check_folder(*locate(url))
@@ -58,6 +63,7 @@ class Result:
                 with pq.ParquetFile(part, filesystem=files) as file:
                     # The caller may take long over a batch, and need not ask for the last.
                     self._check(info := files.get_file_info(part), info.base_name)
+                    self._check_tags(files, [part])
                     rows += file.metadata.num_rows
                     yield from file.iter_batches()
         self._check_count(rows)
@@ -141,6 +147,19 @@ class Result:
             self._stamps = {name: (found[name].size, found[name].mtime_ns) for name in ("_SUCCESS", *parts)}
         for name in self._stamps:
             self._check(found.get(name), name)
+        self._check_tags(files, [f"{path}/{name}" for name in self._stamps if name != "_SUCCESS"])
+
+    def _check_tags(self, files: fs.FileSystem, parts: list[str]) -> None:
+        def tag_of(part: str) -> bytes | None:
+            with files.open_input_file(part) as file:
+                return next((tag for key, tag in file.metadata().items() if key.lower() == "etag"), None)
+
+        if files.type_name == "local":
+            return
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+            for part, tag in zip(parts, pool.map(tag_of, parts), strict=True):
+                if self._tags.setdefault(Path(part).name, tag) != tag:
+                    raise self._replaced(Path(part).name)
 
     def _check(self, file: fs.FileInfo | None, name: str) -> None:
         size, written_ns = self._stamps[name]
@@ -151,9 +170,12 @@ class Result:
             and file.mtime_ns in (written_ns, written_ns - written_ns % 10**9)
         )
         if not is_same:
-            raise UsageError(
-                f"{name} of the result at {self.url} was removed or replaced after its job; run the job again"
-            )
+            raise self._replaced(name)
+
+    def _replaced(self, name: str) -> UsageError:
+        return UsageError(
+            f"{name} of the result at {self.url} was removed or replaced after its job; run the job again"
+        )
 
     def _check_count(self, rows: int) -> None:
         if rows != len(self):

@@ -70,7 +70,7 @@ pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
 
 /// Leaves out what readers and other tools put beside an output, unless its name could be that of a part or of a
 /// prepared graph's file. They may do so as soon as `_SUCCESS` appears, which is before the job is done.
-async fn output_files(io: &Io, output: &Output) -> Result<Vec<Object>, Error> {
+pub(crate) async fn output_files(io: &Io, output: &Output) -> Result<Vec<Object>, Error> {
     let mut files = output.files(io).await?;
     files.retain(|file| {
         let name = &file.path;

@@ -72,7 +72,7 @@ pub fn write(
 }
 
 /// On a disk it reads the part back, so that the version is certainly that of what was written.
-fn seal(staging: &Store, path: &str, checksum: u64) -> lockstep_store::Result<Option<Seal>> {
+pub fn seal(staging: &Store, path: &str, checksum: u64) -> lockstep_store::Result<Option<Seal>> {
     if outputs::is_upload_record(path) {
         return Ok(None);
     }

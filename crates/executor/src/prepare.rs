@@ -117,7 +117,7 @@ impl Preparer {
         parallel_map_on(writers, runs(&own, bytes, writers), |(), run| {
             self.stage(assignment, |draft| {
                 let file = draft.write_partitions(run).map_err(failure::of_store)?;
-                Ok((draft.part_of(&file), file))
+                Ok((self.seal(draft.part_of(&file))?, file))
             })
         })
     }
@@ -135,7 +135,10 @@ impl Preparer {
                         })?;
                     }
                     let files = copier.finish().map_err(failure::of_store)?;
-                    Ok(Vec::from_iter(files.into_iter().map(|file| (draft.part_of(&file), file))))
+                    files
+                        .into_iter()
+                        .map(|file| Ok((self.seal(draft.part_of(&file))?, file)))
+                        .collect::<Result<Vec<_>>>()
                 })
             })?;
         Ok(by_run.concat())
@@ -165,7 +168,15 @@ impl Preparer {
             let survey_part = draft.part_of(&survey);
             let files = files.iter().cloned().chain([survey]).collect();
             let manifest = draft.write_manifest(graph, ids, has_mirrored_entries, files);
-            Ok([survey_part, manifest.map_err(failure::of_store)?])
+            Ok([self.seal(survey_part)?, self.seal(manifest.map_err(failure::of_store)?)?])
+        })
+    }
+
+    fn seal(&self, part: Part) -> Result<Part> {
+        let checksum = part.seal.as_ref().expect("a draft gives each file's checksum").checksum;
+        Ok(Part {
+            seal: output::seal(&self.staging, &part.path, checksum).map_err(failure::of_store)?,
+            ..part
         })
     }
 

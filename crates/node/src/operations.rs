@@ -99,6 +99,9 @@ impl Operations {
                 outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
             }
             Operation::IdentifyFolder(url) => outputs::identify(&self.store(&url)?).map(Answer::Identity),
+            Operation::ProbeFolder { url, identity } => {
+                outputs::is_out_of_sight(&self.store(&url)?, &identity).map(Answer::Gone)
+            }
             Operation::MakeStaging { url, output_url } => {
                 outputs::make_staging(&self.store(&url)?, &output_url).map(|()| Answer::Done)
             }
@@ -119,6 +122,9 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::Put(content) => store.put(path, content)?,
         StoreCall::Create(content) => store.create(path, content)?,
         StoreCall::Publish { to } => store.publish(path, &to)?,
+        StoreCall::Unpublish { eraser } => store.unpublish(&eraser, path)?,
+        StoreCall::PutLabelled(label) => store.put_labelled(path, &label)?,
+        StoreCall::Label => return store.label(path).map(Answer::Bytes),
         StoreCall::ListUploads => return store.list_uploads(path).map(Answer::Uploads),
         StoreCall::AbortUpload { id } => store.abort_upload(path, &id)?,
         StoreCall::Delete => store.delete(path)?,

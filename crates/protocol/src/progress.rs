@@ -79,7 +79,7 @@ pub struct Part {
     pub path: String,
     /// Its size once it is published.
     pub bytes: u64,
-    /// The record of an upload has none, and nor has a file that carries checksums of its own.
+    /// The record of an upload has none.
     pub seal: Option<Seal>,
 }
 

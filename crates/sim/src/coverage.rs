@@ -22,7 +22,7 @@ sightings! {
     WorkerCutOffForGood, WorkerCutFromStoresForGood, LinksCutForGood, LeaderCutOffForGood,
     StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, StoreRestored, WorkerRefused,
     WriteSucceededWithError, WriteLandedLate,
-    SavedFileDamaged, StagedPartSpoilt, ScratchFull, InputChanged, FaultsPassed,
+    SavedFileDamaged, StagedPartSpoilt, CommittedPartSpoilt, ScratchFull, InputChanged, FaultsPassed,
     // Faults that aim at copies and moves.
     MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice, WorkerStartedLate,
     // Links.
@@ -45,7 +45,7 @@ sightings! {
     MemberStopped, Moved, MovedToJoiner, MovedFromLeaver, MovedForSpeed, ResumedAfterMove, MoveFailed,
     // Other answers and ends.
     SubmitRetried, QueueFull, OutputRefused, Stopping, Cancelled, CancelCameTooLate, LostRaceForOutput,
-    LostRaceToPublish, UploadRecordRead, UploadWasSpent, OrphanAborted,
+    LostRaceToPublish, UploadRecordRead, UploadWasSpent, OrphanAborted, Retracting, PartErased, Retracted,
     FailedOnChangedInput, FailedForMemory, FailedForWorkers, FailedOnBreakdowns,
 }
 

@@ -45,6 +45,9 @@ struct Options {
     /// Cut each coordinator off from some workers, which must leave the lead with the one that reaches most
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore"])]
     divide: bool,
+    /// Also lose or damage a file of the output after its commit
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide"])]
+    lost_parts: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -61,6 +64,7 @@ fn main() -> ExitCode {
         Options { peers: true, .. } => Scale::Peers,
         Options { silence: true, .. } => Scale::Silence,
         Options { outage: true, .. } => Scale::Outage,
+        Options { lost_parts: true, .. } => Scale::LostParts,
         Options { restore: true, .. } => Scale::Restore,
         Options { divide: true, .. } => Scale::Divide,
         _ => Scale::Small,

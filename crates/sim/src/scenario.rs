@@ -29,6 +29,8 @@ pub enum Scale {
     Overlapping,
     /// As small, but the only faults are that workers' connections to coordinators stall or are reset.
     BadControlConnections,
+    /// As small, but a file of the first job's output is also lost or damaged after its commit.
+    LostParts,
     /// One longer job on up to twelve workers, with faults that aim at its copies and its moves.
     Peers,
     /// As peers, but the only fault is an outage of the whole network.
@@ -49,6 +51,8 @@ pub enum Scale {
 pub struct Scenario {
     pub theme: Theme,
     pub has_bad_control_connections: bool,
+    /// See [`Scale::LostParts`].
+    pub loses_parts: bool,
     /// See [`Scale::Silence`]. Executors then report as often as real ones do.
     pub has_one_silence: bool,
     pub failure_timeout: Duration,
@@ -157,6 +161,11 @@ impl Scenario {
             Scale::Small => Scenario::small(dice),
             Scale::Overlapping => Scenario::overlapping(dice),
             Scale::BadControlConnections => Scenario::bad_control_connections(dice),
+            Scale::LostParts => {
+                let scenario = Scenario::small(dice);
+                let theme = if scenario.theme == Theme::Calm { Theme::Faults } else { scenario.theme };
+                Scenario { loses_parts: true, theme, ..scenario }
+            }
             Scale::Peers => Scenario::peers(dice),
             Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
             Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
@@ -206,6 +215,7 @@ impl Scenario {
         Scenario {
             theme: Theme::Wide,
             has_bad_control_connections: false,
+            loses_parts: false,
             has_one_silence: false,
             failure_timeout: seconds(5),
             tick: millis(2),
@@ -231,6 +241,7 @@ impl Scenario {
         let mut scenario = Scenario {
             theme,
             has_bad_control_connections: false,
+            loses_parts: false,
             has_one_silence: false,
             failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
             tick: Duration::from_nanos(1),

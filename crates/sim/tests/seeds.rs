@@ -30,6 +30,10 @@ const COPIES_AND_MOVES: [Seen; 17] = [
     Seen::UploadCarriedOn,
 ];
 
+/// And those of [`Scale::LostParts`].
+const LOST_PARTS: [Seen; 4] =
+    [Seen::CommittedPartSpoilt, Seen::Retracting, Seen::PartErased, Seen::Retracted];
+
 #[test]
 fn every_promise_holds_in_five_hundred_runs() {
     let summary = run_all(10_000..10_500, Scale::Small);
@@ -73,7 +77,7 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     let usual = Seen::ALL
         .iter()
         .filter(|event| ![Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored].contains(event));
-    let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event));
+    let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event) && !LOST_PARTS.contains(event));
     let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
     assert!(unseen.is_empty(), "no run had {unseen:?}");
 }
@@ -112,6 +116,14 @@ fn a_job_has_the_whole_answer_although_its_store_is_put_back_to_an_earlier_copy(
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(summary.coverage.count(Seen::StoreRestored) > 100 && summary.coverage.count(Seen::Done) > 100);
+}
+
+#[test]
+fn a_job_has_the_whole_answer_although_a_file_is_lost_after_its_commit() {
+    let summary = run_all(0..500, Scale::LostParts);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(LOST_PARTS.iter().all(|&event| summary.coverage.count(event) > 50), "{}", summary.coverage);
 }
 
 #[test]

@@ -42,6 +42,9 @@ pub(crate) trait Backend: Send + Sync {
         Ok((join(folder, name), self.upload(&join(folder, name))?))
     }
     fn publish(&self, from: &str, to: &str) -> Result<()>;
+    fn unpublish(&self, eraser: &str, path: &str) -> Result<()>;
+    fn put_labelled(&self, path: &str, label: &str) -> Result<()>;
+    fn label(&self, path: &str) -> Result<Bytes>;
     fn list_uploads(&self, _folder: &str) -> Result<Vec<IncompleteUpload>> {
         Ok(Vec::new())
     }

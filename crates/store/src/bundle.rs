@@ -15,7 +15,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use crate::pace::Pace;
 use crate::{Error, Object, Result, Store, Writer};
@@ -36,18 +36,26 @@ pub struct BundleWriter {
     label: String,
     index: Vec<u8>,
     pace: Pace,
+    /// It is set for a bundle that will be published.
+    hasher: Option<Box<Xxh3Default>>,
 }
 
 impl BundleWriter {
     /// Starts a bundle, to be written at this `pace`.
     pub fn create(store: &Store, path: &str, pace: Pace) -> Result<Self> {
-        Ok(Self { pace, ..Self::create_labelled(store, path, path)? })
+        Ok(Self { pace, hasher: None, ..Self::create_labelled(store, path, path)? })
     }
 
     /// Starts a bundle for [`BundleReader::open_labelled`].
     pub fn create_labelled(store: &Store, path: &str, label: &str) -> Result<Self> {
         let writer = store.writer(path)?;
-        Ok(Self { writer, label: label.to_owned(), index: Vec::new(), pace: Pace::new(None) })
+        Ok(Self {
+            writer,
+            label: label.to_owned(),
+            index: Vec::new(),
+            pace: Pace::new(None),
+            hasher: Some(Box::default()),
+        })
     }
 
     /// Adds a piece. A key may repeat, and its pieces keep their order.
@@ -55,17 +63,25 @@ impl BundleWriter {
         for slice in bytes.chunks(SLICE_BYTES) {
             self.pace.transfer(slice.len() as u64, || self.writer.write(slice))?;
         }
+        self.hasher.iter_mut().for_each(|hasher| hasher.update(bytes));
         self.index.extend(encode_record([key, bytes.len() as u64, xxh3_64(bytes)]));
         Ok(())
     }
 
     /// Makes the bundle visible and durable, and gives its size in bytes.
-    pub fn finish(mut self) -> Result<u64> {
+    pub fn finish(self) -> Result<u64> {
+        self.finish_with_checksum().map(|(bytes, _)| bytes)
+    }
+
+    /// Of a labelled bundle, this also gives what [`Store::checksum`] should find.
+    pub fn finish_with_checksum(mut self) -> Result<(u64, u64)> {
         let piece_count = self.index.len() as u64 / RECORD_BYTES;
         let checksum = index_checksum(&self.label, &self.index);
         self.index.extend(encode_record([piece_count, checksum, MAGIC]));
         self.writer.write(&self.index)?;
-        self.writer.finish()
+        let mut hasher = self.hasher.unwrap_or_default();
+        hasher.update(&self.index);
+        Ok((self.writer.finish()?, hasher.digest()))
     }
 }
 

@@ -48,10 +48,15 @@ pub fn check_folder(output: &Store) -> Result<()> {
     if output.is_local() { output::check(Path::new(output.url())) } else { Ok(()) }
 }
 
-/// Tells a folder from another that later has its name, such as the empty one that a vanished mount leaves. Nothing
-/// takes a bucket's place.
+/// Gives what [`is_out_of_sight`] needs to know of a folder.
 pub fn identify(folder: &Store) -> Result<String> {
     if folder.is_local() { output::identify(Path::new(folder.url())) } else { Ok(String::new()) }
+}
+
+/// Whether the folder that had this identity may be elsewhere, as it is when its mount has vanished. If not, whatever
+/// is missing at its path has been deleted. Nothing takes a bucket's place.
+pub fn is_out_of_sight(folder: &Store, identity: &str) -> Result<bool> {
+    Ok(folder.is_local() && output::is_out_of_sight(Path::new(folder.url()), identity)?)
 }
 
 /// Makes a job's staging folder beside its claim, unless it is there. On a disk it is no more open than the output.

@@ -73,6 +73,7 @@ impl Owned {
                 "result/part-*",
                 ".result.lockstep/claim-%",
                 ".result.lockstep/staging-%/success-%",
+                ".result.lockstep/staging-%/eraser-%/erase*",
                 ".result.lockstep/staging-%/trial-%",
                 ".result.lockstep/staging-%/trial-%/result/copy",
                 ".result.lockstep/staging-%/open",

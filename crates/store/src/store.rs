@@ -241,9 +241,32 @@ impl Store {
     /// the caller slept within this call. Only a copy that a server has already begun may still complete.
     ///
     /// An upload can be completed only once. If it was aborted, or `to` has been deleted since, the answer is
-    /// [`Error::Corrupt`]. So it is while a server takes long over an earlier completion, and if a copy has failed.
+    /// [`Error::Corrupt`]. So it is if a copy has failed. While a server denies knowing an upload that it still lists, as
+    /// it does during an earlier completion, the answer is [`Error::Changed`].
     pub fn publish(&self, from: &str, to: &str) -> Result<()> {
         self.call().publish(self.checked(from)?, self.checked(to)?)
+    }
+
+    /// Deletes the object at `path`, but only while `eraser` exists. That is a small object in a folder of its own,
+    /// whose content no other object has. Once that folder is deleted, this call deletes nothing that is written
+    /// later, however long the caller slept within it.
+    ///
+    /// On a disk the file is moved into that folder. In a bucket the eraser is copied over the object, and then that very
+    /// copy is deleted, so a call that fails may leave it there. A server that would delete any version gives
+    /// [`Error::Corrupt`].
+    pub fn unpublish(&self, eraser: &str, path: &str) -> Result<()> {
+        self.call().unpublish(self.checked(eraser)?, self.checked(path)?)
+    }
+
+    /// Writes an empty object with a short line of ASCII, which [`Store::publish`] passes on. It is metadata in a bucket
+    /// and an extended attribute on a disk, and is left out where the storage has no such thing.
+    pub fn put_labelled(&self, path: &str, label: &str) -> Result<()> {
+        self.call().put_labelled(self.checked(path)?, label)
+    }
+
+    /// Gives the label of an object, which is empty if it has none.
+    pub fn label(&self, path: &str) -> Result<Bytes> {
+        self.call().label(self.checked(path)?)
     }
 
     /// Lists the uploads whose completion would put an object under a folder, whoever began them and whether or not

@@ -148,6 +148,7 @@ impl Leader {
             free: free.collect(),
             ahead: None,
             older_needs_workers: false,
+            has_several_jobs: self.jobs.len() > 1,
             log_obstacle: log.obstacle(),
             store_transfers: self.permits.limit() as u32,
             store_contact: self.io.now() - self.doubted_at,

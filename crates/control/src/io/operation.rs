@@ -27,6 +27,8 @@ pub enum Operation {
     CheckOutputFolder(String),
     /// Gives [`Answer::Identity`], from [`lockstep_store::outputs::identify`].
     IdentifyFolder(String),
+    /// Gives [`Answer::Gone`], from [`lockstep_store::outputs::is_out_of_sight`].
+    ProbeFolder { url: String, identity: String },
     /// Calls [`lockstep_store::outputs::make_staging`].
     MakeStaging { url: String, output_url: String },
     /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.
@@ -54,6 +56,12 @@ pub enum StoreCall {
     Publish {
         to: String,
     },
+    /// The call's path is the object's.
+    Unpublish {
+        eraser: String,
+    },
+    PutLabelled(String),
+    Label,
     ListUploads,
     AbortUpload {
         id: String,

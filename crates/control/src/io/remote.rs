@@ -88,6 +88,18 @@ impl Remote {
         self.start(from, StoreCall::Publish { to })
     }
 
+    pub fn unpublish(&self, eraser: &str, path: &str) -> Pending {
+        self.start(path, StoreCall::Unpublish { eraser: eraser.to_owned() })
+    }
+
+    pub fn put_labelled(&self, path: &str, label: String) -> Pending {
+        self.start(path, StoreCall::PutLabelled(label))
+    }
+
+    pub fn label(&self, path: &str) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+        self.read(path, StoreCall::Label)
+    }
+
     pub fn list_uploads(
         &self,
         folder: &str,

@@ -1,8 +1,10 @@
 //! From the last superstep, a failure or a cancellation to the job's end.
 //!
 //! ```text
-//! stage the marker, check the parts and the input ─▶ Committed ─▶ publish ─▶ Published ─┐
-//!                                                    Stopping ─▶ executors stop ────────┴▶ delete staging, release ─▶ Ended
+//!                      the next attempt ◀─ Retracted ◀─ empty the output ◀─ Retracting
+//!                                                                             ▲ a part is lost
+//! stage the marker, check the parts and the input ─▶ Committed ─▶ publish ────┴▶ Published ─┐
+//!                                                    Stopping ─▶ executors stop ────────────┴▶ delete staging, release ─▶ Ended
 //! ```
 //!
 //! Invariant: a job that was ever committed ends only after its staging is gone, or else leaves its claim, which nobody
@@ -12,17 +14,18 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use lockstep_protocol::{JobKey, JobState};
-use lockstep_store::{Error, Object};
+use lockstep_protocol::{JobKey, JobState, abridged};
+use lockstep_store::Error;
 
 use super::status::Meter;
 use super::{Context, LiveAttempt, failure, input};
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
-use crate::ledger::{Commit, JobEvent, JobRecord, Stage};
-use crate::output::claim::Claim;
-use crate::output::commit::{Escape, Flaw};
-use crate::output::{Output, claim, commit};
+use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Retraction, Stage};
+use crate::output::claim::Tenure;
+use crate::output::commit::{Escape, Flaw, Setback};
+use crate::output::receipt::{self, Receipt};
+use crate::output::{Output, claim, commit, retraction};
 use crate::{Tick, fingerprint};
 
 /// How long a job that has nothing to publish waits for its output's store. Its claim then stays behind,
@@ -32,23 +35,31 @@ const RELEASE_PATIENCE: Duration = Duration::from_secs(75);
 /// How long a committed job tries to clean up while its storage refuses that.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(20);
 
-/// What must hold before the commit is logged. The marker is staged while members write their parts.
+/// How long a committed job keeps its workers from other jobs while its output holds it up.
+const YIELD_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Storage that has lost parts of so many outputs of one job will not keep the next.
+const MOST_COMMITS: u32 = 5;
+
+/// How long a failure waits for the search for the job's receipt.
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What must hold before the commit is logged. The folder is checked while members write their parts.
 pub(super) struct Precommit {
     output: Output,
     keeper: Task<Error>,
-    marker: Task<Result<String, Error>>,
-    staging: Option<Task<Result<Option<Flaw>, Error>>>,
+    folder: Task<Result<(), Error>>,
+    staging: Option<Task<Result<Result<Commit, Flaw>, Error>>>,
     input: Option<Task<Result<(), Error>>>,
 }
 
 impl Precommit {
     pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Precommit {
-        let (claim, parent) = (Claim::new(config, &record.id), record.started().output_parent.clone());
         Precommit {
             output: output.clone(),
-            keeper: Task::start(io, |io| claim::keep_staging(io, output.clone(), record.key, claim, parent)),
+            keeper: Task::start(io, |io| claim::keep_staging(io, Tenure::of(config, record, output))),
             staging: None,
-            marker: Task::start(io, |io| commit::stage_marker(io, output.clone(), record.key)),
+            folder: Task::start(io, |io| commit::check_still_free(io, output.clone(), record.key)),
             input: record.spec.checkup.as_ref().map(|_| Task::start(io, |_| async { Ok(()) })),
         }
     }
@@ -72,33 +83,36 @@ impl Precommit {
                 |io| input::check_unchanged(io, config.store_url.clone(), record.started().listing.clone());
             self.input.get_or_insert_with(|| Task::start(io, check));
         }
-        let (marker, is_input_checked) = match (self.marker.poll(), self.input.as_mut().and_then(Task::poll))
-        {
-            (Some(Err(error)), _) | (_, Some(Err(error))) => {
-                return ControlFlow::Break(Some(failure(error.to_string())));
-            }
-            (marker, input) => (marker.cloned().and_then(Result::ok), input.is_some()),
-        };
+        let (is_folder_checked, is_input_checked) =
+            match (self.folder.poll(), self.input.as_mut().and_then(Task::poll)) {
+                (Some(Err(error)), _) | (_, Some(Err(error))) => {
+                    return ControlFlow::Break(Some(failure(error.to_string())));
+                }
+                (folder, input) => (folder.is_some(), input.is_some()),
+            };
         // Durable parts need no worker, so no loss matters any more.
         let Some(parts) = parts else { return ControlFlow::Continue(()) };
         meter.show(JobState::Writing, None);
-        meter.obstruct(self.marker.obstacle().or(self.input.as_ref().and_then(Task::obstacle)));
-        let Some(marker) = marker else { return ControlFlow::Break(None) };
-        let commit = Commit { parts, marker };
-        let check = |io| commit::find_flaw(io, self.output.clone(), record.key, commit.clone());
-        let staging = self.staging.get_or_insert_with(|| Task::start(io, check));
+        meter.obstruct(self.folder.obstacle().or(self.input.as_ref().and_then(Task::obstacle)));
+        if !is_folder_checked {
+            return ControlFlow::Break(None);
+        }
+        let staging = self.staging.get_or_insert_with(|| {
+            let receipt = Receipt::new(record.key, &parts, meter.counters());
+            Task::start(io, |io| commit::prepare(io, self.output.clone(), receipt, parts))
+        });
         let event = match staging.poll().cloned() {
             None => {
                 meter.obstruct(staging.obstacle());
                 None
             }
             Some(Err(error)) => Some(failure(error.to_string())),
-            Some(Ok(None)) => is_input_checked.then_some(JobEvent::Committed(commit)),
-            Some(Ok(Some(Flaw::NoMarker))) => {
+            Some(Ok(Ok(commit))) => is_input_checked.then_some(JobEvent::Committed(commit)),
+            Some(Ok(Err(Flaw::NoMarker))) => {
                 *self = Precommit::start(io, config, record, &self.output);
                 None
             }
-            Some(Ok(Some(Flaw::Part(path, why)))) => {
+            Some(Ok(Err(Flaw::Part(path, why)))) => {
                 attempt.reject_part(&path, why);
                 None
             }
@@ -107,9 +121,46 @@ impl Precommit {
     }
 }
 
+/// Looks whether an inherited job has been done before, in entries that the log has since lost.
+pub(super) struct Recognition {
+    search: Task<Option<(Receipt, Fingerprint)>>,
+    failing_since: Option<Tick>,
+}
+
+impl Recognition {
+    pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Recognition {
+        let (commit, is_retracting) = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
+        let (output, key, may_compute) = (output.clone(), record.key, record.may_compute());
+        let search = Task::start(io, |io| async move {
+            may_compute.then_some(())?;
+            receipt::find(&io, &output, key, commit, is_retracting).await.ok().flatten()
+        });
+        Recognition { search, failing_since: None }
+    }
+
+    /// Such a job finds its folder taken, so its failure waits for the search.
+    pub fn overrule(&mut self, io: &Io, events: &mut Vec<JobEvent>, meter: &mut Meter) {
+        let fails = matches!(events[..], [.., JobEvent::Stopping { state: JobState::Failed, .. }]);
+        match self.search.poll() {
+            Some(Some((receipt, files))) => {
+                meter.show_receipt(receipt);
+                *events = vec![JobEvent::Published(*files)];
+            }
+            None if fails
+                && !io.has_reached(*self.failing_since.get_or_insert(io.now()) + RECEIPT_PATIENCE) =>
+            {
+                events.clear();
+            }
+            _ => {}
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Ending {
-    publication: Option<Task<Result<Vec<Object>, Error>>>,
+    /// It gives the next event of a committed job in this stage.
+    publication: Option<(Stage, Task<Result<JobEvent, Error>>)>,
+    committed_since: Option<Tick>,
     escape: Escape,
     withdrawal: Option<Task<Result<(), Error>>>,
     release: Option<Task<()>>,
@@ -132,22 +183,31 @@ impl Ending {
         meter: &mut Meter,
     ) -> Option<JobEvent> {
         meter.show_ending(record);
-        if let Some(commit) = record.commit.as_ref().filter(|_| record.stage == Stage::Committed) {
+        if record.may_compute() {
             if is_cancelled && self.is_stuck() {
                 return Some(JobEvent::Stopping { state: JobState::Cancelled, reason: None });
             }
-            let (output, escape) = (output.clone(), self.escape.clone());
-            let start =
-                || Task::start(io, |io| commit::publish(io, output, record.key, commit.clone(), escape));
-            let publication = self.publication.get_or_insert_with(start);
-            let result =
-                publication.poll().map(|it| it.as_deref().map(fingerprint::of).map_err(Error::to_string));
+            self.publication.take_if(|(stage, _)| *stage != record.stage);
+            let (_, publication) = self.publication.get_or_insert_with(|| {
+                let tenure = Tenure::of(context.config, record, output);
+                (record.stage.clone(), start_publishing(io, tenure, record, self.escape.clone()))
+            });
+            let result = publication.poll().cloned();
             meter.show(JobState::Writing, None);
             meter.obstruct(publication.obstacle());
-            let event = result?.map_or_else(failure, JobEvent::Published);
-            meter.stop();
+            let since = *self.committed_since.get_or_insert(io.now());
+            let Some(result) = result else {
+                let is_in_the_way = context.has_several_jobs && !record.seats().is_empty();
+                return (is_in_the_way && io.has_reached(since + YIELD_PATIENCE))
+                    .then_some(JobEvent::Yielded);
+            };
+            let event = result.unwrap_or_else(|error| failure(error.to_string()));
+            if !matches!(event, JobEvent::Retracting(_) | JobEvent::Retracted) {
+                meter.stop();
+            }
             return Some(event);
         }
+        self.publication = None;
         meter.stop();
 
         let was_committed = record.commit.is_some();
@@ -174,6 +234,39 @@ impl Ending {
         meter.obstruct(release.obstacle());
         is_over.then_some(JobEvent::Ended)
     }
+}
+
+fn start_publishing(
+    io: &Io,
+    tenure: Tenure,
+    record: &JobRecord,
+    escape: Escape,
+) -> Task<Result<JobEvent, Error>> {
+    let (commit, stage) = (record.commit.clone().expect("the job is committed"), record.stage.clone());
+    let is_last_commit = record.retractions + 1 >= MOST_COMMITS;
+    Task::start(io, |io| async move {
+        let reason = match stage {
+            Stage::Retracting(retraction) => {
+                if retraction::carry_out(&io, &tenure, &commit, &retraction.eraser).await? {
+                    return Ok(JobEvent::Retracted);
+                }
+                retraction.reason
+            }
+            _ => match commit::publish(&io, &tenure, &commit, escape).await {
+                Ok(files) => return Ok(JobEvent::Published(fingerprint::of(&files))),
+                Err(Setback::Failure(error)) => return Err(error),
+                Err(Setback::Loss(loss)) if is_last_commit => {
+                    return Err(commit::incomplete(&tenure.output, &loss));
+                }
+                Err(Setback::Loss(loss)) => {
+                    retraction::check_own(&io, &tenure, &commit, &loss).await?;
+                    abridged(format!("{loss}, so the output is written again"))
+                }
+            },
+        };
+        let eraser = retraction::stage_eraser(&io, &tenure).await?;
+        Ok(JobEvent::Retracting(Retraction { reason, eraser }))
+    })
 }
 
 /// An output that refuses us may be the very reason why an uncommitted job fails.

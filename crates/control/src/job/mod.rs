@@ -39,7 +39,7 @@ use lockstep_protocol::{
 use self::admission::{Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
 use self::checkpoints::{Pacer, RollCall, Sweeper};
-use self::ending::{Ending, Precommit};
+use self::ending::{Ending, Precommit, Recognition};
 use self::health::{Health, Monitor};
 use self::history::Historian;
 use self::moves::{Mover, Step};
@@ -68,6 +68,7 @@ pub(crate) struct Context<'a> {
     pub ahead: Option<JobId>,
     /// Whether an older job could resume with the workers of others, so that no paused job may keep its own for long.
     pub older_needs_workers: bool,
+    pub has_several_jobs: bool,
     pub log_obstacle: Option<String>,
     /// For how long the store has answered this coordinator without a break.
     pub store_contact: Duration,
@@ -94,6 +95,8 @@ pub(crate) struct Job {
     is_cancelled: bool,
     preparation: Option<Preparation>,
     attempt: Option<LiveAttempt>,
+    /// The attempt whose parts are committed. Its members keep their last checkpoint until the output is whole.
+    committed_attempt: Option<LiveAttempt>,
     keeps_workers: bool,
     pace: Pace,
     monitor: Monitor,
@@ -107,16 +110,17 @@ pub(crate) struct Job {
     sweeper: Sweeper,
     precommit: Option<Precommit>,
     ending: Ending,
+    recognition: Option<Recognition>,
 }
 
 impl Job {
     /// A job is inherited if it was submitted to another leader. The ledger then ends with this one's takeover.
     pub fn new(io: &Io, config: &Config, ledger: &Ledger, record: &JobRecord, is_inherited: bool) -> Job {
+        let output = Output::at(&record.spec.output).expect("a submission's output has been checked");
         Job {
             io: io.clone(),
             id: record.id.clone(),
             key: record.key,
-            output: Output::at(&record.spec.output).expect("a submission's output has been checked"),
             meter: Meter::new(io, record),
             inherited_age: is_inherited.then(|| InheritedAge::look_up(io, config, record, ledger.length - 1)),
             historian: Historian::new(io, &config.store_url, ledger.term(), record, is_inherited),
@@ -124,6 +128,7 @@ impl Job {
             is_cancelled: false,
             preparation: None,
             attempt: None,
+            committed_attempt: None,
             keeps_workers: false,
             pace: Pace::default(),
             monitor: Monitor::new(io, record),
@@ -137,6 +142,8 @@ impl Job {
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
+            recognition: is_inherited.then(|| Recognition::start(io, record, &output)),
+            output,
         }
     }
 
@@ -154,7 +161,7 @@ impl Job {
 
     /// `None` while the job wants no executors.
     pub fn live_attempt(&self) -> Option<&LiveAttempt> {
-        self.attempt.as_ref().filter(|_| self.keeps_workers)
+        self.attempt.as_ref().or(self.committed_attempt.as_ref()).filter(|_| self.keeps_workers)
     }
 
     pub fn duty_as_reserve(&self, worker: Incarnation) -> Option<Duty> {
@@ -162,8 +169,9 @@ impl Job {
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {
-        let mut status = self.meter.status(self.live_attempt(), membership);
-        status.saving.obstacle = self.live_attempt().and(self.unsaved.obstacle());
+        let attempt = self.attempt.as_ref().filter(|_| self.keeps_workers);
+        let mut status = self.meter.status(attempt, membership);
+        status.saving.obstacle = attempt.and(self.unsaved.obstacle());
         status
     }
 
@@ -198,7 +206,7 @@ impl Job {
     }
 
     pub fn handle_work(&mut self, worker: Incarnation, work: Work) {
-        if let Some(attempt) = &mut self.attempt {
+        if let Some(attempt) = self.attempt.as_mut().or(self.committed_attempt.as_mut()) {
             attempt.handle_work(worker, work);
         }
     }
@@ -214,7 +222,7 @@ impl Job {
         self.meter.advance();
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
-        let events = if record.stage != Stage::Active {
+        let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
             let is_cancelled = std::mem::take(&mut self.is_cancelled);
             Vec::from_iter(self.ending.step(
@@ -232,6 +240,9 @@ impl Job {
         } else {
             self.step_attempt(record, context)
         };
+        if let Some(recognition) = self.recognition.as_mut().filter(|_| record.may_compute()) {
+            recognition.overrule(&self.io, &mut events, &mut self.meter);
+        }
         self.catch_up_on_age(context.membership);
         // Members compute on while a checkpoint waits for the log. Everything else holds the job up.
         if !events
@@ -275,7 +286,10 @@ impl Job {
         self.keeps_workers = !record.seats().is_empty();
         self.narrator.tell_checkpoint(self.io.now(), record);
         if record.stage != Stage::Active {
-            self.retire_attempt(context.membership);
+            let inherit = || LiveAttempt::new(&self.io, context.config, record, &self.output, true);
+            let inherited = (self.live_attempt().is_none() && self.keeps_workers).then(inherit);
+            let attempt = self.retire_attempt(context.membership).or(self.committed_attempt.take());
+            self.committed_attempt = attempt.or(inherited).filter(|_| self.keeps_workers);
             (self.preparation, self.precommit) = (None, None);
             (self.roll_call, self.sweeper) = Default::default();
             return;
@@ -298,7 +312,12 @@ impl Job {
         }
         self.reserves = Reserves::of(logged);
         self.retire_attempt(context.membership);
-        let attempt = LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited);
+        if logged.is_retracted {
+            self.ending = Ending::default();
+            self.meter.reopen();
+        }
+        let begin = || LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited);
+        let attempt = self.committed_attempt.take().unwrap_or_else(begin);
         let is_move = logged.moved.is_some();
         self.mover.begin_attempt(&attempt, is_move);
         self.attempt = Some(attempt);
@@ -311,10 +330,8 @@ impl Job {
         self.precommit = None;
     }
 
-    fn retire_attempt(&mut self, membership: &Membership) {
-        if let Some(attempt) = self.attempt.take() {
-            self.historian.take_in(&attempt, membership);
-        }
+    fn retire_attempt(&mut self, membership: &Membership) -> Option<LiveAttempt> {
+        self.attempt.take().inspect(|attempt| self.historian.take_in(attempt, membership))
     }
 
     fn step_queued(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
@@ -369,7 +386,8 @@ impl Job {
         let moved = self.step_moves(record, may_change, context);
         let attempt = self.attempt.as_mut().expect("the caller has checked");
 
-        if attempt.furthest_phase() >= Phase::Halted {
+        let is_retracted = record.attempt.as_ref().is_some_and(|logged| logged.is_retracted);
+        if attempt.furthest_phase() >= Phase::Halted && !is_retracted {
             let start = || Precommit::start(&self.io, context.config, record, &self.output);
             let precommit = self.precommit.get_or_insert_with(start);
             if let ControlFlow::Break(event) =

@@ -58,13 +58,17 @@ pub enum JobEvent {
     /// The attempt is over for this reason, and the job lacks the workers for the next.
     Paused(String),
     /// The paused job lets its workers go, since an older job is paused too and they might otherwise
-    /// wait for each other for ever.
+    /// wait for each other for ever. So does a committed job whose output keeps it waiting.
     Yielded,
     GraphSaved(Vec<SavedFile>),
     CheckpointComplete(Checkpoint),
     CheckpointDamaged(CheckpointId),
     /// From here on the job cannot be cancelled, and any leader publishes exactly these files.
     Committed(Commit),
+    /// One of those files is lost, so any leader takes all of them out of the output again.
+    Retracting(Retraction),
+    /// The output is empty, and nothing of the commit can reach it any more. The job's next attempt writes it anew.
+    Retracted,
     /// `_SUCCESS` is in the output folder, which holds these files.
     Published(Fingerprint),
     /// The job will end in this state, once its staging and its claim are gone.
@@ -142,6 +146,13 @@ pub struct Commit {
     pub parts: Vec<Part>,
     /// The empty file that becomes `_SUCCESS`.
     pub marker: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retraction {
+    pub reason: String,
+    /// The folder in the staging without which nothing can be removed from the output.
+    pub eraser: String,
 }
 
 /// What a leader has measured of a job. It rides along with each decision, for the next leader.

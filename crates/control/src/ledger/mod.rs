@@ -56,6 +56,8 @@ pub struct JobRecord {
     /// The last two, oldest first.
     pub checkpoints: Vec<Checkpoint>,
     pub commit: Option<Commit>,
+    /// How many commits have been taken back.
+    pub retractions: u32,
     /// Of the output, once it is whole.
     pub published: Option<Fingerprint>,
     pub tally: Tally,
@@ -66,6 +68,7 @@ pub enum Stage {
     /// Queued, or with an attempt that may yet be replaced.
     Active,
     Committed,
+    Retracting(Retraction),
     Published,
     Stopping {
         state: JobState,
@@ -108,6 +111,8 @@ pub struct AttemptRecord {
     /// Why this one ended, if the job has paused since.
     pub paused_for: Option<String>,
     pub has_yielded: bool,
+    /// Whether its parts were committed, and have been taken back.
+    pub is_retracted: bool,
     /// The job's age when this attempt began.
     pub began_after: Duration,
     /// By all workers, in all attempts before this one.
@@ -205,6 +210,7 @@ impl JobRecord {
             graph: Vec::new(),
             checkpoints: Vec::new(),
             commit: None,
+            retractions: 0,
             published: None,
             tally: Tally { status, ..Tally::default() },
         }
@@ -243,9 +249,14 @@ impl JobRecord {
         self.attempt.as_ref()?.paused_for.as_ref()
     }
 
+    /// Whether the job may yet need an attempt. A committed job does if it loses a part.
+    pub fn may_compute(&self) -> bool {
+        matches!(self.stage, Stage::Active | Stage::Committed | Stage::Retracting(_))
+    }
+
     /// The workers that this job keeps from others, whether or not they are alive.
     pub fn seats(&self) -> &[Seat] {
-        let keeps_them = |attempt: &&AttemptRecord| self.stage == Stage::Active && !attempt.has_yielded;
+        let keeps_them = |attempt: &&AttemptRecord| self.may_compute() && !attempt.has_yielded;
         self.attempt.as_ref().filter(keeps_them).map_or(&[], |attempt| &attempt.seats)
     }
 
@@ -275,6 +286,15 @@ impl JobRecord {
             }
             JobEvent::CheckpointDamaged(id) => self.checkpoints.retain(|checkpoint| checkpoint.id != id),
             JobEvent::Committed(commit) => (self.stage, self.commit) = (Stage::Committed, Some(commit)),
+            JobEvent::Retracting(retraction) => self.stage = Stage::Retracting(retraction),
+            JobEvent::Retracted => {
+                let Stage::Retracting(retraction) = std::mem::replace(&mut self.stage, Stage::Active) else {
+                    panic!("a retraction ends only after it has begun")
+                };
+                (self.commit, self.retractions) = (None, self.retractions + 1);
+                let attempt = self.attempt_mut();
+                (attempt.paused_for, attempt.is_retracted) = (Some(retraction.reason), true);
+            }
             JobEvent::Published(files) => (self.stage, self.published) = (Stage::Published, Some(files)),
             JobEvent::Stopping { state, reason } => self.stage = Stage::Stopping { state, reason },
             JobEvent::Ended => {
@@ -325,6 +345,7 @@ impl JobRecord {
             moved: None,
             paused_for: None,
             has_yielded: false,
+            is_retracted: false,
             began_after: Duration::from_secs_f64(self.tally.status.seconds.total),
             input_bytes_before: self.tally.status.input_bytes_read,
             phases_before: self.tally.status.phases,

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use super::{Output, keys};
 use crate::Tick;
 use crate::coordinator::Config;
-use crate::io::{Io, Operation, ProcessName};
-use crate::ledger::Stage;
+use crate::io::{Answer, Io, Operation, ProcessName};
+use crate::ledger::JobRecord;
 use crate::log::{self, foreign, read_ledger};
 
 /// When racers see each other, the one with the lowest key waits this long for the others to give up.
@@ -60,6 +60,49 @@ impl Claim {
     async fn write(&self, io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
         let content = serde_json::to_vec(self).expect("a claim is plain data");
         io.store(&output.parent_url).put(&output.claim(key), content).await.map(drop)
+    }
+}
+
+/// What a job that has started needs in order to keep its output.
+pub(crate) struct Tenure {
+    pub output: Output,
+    pub key: JobKey,
+    claim: Claim,
+    /// The identity of the folder in which the output was claimed.
+    parent: String,
+}
+
+impl Tenure {
+    pub fn of(config: &Config, record: &JobRecord, output: &Output) -> Tenure {
+        let (claim, parent) = (Claim::new(config, &record.id), record.started().output_parent.clone());
+        Tenure { output: output.clone(), key: record.key, claim, parent }
+    }
+
+    pub(super) async fn has_claim(&self, io: &Io) -> Result<bool, Error> {
+        Ok(keys(&self.output.companions(io).await?, CLAIM_PREFIX).contains(&self.key))
+    }
+
+    /// Whether the output's disk is certainly there, so that whatever is missing from it has been deleted.
+    pub(super) async fn is_in_sight(&self, io: &Io) -> Result<bool, Error> {
+        let (url, identity) = (self.output.parent_url.clone(), self.parent.clone());
+        Ok(io.start(Operation::ProbeFolder { url, identity }).await? == Answer::Gone(false))
+    }
+
+    /// Claims the output again, unless the log shows that the job is past needing it.
+    pub(super) async fn renew(&self, io: &Io) -> Result<(), Error> {
+        let Tenure { output, key, claim, .. } = self;
+        check_unrivalled(io, output, *key).await?;
+        check_not_nested(io, output).await?;
+        // The listing makes an NFS client forget that it once found an entry absent.
+        io.store(&claim.store).list(log::FOLDER).await?;
+        let ledger = read_ledger(io, &claim.store).await?;
+        if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == *key && job.may_compute()) {
+            return Err(Error::Unavailable(format!("another coordinator has ended job {}", claim.job)));
+        }
+        tracing::warn!("the claim on {} has gone; claiming it again", output.url);
+        claim.write(io, output, *key).await?;
+        check_unrivalled(io, output, *key).await?;
+        output.make_staging(io, *key).await
     }
 }
 
@@ -145,13 +188,13 @@ async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<bool, Error> 
 
 /// Makes the staging folder again whenever somebody has deleted it. The claim beside it shows that its disk is there.
 /// It ends only if the claim has gone too, and the output cannot be claimed again.
-pub(crate) async fn keep_staging(io: Io, output: Output, key: JobKey, claim: Claim, parent: String) -> Error {
+pub(crate) async fn keep_staging(io: Io, tenure: Tenure) -> Error {
     loop {
         io.sleep(STAGING_RECHECK).await;
-        let Ok(names) = output.companions(&io).await else { continue };
-        if keys(&names, CLAIM_PREFIX).contains(&key) {
-            output.make_staging(&io, key).await.ok();
-        } else if let Err(refusal @ Error::Refused(_)) = reclaim(&io, &output, key, &claim, &parent).await {
+        let Ok(has_claim) = tenure.has_claim(&io).await else { continue };
+        if has_claim {
+            tenure.output.make_staging(&io, tenure.key).await.ok();
+        } else if let Err(refusal @ Error::Refused(_)) = reclaim(&io, &tenure).await {
             return refusal;
         }
     }
@@ -159,23 +202,13 @@ pub(crate) async fn keep_staging(io: Io, output: Output, key: JobKey, claim: Cla
 
 /// A job has no claim if somebody has removed it, or if it has ended once and the store has been put
 /// back to a time before that. It only seems so while a mount is away, and to a leader that has been deposed.
-async fn reclaim(io: &Io, output: &Output, key: JobKey, claim: &Claim, parent: &str) -> Result<(), Error> {
-    if output.identify_parent(io).await? != parent {
+async fn reclaim(io: &Io, tenure: &Tenure) -> Result<(), Error> {
+    if !tenure.is_in_sight(io).await? {
         return Ok(());
     }
-    check_unrivalled(io, output, key).await?;
-    check_not_nested(io, output).await?;
-    output.check_empty(io).await?;
-    // The listing makes an NFS client forget that it once found an entry absent.
-    io.store(&claim.store).list(log::FOLDER).await?;
-    let ledger = read_ledger(io, &claim.store).await?;
-    if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.stage == Stage::Active) {
-        return Ok(());
-    }
-    tracing::warn!("the claim on {} has gone; claiming it again", output.url);
-    claim.write(io, output, key).await?;
-    check_unrivalled(io, output, key).await?;
-    output.make_staging(io, key).await
+    check_unrivalled(io, &tenure.output, tenure.key).await?;
+    tenure.output.check_empty(io).await?;
+    tenure.renew(io).await
 }
 
 /// Refuses if somebody has removed this job's claim, and another job has taken the folder since.

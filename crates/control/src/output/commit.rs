@@ -19,14 +19,16 @@ use lockstep_protocol::{JobKey, Part, Seal};
 use lockstep_store::outputs::{CLAIM_PREFIX, SUCCESS, is_upload_record};
 use lockstep_store::{Error, Object};
 
-use super::{Output, claim, keys};
+use super::claim::{self, Tenure};
+use super::receipt::{self, Receipt};
+use super::{Output, keys, published_name};
 use crate::Tick;
 use crate::io::{Io, Pending};
 use crate::ledger::Commit;
 
 /// A copy takes a few round trips or more, and its coordinator a thread and a connection or two. S3 allows 3,500
 /// writes a second under one prefix.
-const MOST_COPIES_AT_ONCE: usize = 256;
+pub(super) const MOST_COPIES_AT_ONCE: usize = 256;
 
 /// A mount may show another machine's file, or its whole size, only after a moment.
 const LISTING_LAG: Duration = Duration::from_secs(2);
@@ -35,22 +37,54 @@ const LISTING_LAG: Duration = Duration::from_secs(2);
 /// upload for as long as it is completing it, which can take minutes.
 const PATIENCE: Duration = Duration::from_secs(15 * 60);
 
-/// Stages the file that will become `_SUCCESS`, and gives its name for the commit entry.
+/// How long it waits for a copy that has failed, and for an upload that is gone.
+const LOSS_PATIENCE: Duration = Duration::from_secs(20);
+
+/// The claim keeps other jobs out, but not other programs, and somebody may have removed it.
+pub(crate) async fn check_still_free(io: Io, output: Output, key: JobKey) -> Result<(), Error> {
+    claim::check_still_held(&io, &output, key).await?;
+    if output.check_empty(&io).await.is_ok() {
+        return Ok(());
+    }
+    // The refusal may be that of a mount which has turned read-only, and is worth waiting out.
+    stage_marker(&io, &output, key, None).await?;
+    output.check_empty(&io).await
+}
+
+/// Stages a file that can become `_SUCCESS`, and gives its name.
 ///
 /// Each try has a name of its own. A put that is still on its way, or a sleeper's, can then never bring
 /// back the committed marker after the staging is deleted.
-pub(crate) async fn stage_marker(io: Io, output: Output, key: JobKey) -> Result<String, Error> {
+pub(crate) async fn stage_marker(
+    io: &Io,
+    output: &Output,
+    key: JobKey,
+    receipt: Option<&Receipt>,
+) -> Result<String, Error> {
     let staging = io.store(&output.staging_url(key));
     let put_fresh_marker = || async {
         let name = format!("success-{:016x}", io.nonce());
-        let put = staging.put(&name, Vec::new()).await;
+        let put = staging.put_labelled(&name, receipt.map(|it| it.label_of(&name)).unwrap_or_default()).await;
         // A job that has taken the folder has deleted this staging, and then the put would be tried for ever.
-        claim::check_still_held(&io, &output, key).await?;
-        // The claim keeps other jobs out, but not other programs.
-        output.check_empty(&io).await?;
-        put.map(|_| name)
+        if put.is_err()
+            && let Err(refusal) = claim::check_still_held(io, output, key).await
+        {
+            return Ok(Err(refusal));
+        }
+        put.map(|_| Ok(name))
     };
-    io.persist(put_fresh_marker).await
+    outlast(io, output, put_fresh_marker).await?
+}
+
+/// Gives the commit to log, once all of its files are staged.
+pub(crate) async fn prepare(
+    io: Io,
+    output: Output,
+    receipt: Receipt,
+    parts: Vec<Part>,
+) -> Result<Result<Commit, Flaw>, Error> {
+    let commit = Commit { parts, marker: stage_marker(&io, &output, receipt.key, Some(&receipt)).await? };
+    Ok(find_flaw(&io, &output, receipt.key, &commit).await?.map_or(Ok(commit), Err))
 }
 
 /// Why a commit cannot be logged as it is.
@@ -63,12 +97,7 @@ pub(crate) enum Flaw {
 }
 
 /// Compares the staging folder with what the members have written.
-pub(crate) async fn find_flaw(
-    io: Io,
-    output: Output,
-    key: JobKey,
-    commit: Commit,
-) -> Result<Option<Flaw>, Error> {
+async fn find_flaw(io: &Io, output: &Output, key: JobKey, commit: &Commit) -> Result<Option<Flaw>, Error> {
     let (store, staging) = (io.store(&output.parent_url), output.staging(key));
     let mut has_waited = false;
     loop {
@@ -86,9 +115,9 @@ pub(crate) async fn find_flaw(
             find(&commit.marker).map_or(Some(Flaw::NoMarker), |_| commit.parts.iter().find_map(flaw_of));
         for part in &commit.parts {
             if let (None, Some(found)) = (&flaw, find(&part.path))
-                && is_altered(&io, &output, found, part.seal.as_ref()).await?
+                && is_altered(io, output, found, part.seal.as_ref()).await?
             {
-                flaw = Some(Flaw::Part(part.path.clone(), altered(&output, found)));
+                flaw = Some(Flaw::Part(part.path.clone(), altered(output, found)));
             }
         }
         if flaw.is_none() || std::mem::replace(&mut has_waited, true) {
@@ -100,7 +129,12 @@ pub(crate) async fn find_flaw(
 
 /// Machines may see different versions of one file, so that alone proves nothing. It is false for a part that has
 /// gone since it was listed, which the next listing shows.
-async fn is_altered(io: &Io, output: &Output, found: &Object, seal: Option<&Seal>) -> Result<bool, Error> {
+pub(super) async fn is_altered(
+    io: &Io,
+    output: &Output,
+    found: &Object,
+    seal: Option<&Seal>,
+) -> Result<bool, Error> {
     let Some(seal) = seal.filter(|seal| seal.version != found.version) else { return Ok(false) };
     let read = || async {
         match io.store(&output.parent_url).checksum(&found.path).await {
@@ -147,15 +181,27 @@ pub(crate) async fn withdraw(io: Io, output: Output, key: JobKey) -> Result<(), 
     io.persist(check).await.map_err(|error| incomplete(&output, &error))
 }
 
+/// Why a commit cannot be published.
+pub(crate) enum Setback {
+    /// One of its files is lost or damaged.
+    Loss(Error),
+    Failure(Error),
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Setback {
+        Setback::Failure(error)
+    }
+}
+
 /// Gives the files of the output, from a listing that has shown all of them.
 pub(crate) async fn publish(
-    io: Io,
-    output: Output,
-    key: JobKey,
-    commit: Commit,
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
     escape: Escape,
-) -> Result<Vec<Object>, Error> {
-    let publication = Publication::new(&io, &output, key, &commit, escape);
+) -> Result<Vec<Object>, Setback> {
+    let (publication, output) = (Publication::new(io, tenure, commit, escape), &tenure.output);
     let (first, others) = publication.parts.split_at(publication.parts.len().min(1));
     for parts in [first, others] {
         publication.survey().await?;
@@ -192,7 +238,7 @@ pub(crate) async fn publish(
         if since.0.to != lacking.to {
             *since = (lacking, io.now());
         } else if io.now() > since.1 + patience {
-            return Err(incomplete(&output, &error));
+            return Err(Setback::Loss(error));
         }
         retries.after(&error).await;
         publication.copy_all(first).await?;
@@ -208,10 +254,11 @@ struct Copy {
     seal: Option<Seal>,
 }
 
-/// Its steps give up only on proof that the output can never be whole, or after their [`PATIENCE`], since the log has
-/// promised that it will be.
+/// Its steps give up only on proof that these files can never be a whole output, or after their [`PATIENCE`], since
+/// the log has promised that they will be.
 struct Publication<'a> {
     io: &'a Io,
+    tenure: &'a Tenure,
     output: &'a Output,
     staging: String,
     /// In the order of their names.
@@ -221,8 +268,8 @@ struct Publication<'a> {
 }
 
 impl<'a> Publication<'a> {
-    fn new(io: &'a Io, output: &'a Output, key: JobKey, commit: &Commit, escape: Escape) -> Publication<'a> {
-        let staging = output.staging(key);
+    fn new(io: &'a Io, tenure: &'a Tenure, commit: &Commit, escape: Escape) -> Publication<'a> {
+        let (output, staging) = (&tenure.output, tenure.output.staging(tenure.key));
         let to = |name: &str| format!("{}/{name}", output.name);
         let copy = |staged: &str, name: &str, bytes| Copy {
             from: format!("{staging}/{staged}"),
@@ -232,12 +279,12 @@ impl<'a> Publication<'a> {
         };
         let part = |Part { path, bytes, seal }: &Part| Copy {
             seal: seal.clone(),
-            ..copy(path, path.rsplit_once('/').map_or(path, |(_, name)| name), *bytes)
+            ..copy(path, published_name(path), *bytes)
         };
         let mut parts: Vec<Copy> = commit.parts.iter().map(part).collect();
         parts.sort_by(|a, b| a.to.cmp(&b.to));
         let marker = copy(&commit.marker, SUCCESS, 0);
-        Publication { io, output, staging, parts, marker, escape }
+        Publication { io, tenure, output, staging, parts, marker, escape }
     }
 
     /// Gives this job's files that are in the folder. Fails if the folder holds what would spoil our answer.
@@ -260,95 +307,123 @@ impl<'a> Publication<'a> {
         others.keys().find(|path| !is_harmless(path)).map_or(Ok(own), |path| Err(self.intrusion(path)))
     }
 
-    /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place.
-    async fn check_seals(&self, found: &BTreeMap<String, Object>) -> Result<(), Error> {
-        let (mut retries, mut refused_since) = (self.io.retries(), None);
-        for part in self.parts.iter().filter(|_| self.output.url.starts_with('/')) {
-            let found = &found[&part.to];
-            loop {
-                match is_altered(self.io, self.output, found, part.seal.as_ref()).await {
-                    Ok(false) => break,
-                    Ok(true) => {
-                        return Err(incomplete(self.output, &Error::Corrupt(altered(self.output, found))));
-                    }
-                    Err(error) => {
-                        self.bear(&error, &mut refused_since)?;
-                        retries.after(&error).await;
-                    }
-                }
+    /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is
+    /// sound if its source still is, and if publishing it again finds that it has not been replaced.
+    async fn check_seals(&self, published: &BTreeMap<String, Object>) -> Result<(), Setback> {
+        let mut staged = BTreeMap::new();
+        if !self.output.url.starts_with('/') {
+            self.copy_all(&self.parts).await?;
+            staged = self.list(&self.staging).await?;
+        }
+        for part in &self.parts {
+            let differs = |found| {
+                outlast(self.io, self.output, move || {
+                    is_altered(self.io, self.output, found, part.seal.as_ref())
+                })
+            };
+            let found = &published[&part.to];
+            let has_sound_source = match staged.get(&part.from) {
+                Some(source) => !differs(source).await?,
+                None => false,
+            };
+            if !has_sound_source && differs(found).await? {
+                return Err(Setback::Loss(Error::Corrupt(altered(self.output, found))));
             }
         }
         Ok(())
     }
 
     async fn list(&self, folder: &str) -> Result<BTreeMap<String, Object>, Error> {
-        let (store, mut retries) = (self.io.store(&self.output.parent_url), self.io.retries());
-        let mut refused_since = None;
-        loop {
-            match store.list(folder).await {
-                Ok(objects) => return Ok(by_path(objects)),
-                Err(error) => {
-                    self.bear(&error, &mut refused_since)?;
-                    retries.after(&error).await;
-                }
-            }
-        }
-    }
-
-    /// Fails once errors that should be final have come without a break for too long.
-    fn bear(&self, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
-        let now = self.io.now();
-        *since = since.or(Some(now)).filter(|_| is_final(error));
-        if since.is_some_and(|since| now > since + PATIENCE) {
-            Err(incomplete(self.output, error))
-        } else {
-            Ok(())
-        }
+        let store = self.io.store(&self.output.parent_url);
+        outlast(self.io, self.output, || store.list(folder)).await.map(by_path)
     }
 
     /// A copy that an earlier try or leader made succeeds again, so only a plain success counts.
-    async fn copy_all(&self, copies: &[Copy]) -> Result<(), Error> {
-        let (mut copies, mut retries, mut refused_since) = (Vec::from_iter(copies), self.io.retries(), None);
+    async fn copy_all(&self, copies: &[Copy]) -> Result<(), Setback> {
+        let (mut copies, mut retries) = (Vec::from_iter(copies), self.io.retries());
+        let (mut refused_since, mut spoilt_since) = (None, None);
         loop {
-            let failed = self.try_each(copies).await;
+            let failed = self.unless_published(self.try_each(copies).await).await?;
             self.escape.0.set(false);
-            let Some((_, error)) = failed.iter().find(|(_, error)| is_final(error)).or(failed.first()) else {
-                return Ok(());
-            };
-            if let Some((copy, _)) = failed.iter().find(|(_, error)| matches!(error, Error::AlreadyExists(_)))
-            {
-                return Err(self.intrusion(&copy.to));
+            let find = |fits: fn(&Error) -> bool| failed.iter().find(|(_, error)| fits(error));
+            let Some((_, error)) = find(is_refusal).or(failed.first()) else { return Ok(()) };
+            if let Some((copy, _)) = find(|it| matches!(it, Error::AlreadyExists(_))) {
+                return Err(self.intrusion(&copy.to).into());
             }
             let mut error = error.clone();
-            if failed.iter().any(|(_, error)| matches!(error, Error::NotFound(_))) {
+            if find(|it| matches!(it, Error::NotFound(_))).is_some() {
                 let staged = self.list(&self.staging).await?;
                 if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains_key(&copy.from)) {
                     error = self.explain_absence(copy, staged.is_empty()).await?;
                 }
-            } else if matches!(error, Error::Refused(_)) {
+            } else if is_refusal(&error) {
                 self.escape.0.set(self.survey().await?.is_empty());
             }
-            self.bear(&error, &mut refused_since)?;
+            let loss = find(|it| matches!(it, Error::Corrupt(_))).map(|(_, loss)| (loss, LOSS_PATIENCE));
+            let loss =
+                loss.or(find(|it| matches!(it, Error::Changed(_))).map(|(_, doubt)| (doubt, PATIENCE)));
+            spoilt_since = spoilt_since.or(Some(self.io.now())).filter(|_| loss.is_some());
+            if let Some(((loss, patience), since)) = loss.zip(spoilt_since)
+                && self.io.now() > since + patience
+            {
+                return Err(Setback::Loss(loss.clone()));
+            }
+            bear(self.io, self.output, &error, &mut refused_since)?;
             retries.after(&error).await;
             copies = failed.into_iter().map(|(copy, _)| copy).collect();
         }
     }
 
-    /// Fails, since a staged file is lost, unless its whole disk is out of sight. That gives an outage to wait out.
-    async fn explain_absence(&self, copy: &Copy, is_staging_empty: bool) -> Result<Error, Error> {
+    /// Leaves out the copies that were made before their sources were lost.
+    async fn unless_published<'c>(
+        &self,
+        failed: Vec<(&'c Copy, Error)>,
+    ) -> Result<Vec<(&'c Copy, Error)>, Error> {
+        // On a disk, an equal file may be that of a job which knows the folder by another name.
+        let lacks_source = |error: &Error| match error {
+            Error::AlreadyExists(_) => !self.output.url.starts_with('/'),
+            error => matches!(error, Error::NotFound(_) | Error::Corrupt(_)),
+        };
+        if !failed.iter().any(|(_, error)| lacks_source(error)) {
+            return Ok(failed);
+        }
+        let (found, mut unpublished) = (self.list(&self.output.name).await?, Vec::new());
+        for (copy, error) in failed {
+            let is_sound = || async {
+                let Some(found) = found.get(&copy.to).filter(|it| it.bytes == copy.bytes) else {
+                    return Ok(false);
+                };
+                if copy.to == self.marker.to {
+                    return match receipt::read(self.io, self.output).await {
+                        Err(Error::NotFound(_)) => Ok(false),
+                        Ok(None) => Ok(matches!(error, Error::NotFound(_))),
+                        label => Ok(label?.is_some_and(|(marker, _)| copy.from.ends_with(&marker))),
+                    };
+                }
+                // Without a seal, only the absence of any sign against it speaks for the file.
+                let is_foreign = copy.seal.is_none() && matches!(error, Error::AlreadyExists(_));
+                Ok(!is_foreign && !is_altered(self.io, self.output, found, copy.seal.as_ref()).await?)
+            };
+            if !(lacks_source(&error) && outlast(self.io, self.output, is_sound).await?) {
+                unpublished.push((copy, error));
+            }
+        }
+        Ok(unpublished)
+    }
+
+    /// A staged file is lost, unless its whole disk is out of sight. That gives an outage to wait out.
+    async fn explain_absence(&self, copy: &Copy, is_staging_empty: bool) -> Result<Error, Setback> {
         if is_staging_empty && self.output.url.starts_with('/') {
             let has_trace = !self.survey().await?.is_empty()
-                || self.output.companions(self.io).await.is_ok_and(|it| !it.is_empty());
+                || self.output.companions(self.io).await.is_ok_and(|it| !it.is_empty())
+                || self.tenure.is_in_sight(self.io).await == Ok(true);
             // The disk may have come back just now.
             if !has_trace || !self.list(&self.staging).await?.is_empty() {
-                return Ok(Error::Unavailable(format!(
-                    "{} is missing; mount its disk again, or if it is gone for good, make that folder to end the job",
-                    self.output.url_of(&self.staging)
-                )));
+                return Ok(out_of_sight(self.tenure));
             }
         }
         let url = self.output.url_of(&copy.from);
-        Err(incomplete(self.output, &Error::NotFound(format!("{url} was removed before it was published"))))
+        Err(Setback::Loss(Error::NotFound(format!("{url} was removed before it was published"))))
     }
 
     /// Gives the copies that failed.
@@ -368,22 +443,64 @@ impl<'a> Publication<'a> {
     }
 
     fn intrusion(&self, path: &str) -> Error {
-        Error::Refused(format!(
-            "{} was written by another job or program, so the output {} cannot hold this job's answer; run \
-             again with a folder of its own",
-            self.output.url_of(path),
-            self.output.url
-        ))
+        intrusion(self.output, path)
     }
 }
 
-fn incomplete(output: &Output, cause: &Error) -> Error {
+pub(super) fn intrusion(output: &Output, path: &str) -> Error {
+    Error::Refused(format!(
+        "{} was written by another job or program, so the output {} cannot hold this job's answer; run \
+         again with a folder of its own",
+        output.url_of(path),
+        output.url
+    ))
+}
+
+pub(super) fn out_of_sight(tenure: &Tenure) -> Error {
+    Error::Unavailable(format!(
+        "{} is missing; mount its disk again, or if it is gone for good, make that folder to have the output written again",
+        tenure.output.staging_url(tenure.key)
+    ))
+}
+
+pub(crate) fn incomplete(output: &Output, cause: &Error) -> Error {
     Error::Refused(format!(
         "{cause}, so the output is incomplete unless it has {SUCCESS}; if not, empty {} and run again",
         output.url
     ))
 }
 
-fn is_final(error: &Error) -> bool {
-    matches!(error, Error::Refused(_) | Error::Corrupt(_))
+/// Tries a step of a job that has its answer until it succeeds, or has been refused for too long.
+pub(super) async fn outlast<T, F>(
+    io: &Io,
+    output: &Output,
+    mut try_once: impl FnMut() -> F,
+) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let (mut retries, mut refused_since) = (io.retries(), None);
+    loop {
+        match try_once().await {
+            Ok(result) => return Ok(result),
+            Err(error) => {
+                bear(io, output, &error, &mut refused_since)?;
+                retries.after(&error).await;
+            }
+        }
+    }
+}
+
+/// Fails once refusals have come without a break for too long.
+fn bear(io: &Io, output: &Output, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
+    *since = since.or(Some(io.now())).filter(|_| is_refusal(error));
+    if since.is_some_and(|since| io.now() > since + PATIENCE) {
+        Err(incomplete(output, error))
+    } else {
+        Ok(())
+    }
+}
+
+fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::Refused(_))
 }

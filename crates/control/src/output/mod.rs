@@ -6,8 +6,8 @@
 //! parent/.ranks.lockstep/staging-<job key>/    parts that wait for the commit
 //! ```
 //!
-//! Invariant: the only operation that ever touches the output folder is a create-only copy out of a
-//! job's staging, and that staging is deleted before the job ends. Whatever is deleted carries the key
+//! Invariant: each operation on the output folder needs a file in a job's staging: a create-only copy needs its source,
+//! and a removal its eraser. That staging is deleted before the job ends. Whatever else is deleted carries the key
 //! of a job that the log has already doomed or published, so a sleeper's delete harms no other.
 //!
 //! Only the claim's winner makes the staging folder. A write into one that is missing is an outage.
@@ -17,6 +17,8 @@
 
 pub(crate) mod claim;
 pub(crate) mod commit;
+pub(crate) mod receipt;
+pub(crate) mod retraction;
 
 use std::iter::successors;
 
@@ -79,6 +81,13 @@ impl Output {
         Ok(files)
     }
 
+    /// Those that readers see. They skip hidden names, such as the claim of a job inside this output.
+    async fn visible_files(&self, io: &Io) -> Result<Vec<Object>, Error> {
+        let mut files = self.files(io).await?;
+        files.retain(|file| !file.path.starts_with('.') && !file.path.contains("/."));
+        Ok(files)
+    }
+
     async fn make_staging(&self, io: &Io, key: JobKey) -> Result<(), Error> {
         let make = Operation::MakeStaging { url: self.staging_url(key), output_url: self.url.clone() };
         io.persist(|| io.start(make.clone())).await.map(drop)
@@ -114,6 +123,11 @@ impl Output {
             ))),
         }
     }
+}
+
+/// The name that a staged file has once it is published.
+fn published_name(staged: &str) -> &str {
+    staged.rsplit_once('/').map_or(staged, |(_, name)| name)
 }
 
 /// The keys of the jobs that have a claim or a staging folder among `names`, as `prefix` says.

@@ -1,6 +1,6 @@
 //! Claiming the output folder, and committing to it.
 
-use lockstep_control::io::{Answer, ProcessName, StoreCall};
+use lockstep_control::io::{Answer, Operation, ProcessName, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Running};
 use lockstep_protocol::{Phase, Reply, Request};
 use lockstep_store::Error;
@@ -30,6 +30,17 @@ fn is_copy_to(url: &str, call: &StoreCall, fragment: &str) -> bool {
 /// The URL of the newest object in a staging folder that has this in its name.
 fn staged(world: &World, name: &str) -> String {
     world.storage.objects.keys().rfind(|url| url.contains("/staging-") && url.contains(name)).unwrap().clone()
+}
+
+/// Checks that the output is empty and that the job has begun its second attempt, and has it finish.
+#[track_caller]
+fn assert_written_again(world: &mut World) {
+    assert_eq!(world.storage.under("/data/out"), [""; 0], "{:?}", world.status().reason);
+    assert!(!world.storage.published.contains(&"/data/out/_SUCCESS".into()));
+    world.finish();
+    world.assert_job(Done, 2, "");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+    assert!(WHOLE_OUTPUT[1..].iter().all(|part| world.storage.objects[&format!("/data/{part}")] == "job"));
 }
 
 /// Adds a cluster of two workers that shares only the output's store.
@@ -101,8 +112,7 @@ fn a_staged_part_that_vanishes_leaves_no_marker() {
     world.storage.objects.retain(|url, _| !url.ends_with("part-00001.tsv"));
     world.storage.meddler = None;
     world.run(2 * SECOND);
-    world.assert_job(Failed, 1, "was removed before it was published");
-    assert_eq!(world.storage.under("/data"), ["out/part-00000.tsv"]);
+    assert_written_again(&mut world);
 }
 
 #[test]
@@ -111,9 +121,8 @@ fn a_staged_part_whose_upload_is_aborted_leaves_no_marker() {
     (0..2).for_each(|worker| world.write_part(worker));
     let staged = world.storage.objects.keys().find(|url| url.ends_with("part-00001.tsv")).unwrap().clone();
     world.storage.aborted_uploads.insert(staged);
-    world.run(LONG_TIME);
-    world.assert_job(Failed, 1, "part-00001.tsv, so the output is incomplete");
-    assert_eq!(world.storage.under("/data"), ["out/part-00000.tsv"]);
+    world.run(25 * SECOND);
+    assert_written_again(&mut world);
 }
 
 #[test]
@@ -291,8 +300,8 @@ fn a_part_that_lands_just_after_a_cancel_is_deleted_too() {
     assert_eq!(world.storage.under("/data"), [""; 0]);
 }
 
-/// Runs `first` into `out` and `second` into a link to it, on one worker each, until both have staged their
-/// markers and so have found the folder empty for the last time before their commits.
+/// Runs `first` into `out` and `second` into a link to it, on one worker each, until both
+/// have found the folder empty for the last time before their commits.
 fn two_jobs_that_hold_one_folder() -> World {
     let mut world = World::with_workers(2);
     world.storage.link = Some(("/data/latest", "/data/out"));
@@ -422,10 +431,10 @@ fn a_worker_whose_parts_keep_getting_lost_is_left_out() {
 #[test]
 fn a_staged_marker_that_vanishes_before_the_commit_is_staged_again() {
     let mut world = World::running(2, spec("out", 2));
-    world.write_part(0);
-    world.run(SECOND);
-    world.storage.objects.remove(&staged(&world, "success-"));
+    world.storage.meddler =
+        Some(|_, call| matches!(call, StoreCall::PutLabelled(_)).then_some(Ok(Answer::Done)));
     world.finish();
+    world.storage.meddler = None;
     world.run(3 * SECOND);
     world.assert_job(Done, 1, "");
 }
@@ -459,8 +468,7 @@ fn a_part_that_is_cut_short_after_the_commit_leaves_no_marker() {
     world.storage.objects.insert(staged(&world, "part-00001"), "j".into());
     world.storage.meddler = None;
     world.run(15 * SECOND);
-    world.assert_job(Failed, 1, "has 1 bytes instead of 3");
-    assert!(!world.storage.objects.contains_key("/data/out/_SUCCESS"));
+    assert_written_again(&mut world);
 }
 
 #[test]
@@ -469,24 +477,181 @@ fn a_part_that_is_altered_after_the_commit_leaves_no_marker() {
     world.storage.objects.insert(staged(&world, "part-00001"), "jab".into());
     world.storage.meddler = None;
     world.run(2 * SECOND);
-    world.assert_job(Failed, 1, "part-00001.tsv has been altered");
-    assert!(!world.storage.objects.contains_key("/data/out/_SUCCESS"));
+    assert_written_again(&mut world);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a part that is lost after the commit is not written again")]
 fn a_part_that_is_lost_after_the_commit_is_written_again() {
+    type Mishap = fn(&mut World);
+    let mishaps: [Mishap; 6] = [
+        |world| drop(world.storage.objects.remove(&staged(world, "part-00001"))),
+        |world| drop(world.storage.objects.remove(&staged(world, "success-"))),
+        |world| drop(world.storage.objects.insert("/data/out/part-00000.tsv".into(), "jab".into())),
+        |world| world.storage.objects.retain(|url, _| !url.contains("/staging-")),
+        |world| world.storage.delete_under("/data/.out.lockstep"),
+        |world| world.storage.delete_under("/data"),
+    ];
+    for (mishap, is_taken_over) in mishaps.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = half_published();
+        let executors = [0, 1].map(|worker| world.executor(worker).id);
+        if is_taken_over {
+            world.kill_coordinator(0);
+            world.add_coordinator();
+            world.run(2 * TIMEOUT);
+        }
+        mishap(&mut world);
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        assert_eq!(
+            [0, 1].map(|worker| world.executor(worker).id),
+            executors,
+            "they hold the last checkpoint"
+        );
+        assert_written_again(&mut world);
+    }
+}
+
+/// Gives a committed job whose second part is held back until the meddler is removed.
+fn half_published() -> World {
     let mut world = committed();
+    world.storage.meddler = Some(|url, call| {
+        is_copy_to(url, call, "/out/part-00001").then(|| Err(Error::Unavailable("the copy is held".into())))
+    });
+    world.run(2 * SECOND);
+    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
+    world
+}
+
+#[test]
+fn a_leader_frozen_at_any_operation_of_a_retraction_harms_neither_the_new_output_nor_a_later_one() {
+    for wakes_into in ["attempt", "job", "later"] {
+        for operations in 0.. {
+            let mut world = half_published();
+            world.add_coordinator();
+            world.storage.objects.insert(staged(&world, "part-00001"), "jab".into());
+            (world.storage.meddler, world.freeze_after) = (None, Some(operations));
+            world.run(2 * SECOND);
+            if !world.coordinators[0].is_frozen {
+                assert!(operations > 20, "the retraction took only {operations} operations");
+                break;
+            }
+            // The next attempt has one part less.
+            world.kill_worker(1);
+            world.run(6 * TIMEOUT);
+            let wake = |world: &mut World| {
+                let before = world.storage.under("/data/out");
+                world.wake_coordinator_unaware(0);
+                world.run(2 * TIMEOUT);
+                assert_eq!(world.storage.under("/data/out"), before, "frozen after {operations}");
+            };
+            if wakes_into == "attempt" {
+                wake(&mut world);
+            }
+            world.finish();
+            assert_eq!(world.status().state, Done, "frozen after {operations}: {:?}", world.status().reason);
+            assert_eq!(world.storage.under("/data/out"), ["_SUCCESS", "part-00000.tsv"]);
+            if wakes_into == "later" {
+                world.storage.delete_under("/data/out");
+                world.submit("later", spec("out", 1));
+                world.finish();
+            }
+            wake(&mut world);
+        }
+    }
+}
+
+#[test]
+fn a_staged_file_that_is_lost_once_it_has_been_published_costs_nothing() {
+    for operations in 0.. {
+        let mut world = World::running(2, spec("out", 2));
+        world.add_coordinator();
+        world.freeze_after = Some(operations);
+        world.finish();
+        if !world.coordinators[0].is_frozen {
+            return;
+        }
+        for name in world.storage.under("/data/out") {
+            let name = name.replace("_SUCCESS", "success-");
+            world.storage.objects.retain(|url, _| !(url.contains("/staging-") && url.contains(&name)));
+        }
+        world.run(3 * TIMEOUT);
+        world.assert_job(Done, 1, "");
+    }
+}
+
+#[test]
+fn a_job_that_has_its_answer_outlasts_a_coordinator_that_may_not_write_beside_the_output() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler = Some(|_, call| {
+        matches!(call, StoreCall::PutLabelled(_)).then(|| Err(Error::Refused("read-only".into())))
+    });
+    world.finish();
+    world.run(60 * SECOND);
+    world.assert_job(Paused, 1, "read-only");
+    world.storage.meddler = None;
+    world.run(2 * SECOND);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_retraction_removes_no_file_of_another_program() {
+    for name in ["notes", "part-00001.tsv"] {
+        let mut world = half_published();
+        world.storage.objects.remove(&staged(&world, "part-00001"));
+        world.storage.objects.insert(format!("/data/out/{name}"), "own".into());
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        world.assert_job(Failed, 1, "was written by another job or program");
+        assert_eq!(world.storage.objects[&format!("/data/out/{name}")], "own");
+    }
+}
+
+#[test]
+fn a_job_whose_storage_loses_a_part_of_every_output_fails_in_the_end() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler = Some(|url, call| {
+        is_copy_to(url, call, "/out/part-00001").then(|| Err(Error::Corrupt("no copy".into())))
+    });
+    for _ in 0..5 {
+        world.finish();
+        world.run(25 * SECOND);
+    }
+    world.assert_job(Failed, 5, "no copy, so the output is incomplete");
+}
+
+#[test]
+fn a_committed_job_that_its_output_holds_up_gives_its_workers_to_the_next_and_can_still_write_again() {
+    let mut world = half_published();
+    world.submit("next", spec("next", 2));
+    world.run(70 * SECOND);
+    assert_eq!(world.status_of("next").state, Running);
     world.storage.objects.remove(&staged(&world, "part-00001"));
     world.storage.meddler = None;
-    world.run(10 * SECOND);
-    assert_ne!(
-        world.status().state,
-        Failed,
-        "known bug: a part that is lost after the commit is not written again"
-    );
+    world.run(3 * SECOND);
     world.finish();
-    world.assert_job(Done, 2, "");
+    world.run(3 * TIMEOUT);
+    world.storage.delete_under("/data/next");
+    assert_written_again(&mut world);
+}
+
+#[test]
+fn of_two_jobs_one_is_done_although_the_firsts_claim_is_removed_as_it_publishes() {
+    let mut world = committed();
+    let first = staged(&world, "part-00000");
+    world.storage.objects.retain(|url, _| !url.contains("/claim-"));
+    add_other_cluster(&mut world);
+    // The second job has found the folder empty, and the first part is published just before it deletes the staging.
+    world.hanging_prefix = Some(".out.lockstep/staging-");
+    world.submit("later", spec("out", 1));
+    let call = StoreCall::Publish { to: "out/part-00000.tsv".into() };
+    world.storage.meddler = None;
+    world.storage.perform(Operation::Store { url: "/data".into(), path: first[6..].into(), call }).unwrap();
+    world.storage.objects.retain(|url, _| !url.contains("/staging-"));
+    world.answer_late();
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.status_of("later").state, Failed);
+    world.kill_coordinator(1);
+    assert_written_again(&mut world);
 }
 
 #[test]
@@ -526,8 +691,9 @@ fn a_job_is_done_only_once_its_marker_has_been_seen() {
 #[test]
 fn a_committed_job_outlasts_an_upload_that_the_server_denies_knowing_for_minutes() {
     let mut world = World::running(2, spec("out", 2));
-    (0..2).for_each(|worker| world.write_part(worker));
-    world.storage.aborted_uploads.insert(staged(&world, "part-00001"));
+    world.write_part(0);
+    let upload = upload_part(&mut world, 1);
+    world.storage.aborted_uploads.insert(upload);
     world.run(300 * SECOND);
     world.storage.aborted_uploads.clear();
     world.run(2 * SECOND);
@@ -539,7 +705,7 @@ fn a_committed_job_outlasts_a_mount_that_vanishes() {
     let mut world = committed();
     let all = world.storage.objects.clone();
     world.storage.delete_under("/data");
-    world.storage.meddler = None;
+    (world.storage.meddler, world.storage.is_unmounted) = (None, true);
     world.run(10 * SECOND);
     world.assert_job(Paused, 1, "mount its disk again");
     world.storage.objects.extend(all.into_iter().filter(|(url, _)| url.starts_with("/data")));

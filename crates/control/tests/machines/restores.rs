@@ -1,7 +1,7 @@
 //! A store that is emptied, or put back to an earlier copy, while workers that knew it live on.
 
 use lockstep_control::log;
-use lockstep_protocol::JobState::{Done, Running};
+use lockstep_protocol::JobState::{Done, Failed, Running};
 use lockstep_protocol::{JobStatus, Reply, Request};
 
 use crate::world::*;
@@ -86,9 +86,10 @@ fn a_leader_confirms_nothing_once_its_store_has_gone_back() {
 }
 
 /// Gives the status of a job that was done, once its log has gone back to each earlier length that still has the job.
-fn statuses_after_losing_the_end() -> Vec<JobStatus> {
+fn statuses_after_losing_the_end(meanwhile: fn(&mut World)) -> Vec<JobStatus> {
     let done = || {
         let mut world = World::running(2, spec("out", 2));
+        (0..2).for_each(|worker| world.executor(worker).progress.totals.vertices = 10);
         world.finish();
         world.assert_job(Done, 1, "");
         world
@@ -96,9 +97,10 @@ fn statuses_after_losing_the_end() -> Vec<JobStatus> {
     let length = done().storage.under("/store/log").len() as u64;
     let status_with = |kept| {
         let mut world = done();
+        meanwhile(&mut world);
         let output = world.storage.under("/data/out");
         world.storage.delete_under("/store/coordinators");
-        (kept..length).for_each(|position| {
+        (kept..world.storage.under("/store/log").len() as u64).for_each(|position| {
             _ = world.storage.objects.remove(&format!("/store/{}", log::path(position)))
         });
         restart_coordinator(&mut world);
@@ -113,7 +115,7 @@ fn statuses_after_losing_the_end() -> Vec<JobStatus> {
 
 #[test]
 fn a_log_that_has_lost_a_jobs_end_leaves_its_output_alone_and_does_not_advise_emptying_it() {
-    for status in statuses_after_losing_the_end() {
+    for status in statuses_after_losing_the_end(|_| {}) {
         let reason = status.reason.unwrap_or_default().replace("unless it has _SUCCESS; if not, empty", "");
         assert!(
             status.state.has_ended() && !reason.contains("empty it") && !reason.contains("empty /"),
@@ -123,11 +125,25 @@ fn a_log_that_has_lost_a_jobs_end_leaves_its_output_alone_and_does_not_advise_em
 }
 
 #[test]
-#[should_panic(expected = "known bug: a job that was done has failed")]
 fn a_job_stays_done_although_the_log_has_lost_its_end() {
-    let states = Vec::from_iter(statuses_after_losing_the_end().iter().map(|status| status.state));
-    assert!(
-        states.iter().all(|state| *state == Done),
-        "known bug: a job that was done has failed: {states:?}"
-    );
+    for status in statuses_after_losing_the_end(|_| {}) {
+        assert_eq!((status.state, status.vertices), (Done, 10), "{:?}", status.reason);
+    }
+}
+
+#[test]
+fn a_job_whose_log_has_lost_its_end_is_not_done_by_an_output_that_is_partial_or_another_jobs() {
+    let lose_part = |world: &mut World| drop(world.storage.objects.remove("/data/out/part-00001.tsv"));
+    let replace = |world: &mut World| {
+        world.storage.delete_under("/data/out");
+        world.submit("bob", spec("out", 2));
+        world.finish();
+    };
+    // The longest of these logs still says that the output was published.
+    for status in [lose_part, replace]
+        .into_iter()
+        .flat_map(|it| statuses_after_losing_the_end(it).into_iter().rev().skip(1))
+    {
+        assert!(status.state == Failed, "{status:?}");
+    }
 }

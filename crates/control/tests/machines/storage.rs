@@ -30,6 +30,10 @@ pub struct Storage {
     pub published: Vec<String>,
     /// Where each of those was last copied from.
     sources: BTreeMap<String, String>,
+    /// By the URL that each was written to.
+    labels: BTreeMap<String, String>,
+    /// The outputs' disk has gone, if the test also takes its objects away.
+    pub is_unmounted: bool,
     /// Staged parts whose upload somebody has aborted, so that only their records are left.
     pub aborted_uploads: BTreeSet<String>,
     /// The incomplete uploads, which outlive their records: the URL that each will fill, by that of its staged part.
@@ -83,6 +87,7 @@ impl Storage {
                 Ok(Answer::Done)
             }
             Operation::IdentifyFolder(url) => Ok(Answer::Identity(url)),
+            Operation::ProbeFolder { .. } => Ok(Answer::Gone(self.is_unmounted)),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(self.dead_pids.contains(&process.pid))),
             Operation::ProbeAddress(_) => unreachable!("the world answers that"),
         }
@@ -121,9 +126,22 @@ impl Storage {
                 self.written_at.remove(&url);
                 self.objects.insert(url, content);
             }
+            StoreCall::PutLabelled(label) => {
+                self.labels.insert(url.clone(), label);
+                self.objects.insert(url, Bytes::new());
+            }
+            StoreCall::Label => {
+                let label = self.sources.get(&url).and_then(|source| self.labels.get(source));
+                return content.map(|_| Answer::Bytes(label.cloned().unwrap_or_default().into()));
+            }
+            StoreCall::Unpublish { eraser } => {
+                self.objects.get(&format!("{root}/{eraser}")).ok_or(Error::NotFound(eraser))?;
+                self.objects.remove(&url);
+            }
             StoreCall::Create(content) => return self.create(url, content),
             StoreCall::Publish { .. } if self.aborted_uploads.contains(&url) => {
-                return Err(Error::Corrupt(url));
+                let is_listed = self.uploads.contains_key(&url);
+                return Err(if is_listed { Error::Changed(url) } else { Error::Corrupt(url) });
             }
             StoreCall::Publish { to } => {
                 let to = self.real(format!("{root}/{to}"));

@@ -66,6 +66,9 @@ pub struct File {
     pub name: String,
     bytes: u64,
     holds: Holds,
+    /// Only its writer knows this, for the commit. Readers check each piece.
+    #[serde(skip)]
+    checksum: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -215,7 +218,7 @@ mod tests {
                 weights: InputWeights::Absent,
             };
             let files = [Holds::Partitions(vec![PartitionId(0)]), Holds::Edges { sections: 1, rows }];
-            let files = files.map(|holds| File { name: String::new(), bytes: 99, holds }).into();
+            let files = files.map(|holds| File { name: String::new(), bytes: 99, holds, checksum: 0 }).into();
             let ids = crate::IdsSeen::default().decide().unwrap();
             Manifest { id: String::new(), graph, ids, has_mirrored_entries: false, files }.is_sound()
         };

@@ -1,7 +1,7 @@
 //! Writes the files of a prepared graph, each durably, to wherever they wait to be published.
 
 use lockstep_graph::{Chunk, Partition};
-use lockstep_protocol::{Part, PartitionId, PreparedGraph};
+use lockstep_protocol::{Part, PartitionId, PreparedGraph, Seal};
 use lockstep_store::bundle::BundleWriter;
 use lockstep_store::{Result, Store};
 
@@ -36,7 +36,7 @@ impl<'a> Draft<'a> {
             }
         }
         let holds = Holds::Partitions(partitions.iter().map(|&(id, _)| id).collect());
-        Ok(File { name, bytes: bundle.finish()?, holds })
+        finish(bundle, name, holds)
     }
 
     /// Each copier of a graph needs a `number` of its own.
@@ -48,7 +48,7 @@ impl<'a> Draft<'a> {
         let name = format!("survey{EXTENSION}");
         let mut bundle = self.create(&name)?;
         bundle.append(BODY_KEY, survey)?;
-        Ok(File { name, bytes: bundle.finish()?, holds: Holds::Survey })
+        finish(bundle, name, Holds::Survey)
     }
 
     /// `files` are all the graph's others, from all drafts.
@@ -63,11 +63,16 @@ impl<'a> Draft<'a> {
         let mut bundle = BundleWriter::create_labelled(self.store, &self.path_of(MANIFEST), MANIFEST)?;
         bundle.append(FORMAT_KEY, &postcard::to_stdvec(&FORMAT).expect("a plain number"))?;
         bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).expect("a manifest is plain data"))?;
-        bundle.finish().map(|bytes| Part { path: self.path_of(MANIFEST), bytes, seal: None })
+        bundle.finish_with_checksum().map(|(bytes, checksum)| self.part(MANIFEST, bytes, checksum))
     }
 
     pub fn part_of(self, file: &File) -> Part {
-        Part { path: self.path_of(&file.name), bytes: file.bytes, seal: None }
+        self.part(&file.name, file.bytes, file.checksum)
+    }
+
+    /// Its seal has no version yet.
+    fn part(self, name: &str, bytes: u64, checksum: u64) -> Part {
+        Part { path: self.path_of(name), bytes, seal: Some(Seal { version: String::new(), checksum }) }
     }
 
     /// In the store.
@@ -78,6 +83,10 @@ impl<'a> Draft<'a> {
     fn create(self, name: &str) -> Result<BundleWriter> {
         BundleWriter::create_labelled(self.store, &self.path_of(name), &label(self.graph_id, name))
     }
+}
+
+fn finish(bundle: BundleWriter, name: String, holds: Holds) -> Result<File> {
+    bundle.finish_with_checksum().map(|(bytes, checksum)| File { name, bytes, holds, checksum })
 }
 
 /// Writes chunks, which will be read back as one batch each, to as many files as they need.
@@ -130,7 +139,7 @@ impl EdgeCopier<'_> {
     fn end_file(&mut self) -> Result<()> {
         if let Some((bundle, sections)) = self.open.take() {
             let holds = Holds::Edges { sections, rows: std::mem::take(&mut self.rows) };
-            self.files.push(File { name: self.name(), bytes: bundle.finish()?, holds });
+            self.files.push(finish(bundle, self.name(), holds)?);
         }
         Ok(())
     }

@@ -90,6 +90,8 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     let plan = &world.scenario.jobs[job.index];
     ensure!(job.end.is_none(), "{event:?} is logged after the job's end");
     let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published(_) | JobEvent::Ended);
+    let is_of_commit = matches!(event, JobEvent::Retracting(_) | JobEvent::Retracted | JobEvent::Yielded);
+    let is_of_ending = is_of_ending || (is_of_commit && job.commit.is_some() && !job.is_stopping);
     ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
     match event {
         JobEvent::Started(start) => {
@@ -152,6 +154,20 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.committed_paths = output::staged(world, job, &commit).into_iter().collect();
             (job.commit, job.decided_at) = (Some(commit), Some(world.now()));
             world.see(Seen::Committed);
+        }
+        JobEvent::Retracting(_) => {
+            ensure!(job.has_lost_part, "a sound commit is taken back");
+            job.retracted_attempt = job.attempts.len();
+            job.is_retracting = true;
+            world.see(Seen::Retracting);
+        }
+        JobEvent::Retracted => {
+            ensure!(job.is_retracting, "a retraction ends that has not begun");
+            output::check_retracted(world, job)?;
+            (job.commit, job.decided_at, job.has_lost_part, job.is_retracting) = Default::default();
+            (job.committed_paths, job.published_paths) = Default::default();
+            job.attempts.last_mut().expect("a committed job has had one").has_paused = true;
+            world.see(Seen::Retracted);
         }
         JobEvent::Published(_) => {
             ensure!(job.has_published_success, "the log says published, but there is no _SUCCESS");

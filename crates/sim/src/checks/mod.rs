@@ -119,6 +119,13 @@ struct JobFacts {
     memories_in_sight: Vec<u64>,
     commit: Option<Commit>,
     committed_paths: BTreeSet<String>,
+    /// Those of them that have been published.
+    published_paths: BTreeSet<String>,
+    /// Whether a fault has hit one of them.
+    has_lost_part: bool,
+    is_retracting: bool,
+    /// The last attempt whose commit has been taken back, or 0.
+    retracted_attempt: usize,
     has_published_success: bool,
     end: Option<(JobState, Duration)>,
 }
@@ -217,6 +224,19 @@ impl Checks {
         let jobs = self.jobs.borrow();
         let seats = jobs.get(&0).and_then(|job| job.attempts.last()).map_or(&[][..], |it| &it.roster.seats);
         seats.iter().map(|seat| seat.worker.name.clone()).collect()
+    }
+
+    /// Picks a staged or a published file of the first job to spoil. Once all parts have been published, a leader may be
+    /// past its last look at them, and nothing could stop its marker.
+    pub fn pick_committed_file(&self, world: &World) -> Option<String> {
+        let mut jobs = self.jobs.borrow_mut();
+        let job = jobs.get_mut(&0).filter(|job| job.published_paths.len() + 1 < job.committed_paths.len())?;
+        if std::mem::replace(&mut job.has_lost_part, true) {
+            return None;
+        }
+        let published =
+            world.storage.list(&world.scenario.jobs[0].real_output()).into_iter().map(|(path, _)| path);
+        Some(world.dice.pick(&Vec::from_iter(job.committed_paths.iter().cloned().chain(published))))
     }
 
     pub fn input_changed(&self, job: usize) {

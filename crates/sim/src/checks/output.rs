@@ -57,6 +57,11 @@ pub fn check_commit(world: &World, job: &JobFacts, commit: &Commit) -> Verdict {
     Ok(())
 }
 
+pub fn check_retracted(world: &World, job: &JobFacts) -> Verdict {
+    ensure!(published(world, job).next().is_none(), "a file of the retracted commit stays in the output");
+    Ok(())
+}
+
 pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Option<&str>) -> Verdict {
     let (folder, name) = path.rsplit_once('/').expect("paths are absolute");
     let mut jobs = world.checks.jobs.borrow_mut();
@@ -64,6 +69,14 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
         // It could come back after the staging is deleted, for a sleeper to publish.
         let is_rewritten = bytes.is_some() && jobs.values().any(|job| job.committed_paths.contains(path));
         ensure!(!is_rewritten, "{path} is written after it was committed");
+        return Ok(());
+    }
+    if let Some(eraser) = source.filter(|source| source.contains("/eraser-")) {
+        let job = jobs.values().find(|job| eraser.contains(&format!("/staging-{:016x}/", job.key.0)));
+        let job =
+            job.filter(|job| job.is_retracting).ok_or_else(|| format!("{path} is erased out of turn"))?;
+        ensure!(!job.has_published_success, "{path} is erased after _SUCCESS");
+        world.see(Seen::PartErased);
         return Ok(());
     }
     let (Some(bytes), Some(source)) = (bytes, source) else {
@@ -80,7 +93,12 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
     let is_own = |part| {
         File::decode(part).is_some_and(|it| answer.get(it.vertices[0].id.index()) == Some(&it.vertices[0]))
     };
-    ensure!(parts.iter().all(|part| is_own(part)), "{path} joins the files of another job");
+    let is_spoilt = |part: &[u8]| job.has_lost_part && File::decode(part).is_none();
+    ensure!(
+        parts.iter().all(|part| is_spoilt(part) || is_own(part)),
+        "{path} joins the files of another job"
+    );
+    job.published_paths.insert(source.to_owned());
     if name == "_SUCCESS" {
         ensure!(bytes.is_empty() && is_the_answer(job, &parts), "{path} appears without the whole answer");
         job.has_published_success = true;
@@ -92,7 +110,10 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
 pub fn before_abort(world: &World, staged: &str) -> Verdict {
     let owns = |job: &JobFacts| staged.contains(&format!("/staging-{:016x}/", job.key.0));
     let may_publish = |job: &JobFacts| job.end.is_none() && !job.is_stopping && !job.has_published_success;
-    let is_needed = world.checks.jobs.borrow().values().any(|job| owns(job) && may_publish(job));
+    let attempt = staged.rsplit('/').nth(1).and_then(|folder| folder.split('-').next()?.parse().ok());
+    let attempt: usize = attempt.expect("a part is staged under its attempt's number");
+    let is_needed = |job: &JobFacts| owns(job) && may_publish(job) && attempt > job.retracted_attempt;
+    let is_needed = world.checks.jobs.borrow().values().any(is_needed);
     ensure!(!is_needed, "the upload of {staged} is aborted while its job may need it");
     world.see(Seen::OrphanAborted);
     Ok(())

@@ -61,7 +61,9 @@ impl Witness {
                 ensure!(is_full || world.scenario.has_rival(self.job), "a sound submission is refused");
                 world.see(if is_full { Seen::QueueFull } else { Seen::OutputRefused });
             }
-            (Request::Cancel(_), Reply::Refused(_), Some(job)) if job.commit.is_some() => {
+            (Request::Cancel(_), Reply::Refused(_), Some(job))
+                if job.commit.is_some() || job.retracted_attempt > 0 =>
+            {
                 world.see(Seen::CancelCameTooLate);
             }
             (Request::Cancel(_), Reply::NoSuchJob, _) if !self.was_logged => {}

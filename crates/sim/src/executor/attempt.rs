@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lockstep_control::io::{Operation, StoreCall};
-use lockstep_protocol::{Activity, CheckpointId, Part, PartitionId, Position, Staged, Totals, Trouble};
+use lockstep_protocol::{Activity, CheckpointId, Part, PartitionId, Position, Seal, Staged, Totals, Trouble};
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_recovery::{Item, Member, Need, Outcome, Restore, Task};
 use lockstep_store::Error as StoreError;
@@ -274,8 +274,13 @@ impl Executor {
             assignment.work_for(self.plan().superstep_time).await?;
             let call = StoreCall::Put(state.encode().into());
             storage::call(process, &job.staging_url, &name, call).await.map_err(of_store)?;
+            let is_upload = process.world.scenario.stores_are_remote && first > 0;
+            let seal = (!is_upload).then(|| Seal {
+                version: String::new(),
+                checksum: xxhash_rust::xxh3::xxh3_64(&state.encode()),
+            });
             Ok(Staged {
-                parts: vec![Part { path: name, bytes: state.encode().len() as u64, seal: None }],
+                parts: vec![Part { path: name, bytes: state.encode().len() as u64, seal }],
                 partitions: state.partitions(),
                 rows: state.vertices.len() as u64,
             })

@@ -3,6 +3,7 @@
 mod control_connections;
 mod divide;
 mod lasting;
+mod lost_parts;
 mod notice;
 mod passing;
 mod peers;
@@ -89,6 +90,9 @@ impl Saboteur {
         }
         if world.scenario.has_bad_control_connections {
             self.spoil_control_connections();
+        }
+        if world.scenario.loses_parts {
+            self.process.spawn(self.clone().lose_parts());
         }
         match world.scenario.theme {
             Theme::Sleeper => self.sleep_into_next_job().await,

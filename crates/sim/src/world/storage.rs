@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Host, Process, World, seconds, until};
 use crate::coverage::Seen;
@@ -54,6 +55,8 @@ pub struct Storage {
     begun_uploads: RefCell<BTreeSet<String>>,
     /// The staged files whose upload, if they stand for one, has been completed or aborted.
     spent_uploads: RefCell<BTreeSet<String>>,
+    /// By the path that each was written to.
+    labels: RefCell<BTreeMap<String, String>>,
     pub ailments: RefCell<Vec<Ailment>>,
     /// So many of the next parts that are staged will be lost or cut short, although their writes succeed.
     pub parts_to_spoil: Cell<usize>,
@@ -78,6 +81,30 @@ impl Storage {
             Some(bytes) => objects.insert(path.to_owned(), Stored { bytes, written_at: now, source: None }),
             None => objects.remove(path),
         };
+    }
+
+    /// Loses a staged or a published file, or damages it in place, together with its links on a disk.
+    pub fn spoil(&self, path: &str, world: &World) {
+        let is_linked = !world.scenario.stores_are_remote;
+        let is_damaged =
+            world.dice.one_in(2) && (is_linked || path.contains("/staging-") && path.contains("/part-00000"));
+        let mut objects = self.objects.borrow_mut();
+        let Some(found) = objects.get(path).cloned() else { return };
+        if !is_damaged || found.bytes.is_empty() {
+            if self.begun_uploads.borrow().contains(path) && world.dice.one_in(2) {
+                self.spent_uploads.borrow_mut().insert(path.to_owned());
+            } else {
+                objects.remove(path);
+            }
+            return;
+        }
+        let original = found.source.as_deref().unwrap_or(path);
+        let bytes = Bytes::from(vec![0xff; found.bytes.len() / world.dice.among(1..=2)]);
+        for (name, stored) in objects.iter_mut() {
+            if name == original || (is_linked && stored.source.as_deref() == Some(original)) {
+                (stored.bytes, stored.written_at) = (bytes.clone(), world.now());
+            }
+        }
     }
 
     pub(super) fn dissolve(&self) {
@@ -174,6 +201,8 @@ impl Request {
                 call: StoreCall::Get
                     | StoreCall::Peek { .. }
                     | StoreCall::Head
+                    | StoreCall::Label
+                    | StoreCall::Checksum
                     | StoreCall::SampleNames { .. }
                     | StoreCall::List
                     | StoreCall::ListUploads,
@@ -203,6 +232,7 @@ impl Request {
             Operation::Store { url, .. }
             | Operation::CheckOutputFolder(url)
             | Operation::IdentifyFolder(url)
+            | Operation::ProbeFolder { url, .. }
             | Operation::MakeStaging { url, .. } => url,
             Operation::ListInput(_) | Operation::FindInput(_) | Operation::CheckInput(_) => {
                 crate::scenario::INPUTS
@@ -216,8 +246,11 @@ impl Request {
     }
 
     fn needs_room(&self) -> bool {
-        use StoreCall::{Create, Publish, Put};
-        matches!(self.operation, Operation::Store { call: Put(_) | Create(_) | Publish { .. }, .. })
+        use StoreCall::{Create, Publish, Put, PutLabelled};
+        matches!(
+            self.operation,
+            Operation::Store { call: Put(_) | PutLabelled(_) | Create(_) | Publish { .. }, .. }
+        )
     }
 
     async fn apply(&self) -> Outcome {
@@ -245,6 +278,7 @@ impl Request {
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
             }
             Operation::IdentifyFolder(url) => Ok(Answer::Identity(url.clone())),
+            Operation::ProbeFolder { .. } => Ok(Answer::Gone(false)),
             Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => Ok(Answer::Done),
             Operation::ProbeAddress(address) => {
                 let (coordinators, workers) = (&world.network.coordinators, &world.network.workers);
@@ -263,7 +297,9 @@ impl Request {
 
     async fn apply_call(&self, url: &str, path: &str, call: &StoreCall) -> Outcome {
         let storage = &self.caller.world.storage;
-        let existing = || storage.get(path).ok_or_else(|| Error::NotFound(format!("{path} does not exist")));
+        let absence = || Error::NotFound(format!("{path} does not exist"));
+        let existing = || storage.get(path).ok_or_else(absence);
+        let through_link = || storage.objects.borrow().get(&real_path(path)).cloned().ok_or_else(absence);
         match call {
             StoreCall::Get | StoreCall::Peek { .. } => return existing().map(Answer::Bytes),
             StoreCall::Head => {
@@ -276,7 +312,18 @@ impl Request {
                     modified_unix_seconds: written_at.as_secs(),
                 }]));
             }
-            StoreCall::Checksum => unreachable!("no simulated part has a seal"),
+            StoreCall::Checksum => return through_link().map(|it| Answer::Checksum(xxh3_64(&it.bytes))),
+            StoreCall::Label => {
+                let label = through_link()?.source.and_then(|it| storage.labels.borrow().get(&it).cloned());
+                return Ok(Answer::Bytes(label.unwrap_or_default().into()));
+            }
+            StoreCall::PutLabelled(label) => {
+                storage.labels.borrow_mut().insert(path.to_owned(), label.clone());
+                self.change(path, Some(Bytes::new()), None);
+            }
+            StoreCall::Unpublish { eraser } => {
+                self.erase(&format!("{url}/{eraser}"), &real_path(path)).await?
+            }
             StoreCall::SampleNames { .. } => {
                 let name =
                     |(file, _): (String, _)| Some(file[path.len() + 1..].split('/').next()?.to_owned());
@@ -363,6 +410,22 @@ impl Request {
             world.see(Seen::UploadWasSpent);
             return Err(Error::Corrupt(format!("the upload of {path} is gone")));
         }
+        Ok(())
+    }
+
+    /// In a bucket the eraser first takes the object's place, and only that copy is deleted.
+    async fn erase(&self, eraser: &str, path: &str) -> Result<(), Error> {
+        let (world, storage) = (&self.caller.world, &self.caller.world.storage);
+        let content =
+            storage.get(eraser).ok_or_else(|| Error::NotFound(format!("{eraser} does not exist")))?;
+        if world.scenario.stores_are_remote {
+            self.change(path, Some(content.clone()), Some(eraser));
+            self.runner.sleep(self.delay()).await;
+            if storage.get(path) != Some(content) {
+                return Ok(());
+            }
+        }
+        self.change(path, None, Some(eraser));
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use std::sync::{Arc, Weak};
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, S3CopyIfNotExists};
-use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::azure::{AzureConfigKey, AzureCredentialProvider, MicrosoftAzureBuilder};
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ pub(super) struct Client {
     pub api: Box<dyn ObjectStore>,
     /// The same client, if the provider is S3. Only its uploads can be left [pending](super::pending).
     pub s3: Option<AmazonS3>,
+    /// These are set if the provider is Azure.
+    pub azure_credentials: Option<AzureCredentialProvider>,
     pub manners: Manners,
     /// Whether its session token is from the environment.
     pub has_fixed_token: bool,
@@ -61,7 +63,7 @@ fn build(
     // Enough to step over a stale connection or a stray 500. Outages are the caller's to ride out.
     let retry = RetryConfig { max_retries: 2, retry_timeout: RETRY_LIMIT, ..Default::default() };
 
-    let (manners, mut s3) = (Manners::new(provider), None);
+    let (manners, mut s3, mut azure_credentials) = (Manners::new(provider), None, None);
     let api: Box<dyn ObjectStore> = match provider {
         Provider::Amazon => {
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
@@ -90,12 +92,14 @@ fn build(
                         .to_owned(),
                 ));
             }
-            Box::new(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
+            let client = builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?;
+            azure_credentials = Some(client.credentials().clone());
+            Box::new(client)
         }
     };
     let has_fixed_token =
         settings(overrides).any(|(name, _)| name == "AWS_SESSION_TOKEN" || name == "AWS_TOKEN");
-    Ok(Client { api, s3, manners, has_fixed_token })
+    Ok(Client { api, s3, azure_credentials, manners, has_fixed_token })
 }
 
 /// Applies the provider's environment variables, then the overrides, on top of our defaults.

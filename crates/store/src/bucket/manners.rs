@@ -18,6 +18,7 @@ use object_store::client::{
 use object_store::{Attribute, ClientOptions, GetResult, HeaderValue};
 use parking_lot::Mutex;
 
+use super::erasure::Deletion;
 use super::upload_listing::PageRequest;
 use crate::url::Provider;
 
@@ -113,6 +114,10 @@ impl HttpService for Polite {
         let names_upload = request.uri().query().is_some_and(|query| query.contains("uploadId="));
         if names_upload && COMPLETES_ONLY_IF_ABSENT.try_get().is_ok() {
             request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
+        }
+        if let Some(deletion) = request.extensions_mut().remove::<Deletion>() {
+            deletion.rewrite(&mut request).await?;
+            return Ok(Deletion::take_reply(self.send(request).await?));
         }
         let Some(page) = request.extensions_mut().remove::<PageRequest>() else {
             let mut reply = self.send(request).await?;

@@ -5,6 +5,7 @@
 
 mod azure;
 mod client;
+mod erasure;
 mod errors;
 mod manners;
 mod pending;
@@ -223,6 +224,9 @@ impl Backend for Bucket {
                     Err(Error::Corrupt(format!("the server failed to copy {}", target.url)))
                 }
                 _ if is_ours == Some(true) && found.meta.size != original.meta.size => Err(unfinished()),
+                _ if is_ours == Some(false) && write_id(&source.head().await?) != write_id(&original) => {
+                    Err(Error::Unavailable(format!("{} was replaced while it was copied", source.url)))
+                }
                 _ => Ok(is_ours),
             }
         };
@@ -231,6 +235,18 @@ impl Backend for Bucket {
             None if have_same_bytes(self, [from, to])? => Ok(()),
             _ => Err(Error::already_exists(&target.url)),
         }
+    }
+
+    fn unpublish(&self, eraser: &str, path: &str) -> Result<()> {
+        RUNTIME.block_on(erasure::erase(&self.remote(eraser)?, &self.remote(path)?))
+    }
+
+    fn put_labelled(&self, path: &str, label: &str) -> Result<()> {
+        RUNTIME.block_on(self.remote(path)?.put_labelled(label))
+    }
+
+    fn label(&self, path: &str) -> Result<Bytes> {
+        RUNTIME.block_on(self.remote(path)?.label())
     }
 
     fn list_uploads(&self, folder: &str) -> Result<Vec<IncompleteUpload>> {

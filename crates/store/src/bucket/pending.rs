@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use super::manners::completing_only_if_absent;
 use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
-use super::{Bucket, RUNTIME, ignore_absence};
+use super::{Bucket, RUNTIME, ignore_absence, upload_listing};
 use crate::backend::Existing;
 use crate::url::join;
 use crate::{Error, Result};
@@ -61,6 +61,11 @@ impl Record {
 
     fn to_bytes(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("a record is plain data")
+    }
+
+    async fn is_listed(&self, s3: &AmazonS3, target: &Remote) -> Result<bool> {
+        let uploads = upload_listing::list(s3, target, &self.key).await?;
+        Ok(uploads.iter().any(|upload| upload.upload_id == self.upload_id))
     }
 
     /// Gives whether the object at `target` is this upload's, or `None` if there is no object.
@@ -175,6 +180,9 @@ pub(super) async fn publish(s3: &AmazonS3, source: &Remote, target: &Remote) -> 
         let verdict = match target.ask_for(Work::OnServer { bytes: record.bytes }, "publish", complete).await
         {
             Err(Error::AlreadyExists(why)) => Error::Unavailable(format!("{why}, but cannot be found")),
+            Err(Error::NotFound(_)) if pauses.len() == 0 && record.is_listed(s3, target).await? => {
+                Error::Changed(format!("the server may still be completing the upload of {}", target.url))
+            }
             Err(error) if is_unusable(&error) => Error::Corrupt(format!(
                 "the upload that {} stands for is gone, and is not at {}",
                 source.url, target.url

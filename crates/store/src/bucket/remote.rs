@@ -33,6 +33,8 @@ const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
 /// from its source's. Azure allows only names that are identifiers.
 const WRITE_ID: Attribute = Attribute::Metadata(Cow::Borrowed("lockstepwrite"));
 
+const LABEL: Attribute = Attribute::Metadata(Cow::Borrowed("locksteplabel"));
+
 pub(super) fn new_write_id() -> String {
     let random = || RandomState::new().hash_one((std::process::id(), SystemTime::now()));
     format!("{:016x}{:016x}", random(), random())
@@ -98,6 +100,19 @@ impl Remote {
             PutOptions { mode, attributes: with_write_id(&new_write_id()), ..PutOptions::default() };
         let put = self.client.api.put_opts(&self.key, content.into(), options);
         self.ask_for(work, "write", put).await.map(drop)
+    }
+
+    pub async fn put_labelled(&self, label: &str) -> Result<()> {
+        let mut attributes = with_write_id(&new_write_id());
+        if !label.is_empty() {
+            attributes.insert(LABEL, label.to_owned().into());
+        }
+        let put = self.client.api.put_opts(&self.key, Bytes::new().into(), attributes.into());
+        self.ask_for(Work::Upload { bytes: 0 }, "write", put).await.map(drop)
+    }
+
+    pub async fn label(&self) -> Result<Bytes> {
+        Ok(self.head().await?.attributes.get(&LABEL).map_or_else(Bytes::new, |it| it.to_string().into()))
     }
 
     /// Waits for a reply that should come at once.

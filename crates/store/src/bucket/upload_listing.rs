@@ -86,21 +86,7 @@ impl PageRequest {
         let mut url = Url::parse(&request.uri().to_string()).map_err(unsendable)?;
         url.query_pairs_mut().clear().extend_pairs(&self.query);
         *request.uri_mut() = url.as_str().parse().map_err(unsendable)?;
-        // The header ends its credential with `/REGION/SERVICE/aws4_request`, and has no later slash.
-        if let Some(signature) = request.headers_mut().remove("authorization")
-            && let [.., region, service, _] =
-                Vec::from_iter(signature.to_str().map_err(unsendable)?.split('/'))[..]
-        {
-            // On S3 Express the library signs with a session's keys, which it keeps to itself. That service also takes
-            // the user's own keys, under another name.
-            let is_express = request.headers_mut().remove("x-amz-s3session-token").is_some();
-            let service = if is_express { "s3express" } else { service };
-            let credential = self.credentials.get_credential().await.map_err(unsendable)?;
-            AwsAuthorizer::new(&credential, service, region)
-                .try_authorize(request, None)
-                .map_err(unsendable)?;
-        }
-        Ok(())
+        sign_again(request, &self.credentials).await
     }
 
     /// Keeps the body of a successful reply, and gives the library an empty listing in its place.
@@ -114,7 +100,27 @@ impl PageRequest {
     }
 }
 
-fn unsendable(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+/// Replaces the signature of a request to S3, if it has one.
+pub(super) async fn sign_again(
+    request: &mut HttpRequest,
+    credentials: &AwsCredentialProvider,
+) -> Result<(), HttpError> {
+    // The header ends its credential with `/REGION/SERVICE/aws4_request`, and has no later slash.
+    if let Some(signature) = request.headers_mut().remove("authorization")
+        && let [.., region, service, _] =
+            Vec::from_iter(signature.to_str().map_err(unsendable)?.split('/'))[..]
+    {
+        // On S3 Express the library signs with a session's keys, which it keeps to itself. That service also takes
+        // the user's own keys, under another name.
+        let is_express = request.headers_mut().remove("x-amz-s3session-token").is_some();
+        let service = if is_express { "s3express" } else { service };
+        let credential = credentials.get_credential().await.map_err(unsendable)?;
+        AwsAuthorizer::new(&credential, service, region).try_authorize(request, None).map_err(unsendable)?;
+    }
+    Ok(())
+}
+
+pub(super) fn unsendable(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, cause)
 }
 

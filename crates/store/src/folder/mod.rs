@@ -20,7 +20,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, XattrFlags};
+use rustix::io::Errno;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
@@ -33,6 +34,9 @@ use upload::FileUpload;
 /// The umask decides who may read the file, as for any other.
 const ORDINARY_MODE: u32 = 0o666;
 const PRIVATE_MODE: u32 = 0o600;
+
+const LABEL: &str = "user.lockstep";
+const MOST_LABEL_BYTES: usize = 1024;
 
 pub(crate) struct Folder {
     url: String,
@@ -195,6 +199,35 @@ impl Backend for Folder {
         }
     }
 
+    fn unpublish(&self, eraser: &str, path: &str) -> Result<()> {
+        self.head(eraser)?;
+        let file = self.file(path);
+        // A rename between two names of one file does nothing, so each has a place of its own.
+        let erased = self.file(eraser).with_file_name(format!("erased-{:016x}", fastrand::u64(..)));
+        settle_removal(&file, fs::rename(&file, erased))
+    }
+
+    fn put_labelled(&self, path: &str, label: &str) -> Result<()> {
+        self.put(path, Bytes::new(), Existing::Replace)?;
+        let file = self.file(path);
+        let labelled = open_without_waiting(&file).and_then(|opened| {
+            match rustix::fs::fsetxattr(&opened, LABEL, label.as_bytes(), XattrFlags::empty()) {
+                Ok(()) => opened.sync_all(),
+                Err(_not_every_disk_has_attributes) => Ok(()),
+            }
+        });
+        labelled.map_err(|error| io_error("write", &file, error))
+    }
+
+    fn label(&self, path: &str) -> Result<Bytes> {
+        let (file, mut label) = (self.file(path), [0; MOST_LABEL_BYTES]);
+        match rustix::fs::lgetxattr(&file, LABEL, &mut label) {
+            Ok(length) => Ok(Bytes::copy_from_slice(&label[..length])),
+            Err(Errno::NODATA | Errno::NOTSUP | Errno::RANGE) => Ok(Bytes::new()),
+            Err(error) => Err(self.read_error(&file, error.into())),
+        }
+    }
+
     fn delete(&self, path: &str) -> Result<()> {
         let file = self.file(path);
         self.root.check()?;
@@ -239,7 +272,7 @@ fn append_range(file: &File, mut range: Range<u64>, into: &mut Vec<u8>) -> io::R
                 unsafe { into.set_len(into.len() + filled_bytes) };
                 range.start += filled_bytes as u64;
             }
-            Err(rustix::io::Errno::INTR) => {}
+            Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
     }

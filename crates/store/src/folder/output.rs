@@ -4,7 +4,7 @@
 //! a stranger could make one first and then swap the files in it. Anywhere else, whoever can make the name could
 //! as well replace the finished output.
 
-use std::fs::{self, DirBuilder, Metadata, Permissions};
+use std::fs::{self, DirBuilder, DirEntry, Metadata, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
@@ -19,6 +19,7 @@ use crate::{Error, Result};
 
 const STICKY: u32 = 0o1000;
 const GROUP_READS: u32 = 0o040;
+const GROUP_WRITES: u32 = 0o020;
 const OTHERS_WRITE: u32 = 0o002;
 
 /// Finds what a listing of objects cannot show. A folder that does not exist yet is fine.
@@ -27,15 +28,11 @@ pub(crate) fn check(folder: &Path) -> Result<()> {
     let (Some(parent), Some(name)) = (folder.parent(), folder.file_name()) else { return Ok(()) };
     check_own(&parent.join(claims_folder(&name.to_string_lossy())))?;
     let Some(metadata) = look(folder)? else { return Ok(()) };
-    let is_on_another_disk = fs::metadata(parent).is_ok_and(|parent| parent.dev() != metadata.dev());
-    // A bind mount has its parent's device, but no hard link can cross it either.
-    let is_mount_root = statx(CWD, folder, AtFlags::empty(), StatxFlags::empty())
-        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
     if metadata.is_symlink() {
         refuse("is a link on the coordinator's machine, so it cannot be claimed; name the link's target")
     } else if !metadata.is_dir() {
         refuse("is a file; name a folder that is empty or does not exist")
-    } else if is_mount_root || is_on_another_disk {
+    } else if is_mount_point(folder) {
         refuse("is a mount point, but parts are staged beside the output; name a folder in it")
     } else if fs::read_dir(folder).into_iter().flatten().flatten().any(|entry| entry.path().is_dir()) {
         refuse("is not empty; empty it, or choose another folder")
@@ -64,15 +61,63 @@ pub(crate) fn make_staging(staging: &Path, output: &Path) -> Result<()> {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(failed(error)),
         _ => directories::sync(claims).map_err(failed)?,
     }
-    let is_foreign = look(staging)?.is_some_and(|it| !it.is_dir() || it.uid() != outer.uid());
+    let is_shared = |it: &Metadata| it.gid() == outer.gid() && outer.mode() & GROUP_WRITES != 0;
+    let is_foreign =
+        look(staging)?.is_some_and(|it| !it.is_dir() || (it.uid() != outer.uid() && !is_shared(&it)));
     if is_foreign && lies_in_public(claims)? { Err(planted(staging)) } else { Ok(()) }
 }
 
-/// Leaves out the device, whose number differs between machines and between mounts.
+/// Gives the identities of a folder and of those above it on the same mount, innermost first.
 pub(crate) fn identify(folder: &Path) -> Result<String> {
-    let metadata = fs::metadata(folder).map_err(|error| io_error("use", folder, error))?;
+    let mut identities = Vec::new();
+    for directory in folder.ancestors() {
+        identities
+            .push(identity(&fs::metadata(directory).map_err(|error| io_error("use", directory, error))?));
+        if is_mount_point(directory) {
+            break;
+        }
+    }
+    Ok(identities.join("/"))
+}
+
+/// A mount that vanishes takes all of its folders with it. So if one that [`identify`] has named is still there, those
+/// inside it have been deleted, unless they have only been moved aside. Or they were made while a mount was away, which
+/// now covers them and is the disk that was meant. An empty mount may be a mere stand-in.
+pub(crate) fn is_out_of_sight(folder: &Path, identities: &str) -> Result<bool> {
+    let known = Vec::from_iter(folder.ancestors().zip(identities.split('/')));
+    for (depth, &(directory, expected)) in known.iter().enumerate() {
+        let Some(found) = look(directory)? else { continue };
+        let target = if found.is_symlink() { fs::metadata(directory).ok() } else { Some(found.clone()) };
+        if target.is_some_and(|it| identity(&it) == expected) {
+            let (missing, outers) = known.split_at(depth);
+            let is_missing = |it: Metadata| missing.iter().any(|(_, expected)| identity(&it) == *expected);
+            let mut entries = outers.iter().flat_map(|(outer, _)| fs::read_dir(outer)).flatten().flatten();
+            let is_moved = |it: DirEntry| {
+                it.file_type().is_ok_and(|it| it.is_dir()) && it.metadata().is_ok_and(is_missing)
+            };
+            return Ok(depth > 0 && entries.any(is_moved));
+        }
+        let is_in_use = || fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some());
+        if found.is_symlink() || (is_mount_point(directory) && !is_in_use()) {
+            break;
+        }
+    }
+    Ok(true)
+}
+
+/// Leaves out the device, whose number differs between machines and between mounts.
+fn identity(metadata: &Metadata) -> String {
     let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(format!("{}@{}", metadata.ino(), born.unwrap_or_default().as_nanos()))
+    format!("{}@{}", metadata.ino(), born.unwrap_or_default().as_nanos())
+}
+
+fn is_mount_point(directory: &Path) -> bool {
+    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
+    let parents = directory.parent().and_then(device);
+    // A bind mount has its parent's device.
+    parents.zip(device(directory)).is_some_and(|(outer, inner)| outer != inner)
+        || statx(CWD, directory, AtFlags::empty(), StatxFlags::empty())
+            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 fn check_own(directory: &Path) -> Result<()> {
@@ -83,18 +128,22 @@ fn check_own(directory: &Path) -> Result<()> {
     if is_planted(directory, parent)? { Err(planted(directory)) } else { Ok(()) }
 }
 
-/// Whether `directory` lies where anybody could have made it, and is another user's.
+/// Whether `directory` lies where anybody could have made it, and is a stranger's.
 ///
-/// A mount may give this user's files another owner, so in case of doubt a new file in `writable` shows which.
+/// In case of doubt a new file in `writable` decides. A mount may give this user's files another owner, and whoever may
+/// change that file as a member of its group is no stranger.
 pub(super) fn is_planted(directory: &Path, writable: &Path) -> Result<bool> {
-    let Some(owner) = look(directory)?.map(|it| it.uid()) else { return Ok(false) };
-    if [0, rustix::process::geteuid().as_raw()].contains(&owner) || !lies_in_public(directory)? {
+    let Some(found) = look(directory)? else { return Ok(false) };
+    if [0, rustix::process::geteuid().as_raw()].contains(&found.uid()) || !lies_in_public(directory)? {
         return Ok(false);
     }
-    let own = tempfile::Builder::new().prefix(UNFINISHED_PREFIX).tempfile_in(writable);
+    let mut builder = tempfile::Builder::new();
+    let own =
+        builder.prefix(UNFINISHED_PREFIX).permissions(Permissions::from_mode(0o660)).tempfile_in(writable);
     let own =
         own.and_then(|it| it.as_file().metadata()).map_err(|error| io_error("write to", writable, error))?;
-    Ok(own.uid() != owner)
+    let is_shared = own.gid() == found.gid() && own.mode() & found.mode() & GROUP_WRITES != 0;
+    Ok(own.uid() != found.uid() && !is_shared)
 }
 
 fn lies_in_public(path: &Path) -> Result<bool> {

@@ -87,6 +87,17 @@ fn a_copy_counts_only_once_the_server_has_made_all_of_it() {
 }
 
 #[test]
+fn nothing_is_erased_on_a_server_that_ignores_the_condition_on_a_deletion() {
+    for url in ["s3://bucket", "az://container"] {
+        let store = scripted(url, |request| {
+            assert!(request.contains("/eraser"), "{request}");
+            blob("", "unique")
+        });
+        assert_fails!(store.unpublish("eraser", "part"), Corrupt, "ignores the condition");
+    }
+}
+
+#[test]
 fn a_deletion_that_is_denied_inside_a_reply_that_succeeds_is_a_refusal() {
     let denial = "<Error><Key>staged</Key><Code>AccessDenied</Code><Message>Access Denied</Message></Error>";
     let store = scripted("s3://bucket", move |_| {

@@ -2,16 +2,85 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::sync::mpsc;
+use std::thread;
 
 use lockstep_store::Store;
 use lockstep_store::outputs::{self, check_folder, make_staging, while_staging_lasts};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
-use crate::fixtures::{assert_fails, bucket, folder, names_in, paths};
+use crate::fixtures::{Proxied, assert_fails, bucket, folder, names_in, paths, proxied_bucket};
 
 const STAGING: &str = ".out.lockstep/staging-1";
 
-on_every_backend!(a_peek_reads_no_more_than_it_asks_for);
+on_every_backend!(
+    a_peek_reads_no_more_than_it_asks_for,
+    a_published_file_is_removed_only_while_the_eraser_exists,
+    a_label_is_published_with_its_empty_object
+);
+
+fn a_published_file_is_removed_only_while_the_eraser_exists(store: &Store) {
+    store.put("staging/7/eraser", "only this has a 7".into()).unwrap();
+    for name in ["out/first", "out/second"] {
+        store.put(name, "part".into()).unwrap();
+    }
+    (0..2).for_each(|_| store.unpublish("staging/7/eraser", "out/first").unwrap());
+    store.delete_folder("staging/7").unwrap();
+    assert_fails!(store.unpublish("staging/7/eraser", "out/second"), NotFound);
+    assert_eq!(paths(store, ""), ["out/second"]);
+    assert_eq!(store.get("out/second").unwrap(), "part");
+}
+
+#[test]
+fn a_deletion_that_reaches_the_bucket_late_spares_the_part_that_has_been_published_since() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    direct.put("staging/7/eraser", "only this has a 7".into()).unwrap();
+    direct.put("out/part", "part".into()).unwrap();
+    let (sender, held) = mpsc::channel();
+    proxy.hold_requests(move |line| {
+        line.starts_with("DELETE") && line.contains("/out/part") && sender.send(()).is_ok()
+    });
+    let sleeper = thread::spawn(move || store.unpublish("staging/7/eraser", "out/part"));
+    held.recv().unwrap();
+    direct.put("out/part", "part".into()).unwrap();
+    proxy.heal();
+    assert_fails!(sleeper.join().unwrap(), AlreadyExists);
+    assert_eq!(direct.get("out/part").unwrap(), "part");
+}
+
+fn a_label_is_published_with_its_empty_object(store: &Store) {
+    store.put_labelled("staged", r#"["a",{"b":1}]"#).unwrap();
+    store.put("plain", "".into()).unwrap();
+    store.publish("staged", "published").unwrap();
+    assert_eq!(store.get("published").unwrap(), "");
+    assert_eq!(["published", "plain"].map(|path| store.label(path).unwrap()), [r#"["a",{"b":1}]"#, ""]);
+    assert_fails!(store.label("absent"), NotFound);
+}
+
+#[test]
+fn a_folder_is_out_of_sight_if_it_has_been_moved_aside_or_its_disk_is_gone_but_not_if_it_was_deleted() {
+    let (folder, _) = folder();
+    let path = |name: &str| folder.path().join(name);
+    let inner = Store::open(path("outer/inner").to_str().unwrap()).unwrap();
+    fs::create_dir_all(path("outer/inner")).unwrap();
+    let identity = outputs::identify(&inner).unwrap();
+    let is_out_of_sight = |identity: &str| outputs::is_out_of_sight(&inner, identity).unwrap();
+    assert!(!is_out_of_sight(&identity));
+    fs::rename(path("outer"), path("aside")).unwrap();
+    assert!(is_out_of_sight(&identity));
+    fs::remove_dir_all(path("aside")).unwrap();
+    assert!(!is_out_of_sight(&identity));
+    // This is what would have been noted if `outer` had been a mount point.
+    assert!(is_out_of_sight(&Vec::from_iter(identity.split('/').take(2)).join("/")));
+}
+
+#[test]
+fn a_folder_that_was_made_in_a_bare_mount_point_is_not_waited_for_once_the_mount_is_back() {
+    let root = outputs::identify(&Store::open("/").unwrap()).unwrap();
+    let covered = Store::open("/proc/results").unwrap();
+    assert_eq!(outputs::is_out_of_sight(&covered, &format!("0@0/0@0/{root}")), Ok(false));
+    assert_eq!(outputs::is_out_of_sight(&covered, "0@0/0@0"), Ok(true), "another disk has taken its place");
+}
 
 fn a_peek_reads_no_more_than_it_asks_for(store: &Store) {
     store.put("claim", "content".into()).unwrap();

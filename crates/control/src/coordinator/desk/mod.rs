@@ -184,7 +184,7 @@ impl Caller {
         let is_stuck = || view.jobs.iter().any(|job| job.id() == id && job.is_stuck());
         let is_too_late = || match record.stage {
             Stage::Committed => !is_stuck(),
-            Stage::Published => true,
+            Stage::Retracting(_) | Stage::Published => true,
             _ => record.tally.status.state == JobState::Done,
         };
         match self.request {

@@ -109,5 +109,8 @@ fn try_storage(
         return Task::start(io, |io| input::check_unchanged(io, store_url.to_owned(), listing.clone()));
     }
     let (output, key) = (output.clone(), record.key);
-    Task::start(io, |io| async move { commit::stage_marker(io, output, key).await.map(drop) })
+    Task::start(io, |io| async move {
+        commit::stage_marker(&io, &output, key, None).await?;
+        commit::check_still_free(io, output, key).await
+    })
 }

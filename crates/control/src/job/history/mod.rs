@@ -108,7 +108,9 @@ impl Historian {
         membership: &Membership,
     ) {
         self.note_status(record, attempt, meter);
-        if record.stage != Stage::Active && self.ending_since.is_none() {
+        if record.stage == Stage::Active {
+            self.ending_since = None;
+        } else if self.ending_since.is_none() {
             (self.ending_since, self.next_save, self.has_news) = (Some(self.io.now()), self.io.now(), true);
         }
         if self.is_time_to_save() {

@@ -17,6 +17,7 @@ use crate::io::Io;
 use crate::job::LiveAttempt;
 use crate::job::staffing::{cut_to_fit, more_threads_bytes};
 use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
+use crate::output::receipt::Receipt;
 
 pub(crate) struct Meter {
     io: Io,
@@ -313,6 +314,21 @@ impl Meter {
         if self.tally.status.workers.len() != logged.workers.len() {
             self.tally.status.workers.clone_from(&logged.workers);
         }
+    }
+
+    /// For a job whose commit has been taken back.
+    pub fn reopen(&mut self) {
+        self.tally.status.workers.clear();
+    }
+
+    /// For a job that turns out to have been done before.
+    pub fn show_receipt(&mut self, receipt: &Receipt) {
+        let status = &mut self.tally.status;
+        (status.vertices, status.edges, status.superstep) =
+            (receipt.vertices, receipt.edges, receipt.superstep);
+        (status.messages_sent, status.messages_received) = (receipt.messages, receipt.messages);
+        (status.loaded_fraction, self.tally.loaded, self.halted_superstep) = (1.0, true, None);
+        self.show(JobState::Writing, None);
     }
 
     /// Lasts for this step.

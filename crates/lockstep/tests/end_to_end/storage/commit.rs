@@ -59,6 +59,87 @@ fn a_staged_part_that_is_altered_but_keeps_its_size_is_written_again() {
 }
 
 #[test]
+fn an_output_that_loses_a_part_after_the_commit_is_written_again_from_the_last_checkpoint() {
+    in_each_case(on_each_storage(["part-00000", "last part", "all"]), |rig, victim| {
+        rig.start("", 3);
+        let question = rig.question("out");
+        let job = rig.cluster.submit(&format!("{question} --workers 3"));
+        rig.hold_publishing();
+        let staged = rig.paths_in(COMPANIONS).into_iter().filter(|path| path.contains("/part-"));
+        let staged = Vec::from_iter(staged.map(|path| format!("{COMPANIONS}/{path}")));
+        let named = |name: &str| staged.iter().find(|path| path.contains(name)).unwrap();
+        match victim {
+            "part-00000" => {
+                let size = rig.volume.head(named(victim)).unwrap().bytes as usize;
+                rig.volume.put(named(victim), vec![0; size].into()).unwrap();
+            }
+            "last part" => {
+                rig.volume.delete(staged.iter().max_by_key(|it| it.rsplit('/').next()).unwrap()).unwrap()
+            }
+            _ => rig.volume.delete_folder(COMPANIONS).unwrap(),
+        }
+        // The next attempt divides the vertices differently.
+        rig.kill_worker("w1");
+        rig.coordinator_tap.heal();
+        let report = rig.cluster.await_done(&job);
+        assert!(report.attempt.0 > 1 && report.supersteps_redone == 0, "{report:?}");
+        rig.cluster.site.lockstep(&format!("verify {question}")).succeeded();
+        assert_eq!(rig.volume.list_uploads("results").unwrap(), []);
+    });
+}
+
+#[test]
+fn a_published_part_that_another_program_replaces_with_one_of_its_size_gets_no_marker() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("", 2);
+        rig.coordinator_tap.hold_writes("results/out/part-00016");
+        let job = rig.cluster.submit(&format!("{} --workers 2 --repeatable", rig.question("out")));
+        rig.release_brake();
+        rig.coordinator_tap.await_struck("results/out/part-00016");
+        let first = format!("results/out/{}", rig.paths_in("results/out")[0]);
+        rig.volume.put(&first, vec![0; rig.volume.head(&first).unwrap().bytes as usize].into()).unwrap();
+        rig.coordinator_tap.heal();
+        rig.cluster
+            .lockstep(&format!("wait {job}"))
+            .exited_with(1, &["was written by another job or program"]);
+        assert!(!rig.paths_in("results/out").contains(&"_SUCCESS".into()));
+    });
+}
+
+#[test]
+fn a_job_is_done_with_its_counts_although_the_store_is_put_back_to_a_time_before_its_end() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("", 1);
+        let job = rig.submit("");
+        job.until_state(JobState::Running);
+        let log = rig.paths_in("store/log");
+        let report = rig.finish(&job);
+        rig.kill_everything();
+        rig.volume.delete_folder("store/coordinators").unwrap();
+        for entry in rig.paths_in("store/log").into_iter().filter(|entry| !log.contains(entry)) {
+            rig.volume.delete(&format!("store/log/{entry}")).unwrap();
+        }
+        rig.start("", 0);
+        let again = rig.cluster.await_done(&job.id);
+        assert_eq!(
+            (again.vertices, again.edges, again.superstep),
+            (report.vertices, report.edges, report.superstep)
+        );
+    });
+}
+
+#[test]
+fn a_job_makes_the_folder_above_its_output_again_if_that_has_been_deleted() {
+    in_each([FOLDER], |rig| {
+        rig.start("", 1);
+        let job = rig.submit("");
+        job.until_state(JobState::Running);
+        rig.volume.delete_folder("results").unwrap();
+        rig.finish(&job);
+    });
+}
+
+#[test]
 fn an_input_whose_first_looks_fail_in_every_process_is_listed_in_the_end() {
     in_each([FOLDER], |rig| {
         rig.start("", 1);
@@ -112,8 +193,8 @@ fn a_claim_that_never_returns_holds_up_no_later_job() {
 }
 
 #[test]
-fn a_file_of_a_prepared_graph_that_is_cut_short_is_written_again() {
-    in_each([FOLDER], |rig| {
+fn a_file_of_a_prepared_graph_that_is_cut_short_or_altered_is_written_again() {
+    in_each_case([(FOLDER, true), (FOLDER, false), (BUCKET, false)], |rig, is_cut| {
         rig.start("", 1);
         rig.worker_tap.hold_reads(INPUT);
         let url = rig.volume.url();
@@ -125,7 +206,9 @@ fn a_file_of_a_prepared_graph_that_is_cut_short_is_written_again() {
             let found = rig.paths_in(COMPANIONS).into_iter().find(|path| path.ends_with("manifest.prepared"));
             found.ok_or("the graph is not staged".to_owned())
         });
-        rig.volume.put(&format!("{COMPANIONS}/{manifest}"), "short".into()).unwrap();
+        let manifest = format!("{COMPANIONS}/{manifest}");
+        let size = if is_cut { 5 } else { rig.volume.head(&manifest).unwrap().bytes as usize };
+        rig.volume.put(&manifest, vec![0; size].into()).unwrap();
         rig.coordinator_tap.heal();
         prepare.finish().succeeded();
         rig.cluster
@@ -227,6 +310,31 @@ fn folders_that_a_stranger_has_made_for_an_output_in_a_public_place_are_refused(
         site.lockstep("run wcc --input edges.tsv --output public/out --workers 1").exited_with(1, &[phrase]);
         fs::remove_dir_all(site.path("public")).unwrap();
     }
+}
+
+#[test]
+fn folders_that_a_member_of_the_group_has_made_for_an_output_in_a_public_place_are_used() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    let is_root = rustix::process::geteuid().is_root();
+    for path in ["public/.out.lockstep", "public/out"].map(|it| site.path(it)) {
+        fs::create_dir_all(&path).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(0o770)).unwrap();
+        // Only root can give a folder away.
+        chown(&path, is_root.then_some(61_002), None).unwrap();
+    }
+    fs::set_permissions(site.path("public"), Permissions::from_mode(0o1777)).unwrap();
+    let run = |umask: &str| {
+        let mut command = site.program("sh");
+        let line =
+            format!("umask {umask}; exec \"$0\" run wcc --input edges.tsv --output public/out --workers 1");
+        command.args(["-c", &line]).arg(env!("CARGO_BIN_EXE_lockstep"));
+        Process::spawn(command).finish()
+    };
+    if is_root {
+        run("022").exited_with(1, &["belongs to another user"]);
+    }
+    run("007").succeeded();
 }
 
 #[test]

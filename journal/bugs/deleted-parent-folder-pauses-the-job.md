@@ -1,0 +1,18 @@
+# A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point
+
+**Harm:** hang. **Status:** fixed.
+
+**How it showed.** Found during the fixes. Deleting the folder while the job ran left it `paused` at its end, where it used to finish. So
+did a mount that was away for a moment while the job claimed its output, and then came back.
+
+**Cause.** The job knew only the identity of that one folder, so it took any other for the sign of a vanished mount.
+
+**Fix.** It notes the identities of all folders from there up to the mount's root. A mount that vanishes takes all of them along, so if any
+is still there, the others have been deleted and the output is claimed again. A mount that has come to cover them is used, unless it is
+empty. A folder that has only been moved aside, to a place beside it or beside a folder above it, is still waited for.
+
+**Test.** `a_job_makes_the_folder_above_its_output_again_if_that_has_been_deleted`,
+`a_folder_is_out_of_sight_if_it_has_been_moved_aside_or_its_disk_is_gone_but_not_if_it_was_deleted` and
+`a_folder_that_was_made_in_a_bare_mount_point_is_not_waited_for_once_the_mount_is_back`.
+
+**Cost.** None.
