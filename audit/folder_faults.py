@@ -66,18 +66,49 @@ def fill(dealer, aim, random):
         assert disk.resize("8g")
 
 
+def mounts_of(machine):
+    """Returns the words that run a command among that machine's mounts, once it has its own."""
+    mounts = f"/proc/{machine.process.pid}/ns/mnt"
+    while os.readlink(mounts) == os.readlink("/proc/self/ns/mnt"):
+        time.sleep(0.01)
+    return ["nsenter", f"--mount={mounts}"]
+
+
 def hide(dealer, aim, names, what, random, cover=None, below="", mode="rw"):
     cluster = dealer.cluster
     cover, hidden = cover or cluster.disk.dead_ends, cluster.disk.folder / below
     with dealer.fault(what, [*names, "store"], is_wide=aim.leader in names) as fault:
-        spaces = [f"/proc/{cluster.machines[name].process.pid}/ns/mnt" for name in names]
-        for mounts in spaces:
-            while os.readlink(mounts) == os.readlink("/proc/self/ns/mnt"):
-                time.sleep(0.01)
-            assert succeeds("nsenter", f"--mount={mounts}", "mount", "--bind", "-o", mode, cover, hidden)
+        machines = [mounts_of(cluster.machines[name]) for name in names]
+        for there in machines:
+            assert succeeds(*there, "mount", "--bind", "-o", mode, cover, hidden)
         dealer.hold(aim, fault, random, times=2)
-        for mounts in spaces:
-            succeeds("nsenter", f"--mount={mounts}", "umount", "--lazy", hidden)
+        for there in machines:
+            succeeds(*there, "umount", "--lazy", hidden)
+
+
+def hang(dealer, aim, random):
+    """One machine's calls to a folder do not return, since nobody serves the FUSE mount that covers it."""
+    whom, name = random.choice([("a worker", aim.members[0])] * 2 + [("the leader", aim.leader)])
+    hidden = dealer.cluster.disk.folder / random.choice(["store", "inputs", "outputs"])
+    what = f"cut {whom} from the {hidden.name} by a mount that hangs"
+    with dealer.fault(what, [name, "store"], is_wide=name == aim.leader) as fault:
+        there = mounts_of(dealer.cluster.machines[name])
+        with open("/dev/fuse", "r+b", buffering=0) as device:
+            options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
+            mount = [
+                "mount",
+                "--internal-only",
+                "--no-canonicalize",
+                "-t",
+                "fuse",
+                "-o",
+                options,
+                "hung",
+                hidden,
+            ]
+            subprocess.run([*there, *mount], pass_fds=[device.fileno()], check=True)
+            dealer.hold(aim, fault, random, times=2)
+        succeeds(*there, "umount", "--lazy", "--no-canonicalize", hidden)
 
 
 def hide_from_a_machine(dealer, aim, random):

@@ -459,6 +459,7 @@ LIES = {
     "a checkpoint on peers outlives faults that overlap": [
         lose_copies_amid("kill the leader", is_wide=True),
         lose_copies_amid("freeze a worker", ["w0"]),
+        stage("cut two workers from all", ["w0", "w1"], {"to_superstep": 10, "at_seconds": 16}),
         lose_copies_amid("cut the whole network", ["w0", "w1", "w2", "w3"], struck=[], is_wide=True),
     ],
     "the store gets recent checkpoints": [

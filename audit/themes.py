@@ -90,9 +90,12 @@ WHOLE_MACHINES = [
 
 
 HALF = partition(
-    "the leader from half of the workers", lambda c, aim: ([aim.leader], c.workers[::2], c.workers)
+    "the leader from half of the workers",
+    lambda c, aim: ([aim.leader], c.workers[::2], c.workers),
+    strikes_far_side=True,
 )
 BAD_MOUNTS = FOLDER[2:] + 2 * [folder_faults.make_read_only, folder_faults.hide_from_a_machine]
+BAD_MOUNTS += 4 * [folder_faults.hang]
 
 
 def lasting(fault):

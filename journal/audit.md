@@ -178,13 +178,13 @@ relief was seen only on earlier commits, four times. The checks of lone faults r
 ## Closing the blind spots
 
 Aimed cases found over a hundred bugs at `2fdcd74`, and the audit hardly any. It healed every partition within seconds, held only lone faults to the
-checkpoint on the peers, and took the engine's word for a job's workers and its age. It now has five more checks, six more themes and 111 forgeries, and
+checkpoint on the peers, and took the engine's word for a job's workers and its age. It now has five more checks, six more themes and 112 forgeries, and
 [the three gaps](bugs/audit-excused-too-much.md) are closed. The old checker believes seven of the new forgeries of its own checks.
 
 - **Each rollback needs a cause of its own.** Rollbacks are matched with the faults of members. A kill, a SIGTERM or a freeze explains one for each victim, and none once the job has
   been seen to run without that worker. A slowed worker explains only one in which it is lost. Cuts explain any number, since broken links are tried again.
 - **Overlapping faults.** Between two statuses of a running job, the members that faults have struck are taken together. If they are on one machine, or there are none, the job must
-  resume from the checkpoint that the first status showed on the peers.
+  resume from the checkpoint that the first status showed on the peers. Members on several machines that are only cut off must be waited for.
 - **The store's lag** is measured in the recorder's time. An upload's length follows from `--store-bandwidth` and the documented sizes, and not from the status.
 - **A restore takes back** the statuses since its copy was made. All checks then apply across the gap, so the job may go back to the copy's checkpoint and no further.
 
@@ -201,7 +201,14 @@ For the first time the audit was run against an engine with known bugs, that of 
 The check of a job's age also finds that bug in 139 jobs of the kept records, each of which had met a fault of a coordinator, the store or the power, and in one of the old sample. The sample is therefore a new round, seed 312003 at `fceaff3`.
 `members_are_at_work` has caught only its forgery, since no known bug miscounts workers.
 
+At `fceaff3`, 51 rounds with fresh seeds ran 632 jobs under 739 faults, and 28 of those rounds were of the new themes. The load average was between 200 and 1,400 on 32 cores.
+No answer was wrong and no output was lost. The checker reported five violations, of two kinds.
+
+- **Three jobs stood still for as long as the leader's mount of their input or output hung,** beside a sound standby (seeds 316560, 316562 and 316565).
+- **Two jobs lost the checkpoint on their peers when the leader alone was cut off from half of the workers** (seeds 314520 and 314526). The fault's line in the log was wrong, for it
+  named no worker as struck. Each job had lost two members on different machines, and had waited the two failure timeouts that are promised. The line is corrected, and the check now demands that wait.
+
 ## What it does not show
 
 Outside `bulk`, `cramped` and `roads`, the graphs have at most 656,000 edges, and no job has more than 16 workers, so memory, spilling and balance are hardly tried. Folders are in memory
-and a killed process loses no write, so durability rests on the power cuts. No mount hangs, since that takes a file system of the audit's own. No bug was planted in the engine for the audit to catch.
+and a killed process loses no write, so durability rests on the power cuts. No bug was planted in the engine for the audit to catch.

@@ -11,7 +11,7 @@ PAUSE_SETTLING_SECONDS = 1
 MOST_SPANS = 1024
 # How long a leader tries to see in the store that it still leads, before it answers all the same.
 LEADERS_CHECK_SECONDS = 1
-# The longest wait that the documents name is twelve failure timeouts. The rest is for the recovery.
+# The longest wait that the documents name is three failure timeouts and twelve more, for a hung mount.
 STANDSTILL_TIMEOUTS = 18
 # The gauge looks ten times a second, and later than that on a loaded machine.
 GAUGE_SECONDS = 1

@@ -16,6 +16,8 @@ LAST_BARRIER_SECONDS = 0.5
 GRAPH_BYTES_AN_EDGE, CHECKPOINT_BYTES_A_VERTEX = 6, 10
 # The store may lag by about two uploads. The seconds are for orders, the log, and a loaded machine.
 LAG_UPLOADS, LAG_SECONDS = 3, 3
+# The least time for which a job waits for silent members that have both copies of a partition.
+HOLDERS_TIMEOUTS = 2
 STORE_OUTAGES = ["freeze the store", "slow the store", "take the folder away", "fill the folder's disk"]
 
 
@@ -105,7 +107,10 @@ def peer_checkpoint_is_true(job):
 
 
 def peer_checkpoint_outlives_any_faults(job):
-    """However many faults overlap, it stands if the members that they have struck are on one machine."""
+    """However many faults overlap, it stands if the members that they have struck are on one machine.
+
+    Members on several machines that are only cut off are waited for before it is given up.
+    """
     statuses = job.of("status")
     for before, after in itertools.pairwise(it for it in statuses if it["state"] in ["running", "writing"]):
         events = [it for it in rollbacks(job) if before["attempt"] < it["attempt"] <= after["attempt"]]
@@ -115,9 +120,13 @@ def peer_checkpoint_outlives_any_faults(job):
         members |= {name for it in events for name in it.get("lost", [])}
         faults = job.faults_in(before.get("asked", before["at"]), after["at"], job.failure_timeout_seconds())
         struck = {name for it in faults for name in it.get("struck", it["workers"])} & members
-        has_copies = len(machines_of(job, struck)) <= 1 < len(machines_of(job, before["workers"]))
         shown = before.get("peer_checkpoint_superstep")
-        if events and shown and has_copies and resumed_at(job, events[-1]) < shown:
+        if not events or not shown or len(machines_of(job, before["workers"])) < 2:
+            continue
+        waited = events[-1]["at"] - min((it["at"] for it in faults), default=0)
+        is_hasty = waited < HOLDERS_TIMEOUTS * job.failure_timeout_seconds()
+        is_hasty &= all(it["what"].startswith("cut") for it in faults)
+        if (len(machines_of(job, struck)) <= 1 or is_hasty) and resumed_at(job, events[-1]) < shown:
             yield f"{brief(before)}, then {[it['what'] for it in faults]}, and then {events[-1]}"
 
 

@@ -8,6 +8,6 @@
 
 **Fix.** A freeze counts until it is noticed or over. Each rollback is matched with a fault of a member, and each move of a repeatable job must lose a fault's victim or take a worker in. There are [five more checks and six more themes](../audit.md#closing-the-blind-spots).
 
-**Test.** `the_audits_checker_rejects_a_doctored_record_for_every_promise` has 19 more forgeries. Seven are of the three gaps, and the old checks believe all of those. The new themes report the old bugs at `2fdcd74`.
+**Test.** `the_audits_checker_rejects_a_doctored_record_for_every_promise` has 20 more forgeries. Seven are of the three gaps, and the old checks believe all of those. The new themes report the old bugs at `2fdcd74`.
 
 **Cost.** None.
