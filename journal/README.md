@@ -78,6 +78,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [state-machines](state-machines.md): The coordinator, the worker and the executor's side of recovery are pure state machines, and a leader's step recomputes everything.
 - [control-at-scale](control-at-scale.md): A member is told only its own part, and reports, searches and probes slow down as the cluster grows.
 - [control-connections](control-connections.md): A worker replaces a connection that stalls or closes, and a probe of its port shows whether it is dead.
+- [waits-in-control](waits-in-control.md): Each loop that waits in the control plane or the client has a bound, or shows the outage that it waits for.
 - [saving-and-supersteps](saving-and-supersteps.md): Uploads do not yield to supersteps, because that made no superstep quicker.
 
 ## Operations

@@ -150,7 +150,7 @@ again is weak evidence of a fix. [The records](../bench/results/audit) of the se
 | C | A job's checkpoints stayed in the store after a move | 180001, 180004 | Fixed in `38cf9ef` |
 | D | A new leader took sound members for lost at once and rolled back without one, because a paused job listed a dead worker of the same name. That job showed the dead worker as its member again | 180509 | Fixed in `b2bac10` |
 | E | A sound worker was evicted while loading, because it could not reach a machine that lost packets | 180505 | Open. It is the limit that the guarantees state for a link that breaks before any traffic has been timed |
-| F | A coordinator got SIGTERM 8 ms after it was started, and died of the signal instead of exiting with 0 | 180004 again | Open. It had logged nothing, so the signal may have reached the commands that set up its namespaces |
+| F | A coordinator got SIGTERM 8 ms after it was started, and died of the signal instead of exiting with 0 | 180004 again | [Fixed](bugs/sigterm-at-the-start-kills-the-process.md) from the program's first instruction. It had logged nothing, so the signal may have reached the commands that set up its namespaces |
 | G | A worker got SIGTERM seven supersteps before the end. No move came, and the job went on without it at the last superstep, where the documents say that it moves or finishes writing. `attempt` rose, though no superstep was redone | 182011 | Open |
 
 Three older checks changed, and one forgery was mended.

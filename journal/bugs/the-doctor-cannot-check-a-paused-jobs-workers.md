@@ -1,16 +1,15 @@
 # `doctor` cannot check the workers of a paused job
 
-**Harm:** broken promise. **Status:** open.
+**Harm:** broken promise. **Status:** fixed.
 
 **How it showed.** The guide advised `doctor` for a job that is paused because workers cannot reach each other. Its checkup stays queued until its
 time limit.
 
 **Cause.** A checkup is a job, a worker runs one job at a time, and a paused job keeps its workers.
 
-**Fix.** None was built. Making the paused job yield would throw away the state that its members hold in memory, which a diagnosis must not do. What
-is left to try is a second executor on each worker for checkups. The guide no longer gives that advice: the paused job's own reason names the workers
-that cannot reach each other.
+**Fix.** A checkup borrows the halted members of paused jobs, and passes the queue to do so. Each such worker parks the job's executor and starts a second for the
+checkup. The job stays paused until the checkup has ended. Making it yield would have thrown away what its members hold in memory.
 
-**Test.** `a_checkup_can_try_the_workers_of_a_paused_job` is expected to fail.
+**Test.** `a_checkup_can_try_the_workers_of_a_paused_job`, `a_checkup_borrows_the_workers_of_a_paused_job_which_keep_what_they_hold`.
 
-**Cost.** None.
+**Cost.** The job may resume up to the checkup's time limit later. The checkup's process is not counted in the worker's `--memory`. Directives have one more field.

@@ -15,20 +15,21 @@ use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::Output;
 
 /// A client waits only so long for a reply.
-const INPUT_PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
     let (published, url) = (record.published, record.spec.output.clone());
     Task::start(io, |io| async move {
         let Some(published) = published else { return Finding::Unknown("the job is not done".to_owned()) };
         let output = Output::at(&url).expect("a submission's output has been checked");
-        let files = match output_files(&io, &output).await {
-            Ok(files) => files,
+        let files = match io.within(PATIENCE, output_files(&io, &output)).await {
+            None => return Finding::Unknown(format!("listing {url} takes too long")),
+            Some(Ok(files)) => files,
             // A bucket's refusal may pass, as credentials are renewed.
-            Err(Error::Refused(why)) if url.starts_with('/') => {
+            Some(Err(Error::Refused(why))) if url.starts_with('/') => {
                 return Finding::Changed(format!("its output {url} cannot be read: {why}"));
             }
-            Err(error) => return Finding::Unknown(error.to_string()),
+            Some(Err(error)) => return Finding::Unknown(error.to_string()),
         };
         let (found, expected) = (files.len() as u64, published.files);
         let how = match found {
@@ -53,7 +54,7 @@ pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
     Task::start(io, |io| async move {
         let Some(read) = read else { return Finding::Unknown("the job has not started".to_owned()) };
         let url = &input.edges;
-        match io.start(Operation::FindInput(input.clone())).within(&io, INPUT_PATIENCE).await {
+        match io.within(PATIENCE, io.start(Operation::FindInput(input.clone()))).await {
             Some(Ok(Answer::Objects(files))) if of(&files) == read => Finding::Unchanged,
             Some(Ok(Answer::Objects(files))) if files.is_empty() => {
                 Finding::Unknown(format!("no files found at {url}"))

@@ -61,6 +61,7 @@ use crate::{display, local, logging, own_build};
 /// # assert_eq!(report.values[&3], 2);
 /// ```
 pub fn main<P: Program>() -> ExitCode {
+    lockstep_node::expect_notice();
     own_program::restore_name();
     own_program::keep_exit_statuses();
     let command: Command<P> = args::parse();

@@ -9,11 +9,12 @@ use lockstep_security::Secret;
 use lockstep_store::Store;
 
 use crate::Error;
+use crate::client::announcing;
 use crate::connection::port;
 
 /// Reads the token of the cluster that uses this store. It writes nothing, so a mistyped URL is an error.
 pub fn read_token(store_url: &str) -> Result<Token, Error> {
-    match Secret::read(&Store::open(store_url)?) {
+    match announcing(format!("the store {store_url}"), || Secret::read(&Store::open(store_url)?)) {
         Err(lockstep_store::Error::NotFound(_)) => Err(Error::Refused(format!(
             "no coordinator has used the store {store_url} yet; check the URL, or start one"
         ))),
@@ -99,6 +100,7 @@ mod tests {
         let beacon = |address: &str, url: &str| Beacon {
             has_left: false,
             lacks_workers: false,
+            stuck_on: None,
             log_length: 0,
             coordinator: CoordinatorId(1),
             address: address.into(),

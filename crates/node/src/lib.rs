@@ -37,4 +37,5 @@ pub use http::read_token;
 pub use hung_calls::warn_of_hung_calls;
 pub use inspector::inspect;
 pub use lockstep_control::describe;
+pub use notice::expect_notice;
 pub use worker::{WorkerOptions, serve_worker};

@@ -2,9 +2,9 @@
 //!
 //! The first is passed on, or ends the process with success if it is not serving yet. A second ends it at once.
 
-use std::sync::{Arc, OnceLock};
-use std::thread;
+use std::sync::OnceLock;
 use std::time::Duration;
+use std::{env, mem, ptr, thread};
 
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
@@ -18,27 +18,52 @@ const ECHO: Duration = Duration::from_millis(20);
 
 type Recipient = Box<dyn Fn() + Send + Sync>;
 
-pub(crate) struct Notice(Arc<OnceLock<Recipient>>);
+static RECIPIENT: OnceLock<Recipient> = OnceLock::new();
+
+/// This is the first thing for a binary to call, since SIGTERM kills it until then. It acts only if the command is
+/// `coordinator` or `worker`.
+pub fn expect_notice() {
+    if env::args_os().nth(1).is_some_and(|command| command == "coordinator" || command == "worker") {
+        // An error shows when the process begins to serve.
+        Notice::listen().ok();
+    }
+}
+
+pub(crate) struct Notice;
 
 impl Notice {
     pub fn listen() -> Result<Notice, Error> {
-        let recipient = Arc::new(OnceLock::<Recipient>::new());
-        let notice = Notice(recipient.clone());
-        let listen = move |mut signals: Signals| {
+        static LISTENER: OnceLock<Result<(), String>> = OnceLock::new();
+        let listen = |mut signals: Signals| {
             signals.forever().next();
-            recipient.get().unwrap_or_else(|| exit(0))();
+            RECIPIENT.get().unwrap_or_else(|| exit(0))();
             thread::sleep(ECHO);
             signals.pending().for_each(drop);
             signals.forever().next();
             exit(128 + SIGTERM)
         };
-        Signals::new([SIGTERM])
-            .and_then(|signals| spawn("notice", move || listen(signals)))
-            .map_err(|error| Error::Unavailable(format!("cannot listen for SIGTERM: {error}")))?;
-        Ok(notice)
+        let start = || {
+            let signals = Signals::new([SIGTERM])?;
+            unblock();
+            spawn("notice", move || listen(signals))
+        };
+        let started =
+            LISTENER.get_or_init(|| start().map_err(|error| format!("cannot listen for SIGTERM: {error}")));
+        started.clone().map(|()| Notice).map_err(Error::Unavailable)
     }
 
     pub fn pass_to(self, recipient: impl Fn() + Send + Sync + 'static) {
-        self.0.get_or_init(|| Box::new(recipient));
+        RECIPIENT.get_or_init(|| Box::new(recipient));
+    }
+}
+
+/// Whoever started the process may have blocked the signal, by mistake or so that none comes before the handler.
+fn unblock() {
+    // SAFETY: the set is initialised before it is read, and the calls change nothing but this thread's mask.
+    unsafe {
+        let mut set = mem::zeroed();
+        libc::sigemptyset(&mut set);
+        libc::sigaddset(&mut set, SIGTERM);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, &set, ptr::null_mut());
     }
 }

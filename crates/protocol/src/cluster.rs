@@ -37,6 +37,10 @@ pub struct Beacon {
     /// Whether a leader has a job that is paused or queued, so that a standby which reaches more workers should take over.
     #[serde(default)]
     pub lacks_workers: bool,
+    /// The job that a leader's own calls to storage hold up, so that a standby may try them in its place. It is the default key
+    /// if only the log is held up.
+    #[serde(default)]
+    pub stuck_on: Option<JobKey>,
 }
 
 impl Beacon {
@@ -175,6 +179,8 @@ pub struct Directive {
     pub assignment: Option<Assignment>,
     /// `None` for a worker that has no job.
     pub duty: Option<Duty>,
+    /// The paused job that has lent this worker to the checkup of its duty. The worker keeps that job's executor meanwhile.
+    pub lender: Option<JobKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_protocol::{CoordinatorId, Incarnation, JobId, Request, Work};
+use lockstep_protocol::{CoordinatorId, Incarnation, JobId, JobKey, Request, Work};
 use rustc_hash::FxHashSet;
 
 use super::desk::{Desk, View};
@@ -33,6 +33,7 @@ pub(super) struct Leader {
     doubted_at: Tick,
     /// As of the last step.
     in_doubt: bool,
+    is_log_held_up: bool,
     retention: Retention,
 }
 
@@ -46,6 +47,7 @@ impl Leader {
             desk: Desk::new(io),
             doubted_at: io.now(),
             in_doubt: false,
+            is_log_held_up: false,
             retention: Retention::new(io, id),
         }
     }
@@ -59,11 +61,20 @@ impl Leader {
         self.jobs.iter().any(Job::lacks_workers)
     }
 
+    /// See [`lockstep_protocol::Beacon::stuck_on`].
+    pub fn stuck_on(&self) -> Option<JobKey> {
+        let job = self.jobs.iter().find(|job| job.is_held_up_here()).map(Job::key);
+        job.or(self.is_log_held_up.then(JobKey::default))
+    }
+
     pub fn resign(self, outbox: &mut Outbox) {
         self.desk.close(outbox);
     }
 
     pub fn handle_work(&mut self, worker: Incarnation, work: Work) {
+        if self.jobs.iter().any(|job| job.key() == work.job && job.is_checkup()) {
+            self.jobs.iter_mut().for_each(|job| job.note_alive(worker));
+        }
         if let Some(job) = self.jobs.iter_mut().find(|job| job.key() == work.job) {
             let last_transfer_bytes = work.progress.last_transfer_bytes;
             job.handle_work(worker, work);
@@ -90,7 +101,7 @@ impl Leader {
         // This comes before the jobs' step, so that no status shows a job as running without such a member.
         self.jobs.iter_mut().flat_map(Job::take_silent_members).for_each(|worker| membership.give_up(worker));
         let in_doubt = log.unconfirmed_for() > config.failure_timeout / 2;
-        self.in_doubt = in_doubt;
+        (self.in_doubt, self.is_log_held_up) = (in_doubt, log.obstacle().is_some());
         if in_doubt {
             self.doubted_at = self.io.now();
             membership.expect_anew();
@@ -142,13 +153,25 @@ impl Leader {
         let free = membership.joined().filter(|worker| {
             !seated.contains(&worker.incarnation) && membership.standing(worker) == Standing::Present
         });
+        let checkups = ledger.open_records().filter(|job| job.spec.checkup.is_some());
+        let lent = BTreeSet::from_iter(checkups.flat_map(JobRecord::seats).map(|it| it.worker.incarnation));
+        let paused = self.jobs.iter().filter(|job| ledger.jobs[job.id()].paused_for().is_some());
+        let idle: FxHashSet<Incarnation> = paused.flat_map(Job::idle_members).collect();
+        let lendable = membership.joined().filter(|worker| {
+            idle.contains(&worker.incarnation)
+                && !lent.contains(&worker.incarnation)
+                && membership.standing(worker) == Standing::Present
+        });
         let mut context = Context {
+            lendable: lendable.collect(),
+            lent,
             config,
             membership,
             free: free.collect(),
             ahead: None,
             older_needs_workers: false,
             has_several_jobs: self.jobs.len() > 1,
+            has_queue: ledger.open_records().any(|job| job.start.is_none() && job.spec.checkup.is_none()),
             log_obstacle: log.obstacle(),
             store_transfers: self.permits.limit() as u32,
             store_contact: self.io.now() - self.doubted_at,
@@ -178,13 +201,18 @@ impl Leader {
     }
 
     fn direct_workers(&self, only: Option<&[Incarnation]>, membership: &mut Membership, outbox: &mut Outbox) {
-        let attempts = || self.jobs.iter().filter_map(Job::live_attempt);
+        let (checkups, others): (Vec<&Job>, Vec<&Job>) = self.jobs.iter().partition(|job| job.is_checkup());
+        let attempts = || checkups.iter().chain(&others).filter_map(|job| job.live_attempt());
         membership.direct(
             only,
             self.in_doubt,
             |worker| {
                 let as_member = attempts().find_map(|it| it.duty(worker, |wish| self.permits.held_for(wish)));
                 as_member.or_else(|| self.jobs.iter().find_map(|job| job.duty_as_reserve(worker)))
+            },
+            |worker| {
+                let is_borrowed = checkups.iter().any(|job| job.holds(worker));
+                others.iter().find(|job| is_borrowed && job.holds(worker)).map(|job| job.key())
             },
             |worker| attempts().find_map(|attempt| attempt.assignment(worker)),
             outbox,

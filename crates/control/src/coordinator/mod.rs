@@ -25,7 +25,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, Build, CoordinatorId, FromCoordinator, Reply, Request, Term, ToCoordinator, WorkerBuild,
+    Beacon, Build, CoordinatorId, FromCoordinator, JobKey, Reply, Request, Term, ToCoordinator, WorkerBuild,
 };
 
 use self::departure::Departure;
@@ -104,6 +104,8 @@ pub struct Coordinator {
     term: Option<Term>,
     presence: Option<Presence>,
     leader: Option<Leader>,
+    /// See [`Figures::turns`].
+    turns: (JobKey, u32),
     departure: Option<Departure>,
     outbox: Outbox,
 }
@@ -119,6 +121,7 @@ impl Coordinator {
             term: None,
             presence: None,
             leader: None,
+            turns: Default::default(),
             departure: None,
             outbox: Outbox::new(),
             config,
@@ -192,6 +195,8 @@ impl Coordinator {
             workers: self.membership.beacon_count(),
             log_length: self.ledger().length,
             lacks_workers: self.leader.as_ref().is_some_and(Leader::lacks_workers),
+            stuck_on: self.leader.as_ref().and_then(Leader::stuck_on),
+            turns: self.turns,
             reach: self.membership.reach(),
         };
         let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
@@ -231,6 +236,9 @@ impl Coordinator {
         let is_starting = self.term.replace(term).is_none();
         if let Some(deposed) = self.leader.take() {
             tracing::warn!("another coordinator has taken over");
+            if let Some(job) = deposed.stuck_on() {
+                self.turns = (job, if self.turns.0 == job { self.turns.1 + 1 } else { 1 });
+            }
             deposed.resign(&mut self.outbox);
         }
         let leader = ledger.leader.clone();

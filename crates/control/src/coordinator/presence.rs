@@ -5,12 +5,16 @@
 //!
 //! A leader that lacks workers looks for standbys that have workers without a leader, and has its own connect to those. A standby
 //! bids only if it reaches more workers than follow the leader, so the lead stops moving once the network stops changing.
+//!
+//! A leader that storage holds up may have a bad mount of its own. Only a try can tell, so a standby takes a turn. Each
+//! coordinator waits twice as long for its next turn at the same job, so an outage for all costs few elections, and a call
+//! that is only slow gets its time in the end.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_protocol::{Beacon, CoordinatorId, Term};
+use lockstep_protocol::{Beacon, CoordinatorId, JobKey, Term};
 use lockstep_store::{Error, Owned};
 
 use super::Config;
@@ -29,15 +33,21 @@ const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// A standby that reaches only a few more workers waits this long, in which the last of them find a leader that is new.
 const COMPARISON_TIMEOUTS: u32 = 2;
 
+/// As long as a member gets, if it alone cannot reach a job's files.
+const STUCK_TIMEOUTS: u32 = 12;
+
 /// What changes within a term.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Figures {
-    /// These three are the [`Beacon`]'s.
+    /// These four are the [`Beacon`]'s.
     pub workers: u32,
     pub log_length: u64,
     pub lacks_workers: bool,
+    pub stuck_on: Option<JobKey>,
     /// The workers that would follow a standby, whether or not they have a leader.
     pub reach: u32,
+    /// The job at which this coordinator was last stuck when it lost the lead, and how often in a row.
+    pub turns: (JobKey, u32),
 }
 
 /// Each comes with its address.
@@ -131,7 +141,7 @@ impl OwnBeacon {
     }
 
     fn next(&self, io: &Io) -> Beacon {
-        let Figures { workers, log_length, lacks_workers, .. } = self.figures.get();
+        let Figures { workers, log_length, lacks_workers, stuck_on, .. } = self.figures.get();
         Beacon {
             coordinator: self.id,
             address: self.config.address.clone(),
@@ -140,6 +150,7 @@ impl OwnBeacon {
             workers,
             log_length: if self.term.is_some() { log_length } else { 0 },
             lacks_workers,
+            stuck_on,
             has_left: false,
             version: lockstep_protocol::VERSION,
             url: self.config.url.clone(),
@@ -181,7 +192,7 @@ async fn await_vacancy(
     tracing::info!("standing by for the leader of term {}, at {}", leader.term, leader.address);
     let timeout = own.config.failure_timeout;
     let mut last_beat = None;
-    let [mut silent_for, mut outnumbered_for, mut outreached_for] = [Duration::ZERO; 3];
+    let [mut silent_for, mut outnumbered_for, mut outreached_for, mut stuck_for] = [Duration::ZERO; 4];
     let mut looked_at = None;
     loop {
         match look(&io, &own, leader.coordinator).await {
@@ -191,16 +202,24 @@ async fn await_vacancy(
                 // A store that is slow for us is slow for the leader, so a long round counts for little.
                 let round = looked_at.replace(io.now()).map_or(Duration::ZERO, |before| io.now() - before);
                 let round = round.min(beat_interval(timeout) * 5 / 4);
+                let stuck_on = beacon.as_ref().and_then(|it| it.stuck_on);
                 let (beat, followers, lacks_workers) =
                     beacon.map_or((None, 0, false), |it| (Some(it.beat), it.workers, it.lacks_workers));
-                let Figures { workers, reach, .. } = own.figures.get();
+                let Figures { workers, reach, turns: (job, turns), .. } = own.figures.get();
                 let prolong = |lasted, holds| if holds { lasted + round } else { Duration::ZERO };
                 silent_for = prolong(silent_for, beat == last_beat);
                 outnumbered_for = prolong(outnumbered_for, workers > followers);
                 outreached_for = prolong(outreached_for, lacks_workers && workers > 0 && reach > followers);
+                stuck_for = prolong(stuck_for, stuck_on.is_some());
+                let turns = if stuck_on == Some(job) { turns } else { 0 };
+                if stuck_for / 2u32.saturating_pow(turns) >= timeout * STUCK_TIMEOUTS {
+                    return "storage has long held the leader up";
+                }
                 last_beat = beat;
             }
-            Err(_) => (silent_for, outnumbered_for, outreached_for, looked_at) = Default::default(),
+            Err(_) => {
+                (silent_for, outnumbered_for, outreached_for, stuck_for, looked_at) = Default::default()
+            }
         }
         if silent_for >= timeout {
             return "the leader's beacon has stopped";

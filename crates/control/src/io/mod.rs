@@ -12,7 +12,7 @@ mod task;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -187,6 +187,16 @@ impl Io {
         until(|| is_woken() || self.has_reached(deadline)).await;
     }
 
+    /// Gives `None` if the procedure has not ended in time.
+    pub async fn within<T>(&self, patience: Duration, procedure: impl Future<Output = T>) -> Option<T> {
+        let (deadline, mut procedure) = (self.now() + patience, pin!(procedure));
+        poll_fn(|context| match procedure.as_mut().poll(context) {
+            Poll::Pending if self.has_reached(deadline) => Poll::Ready(None),
+            poll => poll.map(Some),
+        })
+        .await
+    }
+
     /// Waits for the puts begun so far in one folder of a store, so that a delete does not overtake them.
     pub async fn await_puts(&self, url: &str, folder: &str) {
         let is_inside = |(store, path): &(String, String)| store == url && path.starts_with(folder);
@@ -255,16 +265,6 @@ impl Pending {
                 None if several.is_empty() => Poll::Ready(None),
                 None => Poll::Pending,
             }
-        })
-        .await
-    }
-
-    /// `None` if the operation is not answered in time.
-    pub async fn within(self, io: &Io, patience: Duration) -> Option<Outcome> {
-        let deadline = io.now() + patience;
-        poll_fn(|_| match self.take_outcome() {
-            None if !io.has_reached(deadline) => Poll::Pending,
-            outcome => Poll::Ready(outcome),
         })
         .await
     }

@@ -5,6 +5,8 @@
 //! fewer takes the others in as they join. One that could not start even on all the workers that are left waits for
 //! more, but lets younger jobs pass meanwhile.
 //!
+//! A checkup may also borrow the members of paused jobs. It then passes the queue, which may be waiting for those jobs.
+//!
 //! A job takes the build of the coordinator that starts it. Workers of other builds count as workers that the cluster
 //! has but that are not free, so a job does not start on the first few that an upgrade has replaced.
 
@@ -60,12 +62,16 @@ impl Preparation {
         }
     }
 
+    pub fn obstacle(&self) -> Option<String> {
+        self.claim.obstacle().or(self.listing.obstacle())
+    }
+
     pub fn admit(&mut self, record: &JobRecord, context: &Context) -> Admission {
         let (output_parent, listed) = match (self.claim.poll(), self.listing.poll()) {
             (Some(Err(error)), _) | (_, Some(Err(error))) => return Admission::Fail(error.to_string()),
             (Some(Ok(parent)), Some(Ok(listed))) => (parent.clone(), listed.clone()),
             _ => {
-                let obstacle = self.claim.obstacle().or(self.listing.obstacle());
+                let obstacle = self.obstacle();
                 let is_slow = self.claim.poll().is_none() && self.io.has_reached(self.since + CLAIM_TURN);
                 let keeps_its_turn = obstacle.is_none() && !is_slow;
                 let reason =
@@ -77,8 +83,10 @@ impl Preparation {
         let present = membership.joined().count() as u32;
         let stopped_for = |gap| !membership.expects_anyone() && membership.arrivals_have_stopped(gap);
         let build = context.config.build;
+        let lendable = if record.spec.checkup.is_some() { &context.lendable[..] } else { &[] };
+        let available = [&context.free, lendable].concat();
         let cluster = Cluster {
-            free: context.free.iter().filter(|worker| worker.build == build).count() as u32,
+            free: available.iter().filter(|worker| worker.build == build).count() as u32,
             of_other_builds: membership.joined().filter(|worker| worker.build != build).count() as u32,
             present,
             most: membership.most_workers(),
@@ -97,7 +105,7 @@ impl Preparation {
             ),
             None => reason,
         };
-        match (size(&record.spec, &cluster), &context.ahead) {
+        match (size(&record.spec, &cluster), context.ahead.as_ref().filter(|_| lendable.is_empty())) {
             (Size::Never(reason), _) => Admission::Fail(with_builds(reason)),
             (Size::TooFew(reason), _) => {
                 Admission::Wait { reason: with_builds(reason), keeps_its_turn: false }
@@ -119,7 +127,7 @@ impl Preparation {
                     cluster_workers: cluster.most,
                     build,
                 };
-                let roster = staffing::first_roster(&start, &context.free);
+                let roster = staffing::first_roster(&start, &available);
                 Admission::Start(start, roster)
             }
         }

@@ -46,6 +46,7 @@ use self::moves::{Mover, Step};
 use self::pace::Pace;
 use self::staffing::{Prospects, Reserves, Staffing, Vacancies};
 use self::status::{Holdup, InheritedAge, Meter, Narrator, Unsaved};
+use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::{Membership, WAVE_GAP};
 use crate::io::Io;
@@ -58,17 +59,26 @@ const YIELD_AFTER_TIMEOUTS: u32 = 4;
 /// That time may have passed in an outage, so it must also be this long since the last worker has returned.
 const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
 
+/// A job that has stalled leaves the workers that it has let go to the queue for this long.
+const QUEUES_TURN_TIMEOUTS: u32 = 2;
+
 /// What jobs share in one step. Each job in turn takes from it.
 pub(crate) struct Context<'a> {
     pub config: &'a Config,
     pub membership: &'a Membership,
     /// Present, and in no job's attempt.
     pub free: Vec<&'a WorkerInfo>,
+    /// The members of paused jobs that a checkup may borrow.
+    pub lendable: Vec<&'a WorkerInfo>,
+    /// The members of checkups. A paused job stays so while any of its own is among them.
+    pub lent: BTreeSet<Incarnation>,
     /// An older job that may want the free workers, so that no queued job may have them.
     pub ahead: Option<JobId>,
     /// Whether an older job could resume with the workers of others, so that no paused job may keep its own for long.
     pub older_needs_workers: bool,
     pub has_several_jobs: bool,
+    /// Whether any job has yet to start.
+    pub has_queue: bool,
     pub log_obstacle: Option<String>,
     /// For how long the store has answered this coordinator without a break.
     pub store_contact: Duration,
@@ -80,6 +90,7 @@ impl Context<'_> {
     fn take_workers(&mut self, roster: &Roster) {
         let taken: BTreeSet<_> = roster.seats.iter().map(|seat| seat.worker.incarnation).collect();
         self.free.retain(|worker| !taken.contains(&worker.incarnation));
+        self.lendable.retain(|worker| !taken.contains(&worker.incarnation));
     }
 }
 
@@ -87,6 +98,7 @@ pub(crate) struct Job {
     io: Io,
     id: JobId,
     key: JobKey,
+    is_checkup: bool,
     output: Output,
     meter: Meter,
     inherited_age: Option<InheritedAge>,
@@ -98,6 +110,8 @@ pub(crate) struct Job {
     /// The attempt whose parts are committed. Its members keep their last checkpoint until the output is whole.
     committed_attempt: Option<LiveAttempt>,
     keeps_workers: bool,
+    /// When it last kept any.
+    kept_workers_at: Tick,
     pace: Pace,
     monitor: Monitor,
     mover: Mover,
@@ -121,6 +135,7 @@ impl Job {
             io: io.clone(),
             id: record.id.clone(),
             key: record.key,
+            is_checkup: record.spec.checkup.is_some(),
             meter: Meter::new(io, record),
             inherited_age: is_inherited.then(|| InheritedAge::look_up(io, config, record, ledger.length - 1)),
             historian: Historian::new(io, &config.store_url, ledger.term(), record, is_inherited),
@@ -130,6 +145,7 @@ impl Job {
             attempt: None,
             committed_attempt: None,
             keeps_workers: false,
+            kept_workers_at: io.now(),
             pace: Pace::default(),
             monitor: Monitor::new(io, record),
             mover: Mover::default(),
@@ -153,6 +169,28 @@ impl Job {
 
     pub fn key(&self) -> JobKey {
         self.key
+    }
+
+    pub fn is_checkup(&self) -> bool {
+        self.is_checkup
+    }
+
+    /// Whether the worker is a member or a reserve.
+    pub fn holds(&self, worker: Incarnation) -> bool {
+        self.live_attempt().is_some_and(|it| it.rank_of(worker).is_some())
+            || self.duty_as_reserve(worker).is_some()
+    }
+
+    /// The members that have halted, and have nothing left to save.
+    pub fn idle_members(&self) -> impl Iterator<Item = Incarnation> {
+        self.live_attempt().into_iter().flat_map(|attempt| {
+            let idle = attempt.reports().filter(|(_, work)| work.halted && !work.progress.wants_permit);
+            idle.map(|(rank, _)| attempt.worker(rank).incarnation)
+        })
+    }
+
+    pub fn note_alive(&mut self, worker: Incarnation) {
+        self.attempt.iter_mut().for_each(|attempt| attempt.note_alive(worker));
     }
 
     pub fn output(&self) -> &Output {
@@ -193,6 +231,11 @@ impl Job {
     /// Whether the job is queued or paused, other than by an obstacle in the way of its members.
     pub fn lacks_workers(&self) -> bool {
         matches!(self.meter.counters().state, JobState::Queued | JobState::Paused)
+    }
+
+    /// Whether this coordinator's own calls to storage hold the job up.
+    pub fn is_held_up_here(&self) -> bool {
+        self.meter.is_held_up_here() || self.preparation.as_ref().is_some_and(|it| it.obstacle().is_some())
     }
 
     /// Whether the job is committed, but its storage refuses even the first part.
@@ -283,7 +326,9 @@ impl Job {
 
     /// Acts on whatever the log has decided since the last step, or before this leader's time.
     fn follow(&mut self, record: &JobRecord, context: &Context) {
-        self.keeps_workers = !record.seats().is_empty();
+        if std::mem::replace(&mut self.keeps_workers, !record.seats().is_empty()) {
+            self.kept_workers_at = self.io.now();
+        }
         self.narrator.tell_checkpoint(self.io.now(), record);
         if record.stage != Stage::Active {
             let inherit = || LiveAttempt::new(&self.io, context.config, record, &self.output, true);
@@ -342,6 +387,9 @@ impl Job {
         match self.preparation.get_or_insert_with(start).admit(record, context) {
             Admission::Start(start, roster) => {
                 context.take_workers(&roster);
+                if self.is_checkup {
+                    context.lent.extend(roster.seats.iter().map(|seat| seat.worker.incarnation));
+                }
                 self.meter.show(JobState::Queued, Some("about to start".to_owned()));
                 vec![JobEvent::Started(start), JobEvent::Attempt { roster, reason: None }]
             }
@@ -467,7 +515,29 @@ impl Job {
         }
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
         let prospects = Prospects { record, attempt, bars, footprint, context };
-        let staffing = self.vacancies.fill(&self.io, &prospects, &self.reserves, (&self.meter, &self.pace));
+        let mut staffing =
+            self.vacancies.fill(&self.io, &prospects, &self.reserves, (&self.meter, &self.pace));
+        // A job that can only try the same workers in vain must not hold the queue up, unless its checkpoint needs them.
+        let turn_ends = self.kept_workers_at + QUEUES_TURN_TIMEOUTS * context.config.failure_timeout;
+        let gives_way = context.has_queue
+            && self.monitor.has_stalled()
+            && !prospects.can_spare(&[])
+            && if self.keeps_workers {
+                prospects.has_all_in_store()
+            } else {
+                !self.io.has_reached(turn_ends)
+            };
+        let has_lent = record.seats().iter().any(|seat| context.lent.contains(&seat.worker.incarnation));
+        if has_lent && matches!(staffing, Staffing::Ready(_) | Staffing::FallBack(_)) {
+            staffing = Staffing::Pause("the job will resume once a checkup has tried its workers".into());
+        } else if gives_way && matches!(staffing, Staffing::Ready(_)) {
+            staffing =
+                Staffing::Pause("the job lets younger ones go first, and will then be tried again".into());
+        }
+        let has_its_turn = !self.keeps_workers
+            && !gives_way
+            && self.monitor.has_stalled()
+            && prospects.could_retry_on_busy_workers(self.io.now());
         let needs_only_busy_workers =
             matches!(staffing, Staffing::Pause(_)) && prospects.needs_only_busy_workers();
         if let Staffing::FallBack(_) = staffing {
@@ -498,7 +568,7 @@ impl Job {
                 let (membership, timeout) = (context.membership, context.config.failure_timeout);
                 let are_returning = record.started().build == context.config.build
                     && !membership.arrivals_have_stopped(WAVE_GAP);
-                if needs_only_busy_workers || are_returning {
+                if needs_only_busy_workers || are_returning || has_its_turn {
                     context.ahead.get_or_insert_with(|| self.id.clone());
                 }
                 let is_in_the_way = context.older_needs_workers
@@ -510,7 +580,9 @@ impl Job {
                 let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, context.membership));
                 match record.paused_for() {
                     None => is_heard.then_some(JobEvent::Paused(reason)),
-                    Some(_) => is_in_the_way.then_some(JobEvent::Yielded),
+                    Some(_) => {
+                        (is_in_the_way || (gives_way && self.keeps_workers)).then_some(JobEvent::Yielded)
+                    }
                 }
             }
             Staffing::Impossible(reason) => Some(failure(reason)),

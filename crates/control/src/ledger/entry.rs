@@ -58,7 +58,7 @@ pub enum JobEvent {
     /// The attempt is over for this reason, and the job lacks the workers for the next.
     Paused(String),
     /// The paused job lets its workers go, since an older job is paused too and they might otherwise
-    /// wait for each other for ever. So does a committed job whose output keeps it waiting.
+    /// wait for each other for ever. So does a job that has stalled while others are queued, and a committed job whose output keeps it waiting.
     Yielded,
     GraphSaved(Vec<SavedFile>),
     CheckpointComplete(Checkpoint),

@@ -4,6 +4,8 @@
 //! timeout, and then has it wait at a barrier. So losing a coordinator costs no work, and a job that shows as paused does not
 //! advance. The attempt's number keeps the work harmless if the job has moved on.
 //!
+//! A paused job may lend the worker to a checkup. Its executor is then parked beside the checkup's, with all that it holds.
+//!
 //! A worker that is given notice starts no executor. The one that it has may still be named in another attempt, and hands
 //! over from there. The worker exits as soon as its job has let it go or can gain nothing from it, and within [`GRACE`]
 //! whatever happens.
@@ -15,6 +17,7 @@ mod post;
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use lockstep_protocol::{
     Build, Directive, FromCoordinator, Incarnation, JobKey, Progress, Resources, ToCoordinator, ToExecutor,
@@ -24,8 +27,10 @@ use lockstep_protocol::{
 use self::coordinators::Coordinators;
 use self::post::Post;
 use crate::io::{Io, Operation, OperationId, Outcome};
-use crate::time::WAKE_INTERVAL;
 use crate::{ConnectionId, GRACE, Machine, Tick};
+
+/// What is left of [`GRACE`] for stopping the executor and the process, on a machine that may be busy.
+const TIME_TO_EXIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -40,7 +45,7 @@ pub struct Config {
     pub build: Build,
 }
 
-/// Names one of a worker's executors. At most one is alive, but a dead one's last words may come late.
+/// Names one of a worker's executors. At most one is at work, but a dead one's last words may come late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ExecutorId(pub u64);
 
@@ -81,6 +86,7 @@ pub struct Worker {
     resources: Resources,
     coordinators: Coordinators,
     post: Option<Post>,
+    parked: Option<Post>,
     directed_at: Tick,
     /// In real time.
     noticed_at: Option<Tick>,
@@ -106,6 +112,7 @@ impl Worker {
             coordinators: Coordinators::new(&io, &store_url, info),
             resources: Resources { worker, store_url, threads, memory_bytes, scratch, build },
             post: None,
+            parked: None,
             directed_at: io.now(),
             noticed_at: None,
             outbox: Outbox::new(),
@@ -135,6 +142,16 @@ impl Worker {
     fn obey(&mut self, directive: Directive) {
         self.directed_at = self.io.now();
         let job = directive.duty.map(|duty| duty.job);
+        let job_of = |post: &Option<Post>| post.as_ref().map(Post::job);
+        if (job.is_some() && job_of(&self.parked) == job)
+            || (directive.lender.is_some() && job_of(&self.post) == directive.lender)
+        {
+            std::mem::swap(&mut self.post, &mut self.parked);
+            self.coordinators.report_soon();
+        }
+        if let Some(parked) = self.parked.take_if(|parked| Some(parked.job()) != directive.lender) {
+            parked.leave(&mut self.outbox);
+        }
         let is_kept = |post: &mut Post| {
             Some(post.job()) == job && directive.assignment.as_ref().is_none_or(|next| post.leads_up_to(next))
         };
@@ -155,10 +172,8 @@ impl Worker {
     }
 
     fn step(&mut self) {
-        if self.coordinators.begins_afresh(&mut self.outbox)
-            && let Some(post) = self.post.take()
-        {
-            post.leave(&mut self.outbox);
+        if self.coordinators.begins_afresh(&mut self.outbox) {
+            self.leave_posts();
         }
         if let Some(post) = &mut self.post {
             post.check_executor(self.coordinators.failure_timeout(), &mut self.outbox);
@@ -183,17 +198,22 @@ impl Worker {
             None => Some("no job needs it"),
             Some(post) if post.is_over() => Some("its attempt is over"),
             Some(_) if !self.coordinators.has_leader() => Some("it has no coordinator to hand over to"),
-            Some(_) => (since_notice + 2 * WAKE_INTERVAL >= GRACE).then_some("its time is up"),
+            Some(_) => (since_notice + TIME_TO_EXIT >= GRACE).then_some("its time is up"),
         }
     }
 
     fn leave(&mut self, why: &str) {
         let _span = self.post.as_ref().map(|post| post.span().entered());
         tracing::info!("this worker leaves: {why}");
-        if let Some(post) = self.post.take() {
-            post.leave(&mut self.outbox);
-        }
+        self.leave_posts();
         self.outbox.push_back(Action::Leave);
+    }
+
+    fn leave_posts(&mut self) {
+        [self.post.take(), self.parked.take()]
+            .into_iter()
+            .flatten()
+            .for_each(|post| post.leave(&mut self.outbox));
     }
 }
 
@@ -204,7 +224,15 @@ impl Machine for Worker {
     fn handle(&mut self, now: Tick, event: Event) {
         self.io.advance(now);
         self.io.step_soon();
-        match (event, &mut self.post) {
+        let post = match (&event, &mut self.parked) {
+            (Event::Progress(id, _) | Event::ExecutorExited(id, _), Some(parked))
+                if parked.executor() == Some(*id) =>
+            {
+                Some(parked)
+            }
+            _ => self.post.as_mut(),
+        };
+        match (event, post) {
             (Event::Received(connection, message), _) => {
                 if let Some(directive) = self.coordinators.receive(connection, message, &mut self.outbox) {
                     self.obey(directive);

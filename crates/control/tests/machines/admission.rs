@@ -145,14 +145,25 @@ fn a_job_for_which_the_cluster_has_shrunk_too_far_lets_others_pass_until_the_wor
 }
 
 #[test]
-#[should_panic(expected = "known bug: the checkup waits")]
 fn a_checkup_can_try_the_workers_of_a_paused_job() {
     let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+    let executors = [0, 1].map(|worker| world.executor(worker).id);
     world.kill_worker(2);
+    world.submit("queued", spec("queued", 2));
     let checkup = CheckupSpec { exchange_bytes: Vec::new(), rounds: None, time_limit: DAY };
     let spec = JobSpec { min_workers: Some(1), checkup: Some(Box::new(checkup)), ..spec("checkup", 2) };
     assert_eq!(world.submit("checkup", spec), Reply::Submitted);
     world.run(12 * TIMEOUT);
     world.assert_job(Paused, 1, "");
-    assert_ne!(world.status_of("checkup").state, Queued, "known bug: the checkup waits");
+    assert_eq!(world.status_of("checkup").state, Running);
+
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.add_worker();
+    world.run(3 * TIMEOUT);
+    world.assert_job(Paused, 1, "once a checkup has tried its workers");
+    world.send(1, Request::Cancel(id("checkup")));
+    world.run(TIMEOUT);
+    world.assert_job(Running, 2, "");
+    assert_eq!([0, 1].map(|worker| world.executor(worker).id), executors, "they have kept what they held");
 }

@@ -1,7 +1,7 @@
 //! One worker's trouble costs that worker, and trouble that follows the job fails it.
 
-use lockstep_protocol::JobState::{Failed, Paused, Running};
-use lockstep_protocol::{JobSpec, Phase, Progress, Trouble};
+use lockstep_protocol::JobState::{Failed, Paused, Queued, Running};
+use lockstep_protocol::{Code, CodeKind, JobSpec, Phase, Progress, Request, Trouble};
 
 use crate::world::*;
 
@@ -74,6 +74,91 @@ fn the_only_worker_of_a_job_is_refused_without_failing_it() {
     world.complain(0, refusal());
     world.run(MOMENT);
     world.assert_job(Paused, 1, "read-only file system");
+}
+
+/// For so many seconds, these workers have this trouble in each attempt of the job.
+fn keep_complaining(world: &mut World, workers: &[usize], trouble: Trouble, seconds: u32) {
+    for _ in 0..seconds {
+        for (_, executor) in world.executors.iter_mut().filter(|(worker, _)| workers.contains(worker)) {
+            if executor.setup.as_ref().is_some_and(|setup| setup.id == id("job")) {
+                executor.progress.trouble = Some(trouble.clone());
+            }
+        }
+        world.run(SECOND);
+    }
+}
+
+#[test]
+fn a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_as_long_as_it_has_worked() {
+    for (worked_seconds, paused_seconds) in [(0, 150), (400, 390)] {
+        let mut world = World::running(1, spec("out", 1));
+        world.run(worked_seconds * SECOND);
+        world.checkpoint(7);
+        keep_complaining(&mut world, &[0], refusal(), paused_seconds);
+        assert!(!world.status().state.has_ended());
+        keep_complaining(&mut world, &[0], refusal(), 100);
+        let status = world.status();
+        assert!(status.state == Failed && status.reason.unwrap().contains("read-only file system"));
+    }
+}
+
+#[test]
+fn a_refusal_of_one_worker_that_a_job_cannot_spare_never_fails_it_once_it_has_loaded_and_at_first_not_soon() {
+    for has_loaded in [true, false] {
+        let mut world = World::with_workers(3);
+        world.begins_by_loading = !has_loaded;
+        world.submit("job", JobSpec { min_workers: Some(3), ..spec("out", 3) });
+        keep_complaining(&mut world, &[1], refusal(), 100);
+        assert!(!world.status().state.has_ended());
+        keep_complaining(&mut world, &[1], refusal(), 300);
+        assert_eq!(world.status().state == Failed, !has_loaded);
+    }
+}
+
+#[test]
+fn a_job_on_one_worker_that_keeps_crashing_keeps_its_checkpoint_unless_it_runs_a_users_code() {
+    for code in [None, Some(Code { kind: CodeKind::Executable, hash: Default::default() })] {
+        let mut spec = spec("out", 1);
+        spec.program.code = code;
+        let mut world = World::running(1, spec);
+        world.checkpoint(7);
+        keep_crashing(&mut world, &[0]);
+        world.add_worker();
+        world.run(MOMENT);
+        let status = world.status();
+        assert_eq!((status.state, status.superstep), (if code.is_some() { Failed } else { Running }, 7));
+    }
+}
+
+#[test]
+fn a_job_that_waits_for_room_on_scratch_lets_the_queue_pass_and_then_has_its_turn_again() {
+    let full = || Trouble::Unfit("no space left on device".into());
+    for min_workers in [1, 2] {
+        let mut world = World::running(2, JobSpec { min_workers: Some(min_workers), ..spec("out", 2) });
+        world.checkpoint(7);
+        world.submit("next", spec("next", 2));
+        keep_complaining(&mut world, &[0, 1], full(), 60);
+        assert_eq!([world.status().state, world.status_of("next").state], [Paused, Running]);
+
+        world.submit("last", spec("last", 2));
+        world.send(0, Request::Cancel(id("next")));
+        world.run(TIMEOUT);
+        assert_eq!([world.status().state, world.status_of("last").state], [Running, Queued]);
+        assert_eq!(world.plan().restore.unwrap().id.superstep, 7);
+    }
+}
+
+#[test]
+fn a_job_that_has_stalled_keeps_its_workers_while_they_alone_have_its_newest_checkpoint() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.checkpoint(7);
+    world.submit("next", spec("next", 1));
+    let survivor = world.executor(0).id;
+    for _ in 0..100 {
+        world.checkpoint_on_peers(50);
+        keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 1);
+    }
+    assert_eq!((world.executor(0).id, world.status_of("next").state), (survivor, Queued));
 }
 
 #[test]

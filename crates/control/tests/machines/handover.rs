@@ -147,8 +147,8 @@ fn a_worker_that_has_written_its_part_costs_no_rollback_however_slow_the_others(
     world.give_notice(1);
     world.run(SECOND);
     world.write_part(1);
-    world.run(GRACE - SECOND);
-    assert!(world.workers[1].is_dead);
+    world.run(GRACE - 2 * SECOND);
+    assert!(world.workers[1].is_dead, "a busy machine needs a second to end the process");
     world.finish();
     world.assert_job(Done, 1, "");
 }

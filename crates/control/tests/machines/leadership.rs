@@ -297,6 +297,29 @@ fn the_lead_moves_only_for_a_job_that_waits_and_to_a_standby_that_reaches_more()
 }
 
 #[test]
+fn a_standby_finishes_a_job_whose_output_only_the_leader_cannot_reach() {
+    let mut world = with_standby();
+    world.stale_mounts.push(0);
+    world.finish();
+    world.run(11 * TIMEOUT);
+    world.assert_job(Paused, 1, "stale file handle");
+    world.run(4 * TIMEOUT);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn an_output_that_no_coordinator_reaches_costs_ever_fewer_elections() {
+    let mut world = with_standby();
+    world.stale_mounts = vec![0, 1];
+    world.finish();
+    world.run(200 * TIMEOUT);
+    assert!(world.coordinators[1].machine.ledger().term() <= Term(6));
+    world.stale_mounts.retain(|&it| world.coordinators[it].machine.is_leading());
+    world.run(100 * TIMEOUT);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
 fn a_worker_that_hears_standbys_but_no_leader_does_not_make_them_take_turns() {
     let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
     world.add_coordinator();

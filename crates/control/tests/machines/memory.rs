@@ -52,6 +52,17 @@ fn a_job_that_has_loaded_pauses_for_memory_and_tries_its_first_workers_again_whe
 }
 
 #[test]
+fn a_job_that_has_been_beyond_superstep_0_is_not_failed_when_it_runs_out_of_memory_there() {
+    let mut world = World::running(3, spec("out", 2));
+    world.advance_to(5);
+    world.kill_worker(1);
+    world.run(MOMENT);
+    world.complain(0, Trouble::OutOfMemory(footprint(0, 15)));
+    world.run(100 * SECOND);
+    world.assert_job(Paused, 2, "the workers left have memory for");
+}
+
+#[test]
 fn the_threads_of_a_large_worker_do_not_count_against_small_ones() {
     let mut world = World::with_workers(3);
     let large = world.add_worker_with(|config| (config.threads, config.memory_bytes) = (32, 4 << 30));

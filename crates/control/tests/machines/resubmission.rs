@@ -34,6 +34,14 @@ fn an_output_that_cannot_be_listed_is_neither_there_nor_gone() {
     world.storage.down_url = Some("/data");
     assert_eq!(check_output(&mut world), Finding::Unknown("the store is down".into()));
     world.storage.down_url = None;
+    world.hanging_prefix = Some("out");
+    let hung = world.send(1, Request::CheckOutput(id("job")));
+    world.run(11 * SECOND);
+    assert_eq!(
+        world.reply(hung),
+        Some(Reply::Checked(Finding::Unknown("listing /data/out takes too long".into())))
+    );
+    world.answer_late();
     assert_eq!(check_output(&mut world), Finding::Unchanged);
     world.storage.delete_under("/data/out");
     assert_eq!(check_output(&mut world), Finding::Changed("its output /data/out is gone".into()));

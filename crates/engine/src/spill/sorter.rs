@@ -100,11 +100,15 @@ impl Spill {
         written.map(Page::Spilled).map_err(|error| self.unfit(error))
     }
 
+    /// A refusal does not pass as a full disk may, so it fails the job if the other machines have it too.
     fn unfit(&self, error: io::Error) -> Error {
-        Error::Trouble(Trouble::Unfit(format!(
-            "cannot spill messages to {}: {error}; make room, or give it another --scratch",
-            self.folder.display()
-        )))
+        let what = format!("cannot spill messages to {}: {error}", self.folder.display());
+        Error::Trouble(match error.kind() {
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::FileTooLarge => {
+                Trouble::Refused(format!("{what}; give it another --scratch"))
+            }
+            _ => Trouble::Unfit(format!("{what}; make room, or give it another --scratch")),
+        })
     }
 }
 
@@ -359,3 +363,15 @@ impl<M: Datum> PartialEq for Head<M> {
 }
 
 impl<M: Datum> Eq for Head<M> {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scratch_folder_that_refuses_a_spill_is_not_taken_for_a_full_one() {
+        let trouble = |kind: ErrorKind| Spill::new("/scratch".into()).unfit(kind.into());
+        assert!(matches!(trouble(ErrorKind::PermissionDenied), Error::Trouble(Trouble::Refused(_))));
+        assert!(matches!(trouble(ErrorKind::StorageFull), Error::Trouble(Trouble::Unfit(_))));
+    }
+}

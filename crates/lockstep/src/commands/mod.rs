@@ -22,6 +22,7 @@ use crate::{display, driven, local, logging, own_build};
 
 /// The whole of the `lockstep` binary.
 pub fn command() -> ExitCode {
+    lockstep_node::expect_notice();
     own_program::restore_name();
     own_program::keep_exit_statuses();
     let command = args::parse();

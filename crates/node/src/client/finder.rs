@@ -62,7 +62,7 @@ impl Finder {
         let lookup = self.lookup.take().unwrap_or_else(|| {
             let (store, keyring) = (self.store.clone(), self.keyring.clone());
             let (sender, receiver) = mpsc::channel();
-            thread::spawn(move || sender.send(leader_and_secret(&store, &keyring)));
+            thread::spawn(move || drop(sender.send(leader_and_secret(&store, &keyring))));
             receiver
         });
         match lookup.recv_timeout(patience) {

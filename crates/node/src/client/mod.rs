@@ -8,6 +8,7 @@ mod places;
 
 use std::io;
 use std::ops::ControlFlow;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{
@@ -19,6 +20,7 @@ use lockstep_store::{Bytes, Store, cluster, code};
 
 use self::finder::Finder;
 use self::log_check::LogCheck;
+use crate::event_loop::spawn;
 use crate::{Error, connection, host, http};
 
 /// Long enough for a standby to take over, at the default failure timeout.
@@ -87,7 +89,8 @@ impl Client {
         let Submission { id, mut spec, code } = submission;
         let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
         id.check().map_err(Error::Refused)?;
-        spec.output = places::resolve_output(self.finder.store().url(), &spec)?;
+        let what = format!("the file systems of the output {}, the input and the store", spec.output);
+        spec.output = announcing(what, || places::resolve_output(self.finder.store().url(), &spec))?;
         let request = Request::Submit(id.clone(), Box::new(spec), SubmissionKey(host::random()));
         let upload = |store: &Store| code.iter().try_for_each(|code| upload_code(store, &id, code));
         match self.call_after(upload, request, Some(CHANGE_PATIENCE)) {
@@ -217,7 +220,7 @@ impl Client {
         let (mut began, mut prepare) = (Instant::now(), Some(prepare));
         let mut trouble = "none has announced itself there".to_owned();
         let (mut has_looked, mut next_complaint) = (false, FIRST_COMPLAINT);
-        let mut log_check = LogCheck::new();
+        let (mut log_check, mut refused_since) = (LogCheck::new(), None);
         loop {
             // A process that turns this one away is alive, and its refusal says more than the log could.
             let (mut is_turned_away, mut delay) = (false, None);
@@ -254,13 +257,16 @@ impl Client {
                 std::thread::sleep((began.elapsed() / 8).clamp(SHORTEST_RETRY_DELAY, LONGEST_RETRY_DELAY));
             }
             match self.finder.look(LOOKUP_PATIENCE) {
+                // A call that has no time limit outlasts the renewal of credentials, but no refusal that stays.
                 Err(lockstep_store::Error::Refused(reason))
-                    if patience.is_some() || self.finder.leader().is_none() =>
+                    if patience.is_some()
+                        || self.finder.leader().is_none()
+                        || refused_since.get_or_insert_with(Instant::now).elapsed() > STATUS_PATIENCE =>
                 {
                     return Err(Error::Refused(reason));
                 }
                 Err(error) => trouble = error.to_string(),
-                Ok(()) => {}
+                Ok(()) => refused_since = None,
             }
             if !is_turned_away && let Some(fault) = log_check.poll(self.finder.store()) {
                 return Err(Error::Refused(format!("no coordinator answers, and {fault}")));
@@ -352,10 +358,23 @@ impl Client {
     }
 }
 
+/// Makes a call that a dead mount would hold for ever, and says what it is waiting for if that takes long.
+pub(crate) fn announcing<T>(what: String, call: impl FnOnce() -> T) -> T {
+    let (_calling, returned) = mpsc::channel::<()>();
+    let announce = move || {
+        if returned.recv_timeout(FIRST_COMPLAINT) == Err(RecvTimeoutError::Timeout) {
+            tracing::warn!("waiting for {what}");
+        }
+    };
+    spawn("announce", announce).ok();
+    call()
+}
+
 fn upload_code(store: &Store, job: &JobId, bytes: &Bytes) -> Result<(), Error> {
     let (store, began, mut has_complained) = (cluster::in_use(store), Instant::now(), false);
     loop {
-        match code::upload(&store, &job.folder(), bytes) {
+        let what = format!("the store {} to take the program", store.url());
+        match announcing(what, || code::upload(&store, &job.folder(), bytes)) {
             Err(lockstep_store::Error::Unavailable(why)) if began.elapsed() < CHANGE_PATIENCE => {
                 if !std::mem::replace(&mut has_complained, true) {
                     tracing::warn!("waiting to put the program in the store: {why}");

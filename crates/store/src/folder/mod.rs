@@ -322,11 +322,26 @@ fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
         ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
             Error::Refused(format!("{message}; check the rights of the user that runs Lockstep there"))
         }
+        ErrorKind::FileTooLarge => Error::Refused(format!(
+            "{message}; raise `ulimit -f`, or choose a file system that takes larger files"
+        )),
         ErrorKind::NotADirectory
         | ErrorKind::IsADirectory
         | ErrorKind::InvalidFilename
         | ErrorKind::InvalidInput
         | ErrorKind::Unsupported => Error::Refused(message),
         _ => Error::Unavailable(message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_too_large_is_refused_and_a_full_disk_may_pass() {
+        let error = |kind: ErrorKind| io_error("write", Path::new("/data/part"), kind.into());
+        assert!(matches!(error(ErrorKind::FileTooLarge), Error::Refused(why) if why.contains("ulimit")));
+        assert!(matches!(error(ErrorKind::StorageFull), Error::Unavailable(_)));
     }
 }

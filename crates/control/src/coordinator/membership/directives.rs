@@ -45,6 +45,7 @@ impl Membership {
         only: Option<&[Incarnation]>,
         in_doubt: bool,
         duty_of: impl Fn(Incarnation) -> Option<Duty>,
+        lender_of: impl Fn(Incarnation) -> Option<JobKey>,
         assignment_of: impl Fn(Incarnation) -> Option<Assignment>,
         outbox: &mut Outbox,
     ) {
@@ -80,6 +81,8 @@ impl Membership {
                 standbys: self.standbys.as_slice().into(),
                 assignment,
                 duty,
+                lender: lender_of(contact.worker.incarnation)
+                    .filter(|&job| duty.is_some_and(|it| it.job != job)),
             };
             outbox.push_back(Action::Send(connection, FromCoordinator::Directive(directive)));
         };

@@ -165,6 +165,13 @@ impl LiveAttempt {
         (heard.work, heard.at) = (work, now);
     }
 
+    /// For a member whose reports are a checkup's for now.
+    pub(super) fn note_alive(&mut self, worker: Incarnation) {
+        if let Some(heard) = self.ranks.get(&worker).and_then(|rank| self.heard[rank.index()].as_mut()) {
+            heard.at = self.io.now();
+        }
+    }
+
     pub fn seats(&self) -> &[Seat] {
         &self.seats
     }

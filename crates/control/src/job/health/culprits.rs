@@ -3,6 +3,9 @@
 //! One report cannot tell, so the worker's partitions go elsewhere: it is evicted, or it changes ranks with another
 //! member if the job cannot spare it. The job fails only if the trouble follows it to other sites. A site is a machine,
 //! or a worker if all of them share one machine.
+//!
+//! If the cluster has no other site, the job waits for one. That wait has an end if the job has little to lose, or if
+//! storage has refused every worker that there is.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,6 +46,8 @@ pub(super) struct Culprits {
     records: BTreeMap<String, Record>,
     /// The attempts that have ended this way. A refusal counts only if it is a worker's first.
     attempts: u32,
+    /// The same, with every refusal.
+    tries: u32,
     /// Whether any of those had all the workers that the job can expect.
     has_had_all_workers: bool,
     /// The workers that were convicted before the job last advanced. The job cannot expect their help.
@@ -93,9 +98,17 @@ impl Culprits {
         let is_untried = |worker: &WorkerInfo| !convicted.contains(&site(&worker.name, &worker.machine));
         let partners = Vec::from_iter(attempt.ranks().filter(|&rank| is_untried(attempt.worker(rank))));
 
-        // The job waits for a second site if one may come. A crash must still end a job that asked for one worker.
-        let may_get_second_site = context.config.ephemeral.is_none()
-            && (kind == Kind::Refusal || attempt.seats().len() < record.started().workers as usize);
+        // The job waits for a second site if one may come. A crash in a user's code must still end a job that asked for
+        // one worker, and so may one that leaves no checkpoint to keep.
+        let is_short_handed = attempt.seats().len() < record.started().workers as usize;
+        let has_other_site =
+            || context.membership.joined().any(|it| it.build == record.started().build && is_untried(it));
+        let is_worth_a_wait = match kind {
+            Kind::Breakdown => record.spec.program.code.is_none() && !record.checkpoints.is_empty(),
+            Kind::Refusal => has_loaded || has_other_site(),
+            Kind::Overflow => false,
+        };
+        let may_get_second_site = context.config.ephemeral.is_none() && (is_worth_a_wait || is_short_handed);
         let is_seated = |name: &String| attempt.seats().iter().any(|seat| seat.worker.name == *name);
         let left_out = self.earlier_convicts.iter().filter(|name| !is_seated(name)).count();
         self.has_had_all_workers |= context.config.ephemeral.is_some()
@@ -115,7 +128,12 @@ impl Culprits {
                 let untried = workers().filter(|it| is_untried(it)).map(|it| site(&it.name, &it.machine));
                 let is_general = convicted.len() > BTreeSet::from_iter(untried).len();
                 let has_followed = convicted.len() >= 2 && (is_general || self.attempts >= MOST_REFUSALS);
-                has_followed || !can_try_elsewhere || !(has_loaded || can_spare)
+                let are_all_refused = partners.is_empty() && !is_short_handed && !has_other_site();
+                // A job waits at least for as long as it has worked.
+                let seconds = record.tally.status.seconds;
+                let has_waited = are_all_refused && seconds.recovery >= seconds.load + seconds.compute;
+                let is_futile = self.tries >= MOST_REFUSALS && !can_spare && (has_waited || !has_loaded);
+                has_followed || !can_try_elsewhere || is_futile
             }
             Kind::Overflow => {
                 let has_followed = convicted.len() >= 2 && self.attempts >= MOST_REFUSALS && !awaits_workers;
@@ -146,6 +164,7 @@ impl Culprits {
             is_convicted
         });
         self.attempts += u32::from(kind != Kind::Refusal || self.records.len() > known);
+        self.tries += 1;
         convicts
     }
 

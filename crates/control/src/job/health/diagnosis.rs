@@ -37,6 +37,9 @@ const WAVE_GAP_PER_MEMBER: Duration = Duration::from_micros(500);
 /// Traffic stops, and with it the evidence of slowness, up to two failure timeouts before a broken link is judged.
 const SUSPICION_TIMEOUTS: u32 = 3;
 
+/// A job has stalled once its members' own troubles have ended so many attempts without progress.
+const STALLING_ATTEMPTS: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct Diagnosis {
     failing_since: Option<Tick>,
@@ -45,7 +48,8 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
-    /// This and the next two are since the frontier last moved.
+    /// This and the next three are since the frontier last moved.
+    troubled_attempts: u32,
     breakdowns: Culprits,
     overflows: Culprits,
     links: BrokenLinks,
@@ -114,6 +118,7 @@ impl Diagnosis {
             self.links.count(&evidence.links, attempt);
         }
 
+        self.troubled_attempts += u32::from(evidence.own_trouble.is_some());
         let has_loaded = record.tally.loaded || self.frontier != (None, None);
         for (kind, culprits, troubled) in [
             (Kind::Refusal, &mut self.refusals, &evidence.refusals),
@@ -135,6 +140,10 @@ impl Diagnosis {
             }
         }
         self.verdict.insert(Health::Over(reason)).clone()
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        self.troubled_attempts >= STALLING_ATTEMPTS
     }
 
     /// For an attempt that has no symptom.
@@ -162,7 +171,7 @@ impl Diagnosis {
             self.refusals = Culprits::default();
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.breakdowns, self.links) = Default::default();
+            (self.troubled_attempts, self.breakdowns, self.links) = Default::default();
             self.overflows.begin_again();
         }
     }

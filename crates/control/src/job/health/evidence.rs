@@ -16,7 +16,7 @@ pub(super) struct Evidence {
     /// How many of those are still there, but leaving.
     leaving: usize,
     /// The first trouble that a member has with itself rather than with a peer.
-    own_trouble: Option<String>,
+    pub own_trouble: Option<String>,
     pub unfit: Vec<Eviction>,
     pub breakdowns: Vec<Eviction>,
     pub refusals: Vec<Eviction>,

@@ -153,6 +153,11 @@ impl Monitor {
         &self.bars
     }
 
+    /// Whether attempt after attempt has ended without progress, for the members' own troubles.
+    pub fn has_stalled(&self) -> bool {
+        self.diagnosis.has_stalled()
+    }
+
     pub fn let_off(&mut self, worker: &WorkerInfo) {
         self.bars.lift(worker.incarnation, &worker.machine);
     }

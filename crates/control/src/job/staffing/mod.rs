@@ -22,6 +22,7 @@ use self::shortage::Shortage;
 use self::team::Team;
 pub(super) use self::vacancies::Vacancies;
 use super::{Context, LiveAttempt};
+use crate::Tick;
 use crate::coordinator::membership::Standing;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
 
@@ -108,13 +109,29 @@ impl<'a> Prospects<'a> {
 
     /// Whether a next attempt could begin if other jobs gave their workers up.
     pub fn needs_only_busy_workers(&self) -> bool {
+        self.could_staff_with_busy(|worker| self.bars.on(worker).is_none())
+    }
+
+    /// The same, for an attempt that may have evicted workers which have served their time.
+    pub fn could_retry_on_busy_workers(&self, now: Tick) -> bool {
+        self.could_staff_with_busy(|worker| self.bars.is_served(worker, now))
+    }
+
+    /// Whether the store has the checkpoint from which the members would resume, so that letting them go costs no superstep.
+    pub fn has_all_in_store(&self) -> bool {
+        let logged = self.record.attempt.as_ref().map(|logged| logged.first_superstep());
+        let newest = self.attempt.peer_checkpoint().max(self.attempt.resumed_superstep().or(logged));
+        newest.unwrap_or(0) <= self.record.newest_checkpoint().map_or(0, |id| id.superstep)
+    }
+
+    fn could_staff_with_busy(&self, is_eligible: impl Fn(&WorkerInfo) -> bool) -> bool {
         let membership = self.context.membership;
         let is_own = |worker: &WorkerInfo| {
             !self.record.seats().is_empty() && self.attempt.rank_of(worker.incarnation).is_some()
         };
         let others =
             membership.joined().filter(|it| !is_own(it) && membership.standing(it) != Standing::Leaving);
-        self.team_from(others.collect(), false, |worker| self.bars.on(worker).is_none()).is_ok()
+        self.team_from(others.collect(), false, is_eligible).is_ok()
     }
 
     /// A job that has not said how many workers it wants may have all of the cluster's.

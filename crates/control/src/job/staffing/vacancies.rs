@@ -193,8 +193,10 @@ fn best_team<'a>(
 /// its own supersteps have outgrown a cluster that exists only for it.
 fn is_too_large(prospects: &Prospects, meter: &Meter) -> bool {
     let Prospects { record, attempt, context, .. } = *prospects;
+    let has_been_further = meter.counters().supersteps_redone > 0 || !record.checkpoints.is_empty();
     match attempt.outgrew_memory_in() {
-        Some(superstep) => superstep == 0 || context.config.ephemeral.is_some(),
+        Some(0) if !has_been_further => true,
+        Some(_) => context.config.ephemeral.is_some(),
         None => attempt.ran_out_of_memory() && !meter.has_loaded() && record.checkpoints.is_empty(),
     }
 }

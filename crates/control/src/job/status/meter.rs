@@ -26,6 +26,8 @@ pub(crate) struct Meter {
     counted_to: Option<Tick>,
     /// What holds the job up for now. It shows as a pause, whatever the job is doing.
     obstacle: Option<String>,
+    /// Whether any obstacle is in the coordinator's way, rather than in a member's.
+    is_held_up_here: bool,
     /// Where a halted attempt stood. If all turn out to have finished, it moves on only with the job's end,
     /// since the store can hold the job up again after the commit.
     halted_superstep: Option<u64>,
@@ -49,6 +51,7 @@ impl Meter {
             tally: record.tally.clone(),
             counted_to: Some(io.clock().real),
             obstacle: None,
+            is_held_up_here: false,
             halted_superstep: record.tally.halted_superstep,
             superstep_at_move: 0,
             superstep_at_rollback: None,
@@ -101,7 +104,7 @@ impl Meter {
         if let Some(before) = self.counted_to.as_mut().map(|counted_to| std::mem::replace(counted_to, now)) {
             self.spend(now - before);
         }
-        self.obstacle = None;
+        (self.obstacle, self.is_held_up_here) = (None, false);
     }
 
     pub fn stop(&mut self) {
@@ -260,7 +263,7 @@ impl Meter {
         // Nobody computes until all have loaded, so an older report from before then is out of date.
         let least_phase = attempt.furthest_phase().min(Phase::Running);
         let mut current = attempt.reports().filter(|(_, work)| work.progress.phase >= least_phase);
-        self.obstruct(current.find_map(|(rank, work)| {
+        self.show_obstacle(current.find_map(|(rank, work)| {
             // In the other phases, a call that has no answer is an upload behind the computation.
             let needs_answer = matches!(work.progress.phase, Phase::Loading | Phase::Writing);
             let unanswered = work.progress.unanswered.as_ref().filter(|_| needs_answer);
@@ -331,8 +334,17 @@ impl Meter {
         self.show(JobState::Writing, None);
     }
 
-    /// Lasts for this step.
+    /// For what is in the coordinator's own way. It lasts for this step.
     pub fn obstruct(&mut self, obstacle: Option<String>) {
+        self.is_held_up_here |= obstacle.is_some();
+        self.show_obstacle(obstacle);
+    }
+
+    pub fn is_held_up_here(&self) -> bool {
+        self.is_held_up_here
+    }
+
+    fn show_obstacle(&mut self, obstacle: Option<String>) {
         self.obstacle = obstacle.or(self.obstacle.take());
     }
 

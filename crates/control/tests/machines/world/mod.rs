@@ -12,7 +12,9 @@ use lockstep_control::coordinator::{self, Coordinator};
 use lockstep_control::io::{Answer, Operation, OperationId};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
-use lockstep_protocol::{Build, CheckpointId, FromCoordinator, Phase, Reply, Request, ToCoordinator};
+use lockstep_protocol::{
+    Build, CheckpointId, FromCoordinator, Phase, Reply, Request, ToCoordinator, ToExecutor,
+};
 
 pub use self::computing::ComputingJob;
 pub use self::network::{HOST, Host, NetworkJob};
@@ -33,6 +35,8 @@ pub struct World {
     pub coordinators: Vec<Process<Coordinator>>,
     pub workers: Vec<Process<Worker>>,
     pub executors: BTreeMap<usize, Executor>,
+    /// The executors of paused jobs, while their workers run another.
+    pub parked: BTreeMap<usize, Executor>,
     /// Unless this is set, members compute as soon as their attempt begins.
     pub begins_by_loading: bool,
     /// Unless this is set, members stop as soon as they are ordered to.
@@ -46,6 +50,8 @@ pub struct World {
     pub cut_from_stores: Vec<usize>,
     /// Each coordinator and worker that cannot reach each other, beyond those.
     pub cut_pairs: Vec<(usize, usize)>,
+    /// Coordinators whose mount of `/data` is stale.
+    pub stale_mounts: Vec<usize>,
     /// A worker that gets the short messages of standbys, but no directive.
     pub loses_directives: Option<usize>,
     /// Operations on paths that start with this are not answered, unless [`World::answer_late`] is called.
@@ -180,7 +186,9 @@ impl World {
             for executor in self.executors.values_mut().filter(|it| !it.is_frozen && !self.ignores_stops) {
                 self.last_stop = executor.obey_stop().or(self.last_stop);
             }
-            for (worker, executor) in self.executors.iter().filter(|(_, executor)| !executor.is_frozen) {
+            for (worker, executor) in
+                self.executors.iter().chain(&self.parked).filter(|(_, it)| !it.is_frozen)
+            {
                 let progress = Box::new(executor.progress.clone());
                 self.workers[*worker].inbox.push_back(worker::Event::Progress(executor.id, progress));
             }
@@ -255,6 +263,11 @@ impl World {
                 Some(worker) => self.workers[index_at(worker)].is_dead,
                 None => self.coordinators[index_at(&address)].is_dead,
             })),
+            Operation::Store { url, .. }
+                if url.starts_with("/data") && self.stale_mounts.contains(&index) =>
+            {
+                Err(lockstep_store::Error::Unavailable("stale file handle".into()))
+            }
             _ if self.cut_from_stores.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("cut off".into()))
             }
@@ -292,14 +305,28 @@ impl World {
                     .push_back(worker::Event::Answered(id, self.storage.perform(operation)));
             }
             worker::Action::StartExecutor(id) => {
-                assert!(self.executors.insert(index, Executor::new(id)).is_none(), "one executor at a time");
+                if let Some(other) = self.executors.insert(index, Executor::new(id)) {
+                    assert!(
+                        other.orders.halt && self.parked.insert(index, other).is_none(),
+                        "one executor works at a time"
+                    );
+                }
             }
             worker::Action::Instruct(_, message) => {
+                if let (ToExecutor::Setup(setup, _), true) = (&message, self.parked.contains_key(&index)) {
+                    assert!(setup.spec.checkup.is_some(), "only a checkup runs beside another job");
+                }
                 let first_phase = if self.begins_by_loading { Phase::Loading } else { Phase::Running };
                 let last_stop = self.last_stop;
                 self.executor(index).hear(message, first_phase, last_stop);
             }
-            worker::Action::KillExecutor(_) => drop(self.executors.remove(&index)),
+            worker::Action::KillExecutor(id) => {
+                self.parked.retain(|_, parked| parked.id != id);
+                if self.executors.get(&index).is_some_and(|executor| executor.id == id) {
+                    self.executors.remove(&index);
+                    self.executors.extend(self.parked.remove_entry(&index));
+                }
+            }
             worker::Action::Leave => self.kill_worker(index),
         }
     }

@@ -6,7 +6,7 @@ use lockstep_protocol::{Exchange, JobState, MachineFault, Measurements, Problem}
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use serde::Deserialize;
 
-use crate::support::network_rig::{NetworkRig, Target};
+use crate::support::network_rig::{CHECKSUM, NetworkRig, Target};
 use crate::support::{
     Cluster, ENDLESS, Process, Signal, Site, Storage, eventually, graphs, private_address, side_by_side,
     signal,
@@ -314,6 +314,23 @@ fn a_checkup_that_is_still_queued_at_its_time_limit_ends_even_without_its_doctor
     let report = ailing(doctor, &[(&[], "time limit of 5s ran out while waiting in the queue")]);
     assert_eq!((report.cluster, report.unfinished.len()), (None, 4));
     rig.place.await_cluster(|status| status.jobs.iter().filter(|job| job.state.has_ended()).count() == 2);
+}
+
+#[test]
+fn a_checkup_borrows_the_workers_of_a_paused_job_which_keep_what_they_hold() {
+    let mut rig = NetworkRig::start(Storage::Folder, 3).with_graph();
+    let mut job = rig.submit("job", CHECKSUM, [3, 3], "--checkpoint-every 2");
+    job.advance_until(|status| status.peer_checkpoint_superstep >= Some(6));
+    let executors = ["w0", "w1"].map(|name| rig.executor(name));
+    rig.kill("w2", Target::Both);
+    rig.network().set_gate_open(true);
+    job.until(|status| status.state == JobState::Paused);
+    assert_eq!(healthy(rig.place.spawn(BRIEF)).workers, 2);
+    eventually(|| {
+        (["w0", "w1"].map(|name| rig.executor(name)) == executors).then_some(()).ok_or("others".into())
+    });
+    rig.launch("w2");
+    assert_eq!(job.finish().attempt.0, 2);
 }
 
 #[test]

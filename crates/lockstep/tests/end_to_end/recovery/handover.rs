@@ -6,7 +6,7 @@ use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use crate::support::Storage::{self, Bucket, Folder};
 use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, PAGERANK, Target};
-use crate::support::{Signal, eventually, names, side_by_side};
+use crate::support::{Process, Signal, Site, eventually, names, side_by_side};
 
 /// So any checkpoint but the last is a hand-over's.
 const SELDOM: &str = "--checkpoint-every 1000";
@@ -169,6 +169,17 @@ fn a_worker_without_a_job_or_without_a_coordinator_leaves_at_once() {
     rig.kill("c0", Target::Parent);
     give_notice(&rig, &["w0"], Target::Both);
     rig.await_exit("w0").exited_with(0, &["no coordinator"]);
+}
+
+#[test]
+fn a_process_that_is_given_notice_before_it_has_read_its_options_exits_with_success() {
+    for command in ["coordinator", "worker"] {
+        let site = Site::new();
+        let mut launcher = site.program("env");
+        let script = "kill -TERM $$; exec \"$0\" \"$1\" --store store";
+        launcher.args(["--block-signal=TERM", "bash", "-c", script, env!("CARGO_BIN_EXE_lockstep"), command]);
+        Process::spawn(launcher).finish().succeeded();
+    }
 }
 
 #[test]

@@ -99,6 +99,20 @@ fn wait_says_why_it_waits_and_gives_up_on_a_store_that_no_cluster_has_used() {
 }
 
 #[test]
+fn wait_gives_up_once_it_has_no_coordinator_and_the_store_keeps_refusing_it() {
+    let site = site();
+    let mut cluster = Cluster::start(&site, 0);
+    let job = cluster.submit("wcc --input edges.tsv --output out");
+    let wait = cluster.spawn(&format!("wait {job}"));
+    wait.await_log("queued");
+    cluster.coordinators.clear();
+    // Even root is refused such a name.
+    fs::remove_dir_all(site.path("store/coordinators")).unwrap();
+    std::os::unix::fs::symlink("x".repeat(300), site.path("store/coordinators")).unwrap();
+    wait.finish().exited_with(1, &["File name too long"]);
+}
+
+#[test]
 fn a_damaged_secret_stops_clients_and_new_coordinators_but_not_the_running_cluster() {
     let site = site();
     let cluster = Cluster::start(&site, 2);

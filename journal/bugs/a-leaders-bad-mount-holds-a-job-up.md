@@ -1,0 +1,15 @@
+# A leader whose own mount of the output or the input was bad held a job up beside sound standbys
+
+**Harm:** hang. **Status:** fixed.
+
+**How it showed.** Found during the fixes. Only the leader's mount of the output hung or was stale. The job stayed `writing` or `paused` until that leader was stopped.
+
+**Cause.** A standby took over only if the leader's beacon stopped, or the leader lacked workers.
+
+**Fix.** The beacon names the job that the leader's own calls hold up, and a standby bids after twelve failure timeouts of that. Only a try can tell a bad mount from an
+outage, so each coordinator waits twice as long for each further turn at the same job.
+
+**Test.** `a_standby_finishes_a_job_whose_output_only_the_leader_cannot_reach`, `an_output_that_no_coordinator_reaches_costs_ever_fewer_elections`.
+
+**Cost.** An outage of an output for all coordinators costs elections, whose number grows with the logarithm of its length. Each new
+leader begins the waits of the commit anew. Beacons have one more field.

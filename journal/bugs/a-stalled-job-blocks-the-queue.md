@@ -1,0 +1,16 @@
+# A job that waited for room on scratch kept its workers from the queue
+
+**Harm:** hang. **Status:** fixed.
+
+**How it showed.** Found during the fixes. A scratch disk is full of others' data, so each attempt of a job that spills ends at once. The job rightly waits, but jobs
+behind it that need no scratch never start.
+
+**Cause.** A paused job gave its workers up only to an older paused job.
+
+**Fix.** Once three attempts have ended for the members' own troubles without progress, and there is no untried team, the job lets its workers go if a job is queued. It
+has first call on them again when they are free. It keeps them while they alone have its newest checkpoint, since letting go would then redo supersteps.
+
+**Test.** `a_job_that_waits_for_room_on_scratch_lets_the_queue_pass_and_then_has_its_turn_again`, and for the exception
+`a_job_that_has_stalled_keeps_its_workers_while_they_alone_have_its_newest_checkpoint`.
+
+**Cost.** After giving way, the job waits for the younger job's end, and reads its graph and checkpoint from the store.
