@@ -13,7 +13,7 @@ retried for ever, except an outage whose reason is shown. A command that waits s
 | `folder/directories`, `url`, `pace`, `atomicity` | Remaking directories, following links, the rate limit, racing creates | 4 times, 40 links, the bytes, and the calls themselves |
 | `node`: `operations` | The store, at the start | No end; it warns each second. A refusal ends the process |
 | `hung_calls` | Any call to a folder, in any process | It [warns](bugs/hung-mount-is-waited-for-in-silence.md) after 5 s. A job's status names the folder after 10 s |
-| `inspector` | A listing of the input | 60 s at a standstill, and limits on processor time and memory. It waits for another only [for memory](bugs/inspector-waits-behind-a-long-listing.md) |
+| `inspector` | A listing of the input | 10 s at a standstill and 60 s in a retry, and limits on processor time and memory. It waits for another only [for memory](bugs/inspector-waits-behind-a-long-listing.md) |
 | `client` | The leader, and the upload of code | 15 s for a status and 90 s for a change; `wait` has no end once the store has had a cluster. Each says why after 4 s |
 | `connection` | Dialling, handshakes, writes, idle callers | 2 s, 10 s, 60 s and 120 s. The machines give up on a silent peer after *T* |
 | `event_loop`, `worker/executor`, `notice` | The inbox, the child, a signal | The machine's next alarm; an executor that is silent for *T* is killed. Other waits have threads of their own |

@@ -6,7 +6,7 @@
 
 **Cause.** The restored log still has the attempt, so the executors live on. They reported files that they had saved after the copy was made, and the leader logged what members reported without looking at the store.
 
-**Fix.** Every leader lists the files that an entry names before it appends that entry, and asks once more for each that is not listed. A member whose graph file is gone is ordered to save those partitions again. A checkpoint that has lost a file is given up, and no longer holds up the next. The simulator no longer excuses files that a restore has wiped.
+**Fix.** Every leader lists the files that an entry names before it appends that entry, and asks once more for each that is not listed. A member whose graph file is gone is ordered to save those partitions again. A checkpoint that has lost a file is given up, and no longer holds up the next. The simulator no longer excuses files that a restore has wiped, and fails a run in which one goes without a restore.
 
 **Test.** `a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped`, `a_checkpoint_that_has_lost_a_file_before_it_is_logged_gives_way_to_the_next_under_any_leader`, `a_graph_file_that_the_store_has_lost_is_saved_again_once_under_another_name`, and `a_checkpoint_that_the_store_has_lost_holds_up_no_later_one`.
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::PartWriter;
 use lockstep_program::Column;
-use lockstep_protocol::{JobSpec, OutputFormat, Part, Seal, Staged};
+use lockstep_protocol::{Attempt, CoordinatorId, JobSpec, OutputFormat, Part, Seal, Staged};
 use lockstep_store::{Store, Writer, outputs};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -99,9 +99,14 @@ pub fn stage<T>(
     assignment.retry(Need::Essential, || {
         assignment.check()?;
         tries += 1;
-        let folder = format!("{}-{tries}", assignment.plan.attempt);
+        let folder = try_folder(assignment.plan.attempt, assignment.plan.author, tries);
         outputs::while_staging_lasts(staging, &folder, || write(&folder)).map_err(failure::of_store)?
     })
+}
+
+/// A log that has lost its tail gives out an attempt's number again, but never under the same author.
+fn try_folder(attempt: Attempt, author: CoordinatorId, nth: u32) -> String {
+    format!("{attempt}-{}-{nth}", author.0 as u32)
 }
 
 /// Divides shards that have so many `vertices` into parts, each of which begins with a shard that has some.
@@ -180,6 +185,14 @@ impl io::Write for Sink<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn attempts_that_have_one_number_and_different_authors_stage_in_different_folders() {
+        let [first, second] = [1, 2].map(|author| try_folder(Attempt(2), CoordinatorId(author), 1));
+        assert_ne!(first, second);
+        let part = format!(".result.lockstep/staging-0123456789abcdef/{first}/part-00000.tsv");
+        assert!(lockstep_store::Owned::Client.has_file(&part));
+    }
 
     #[test]
     fn no_part_is_empty_and_a_large_first_part_is_cut_to_one_shard() {

@@ -77,9 +77,9 @@ impl Owned {
                 ".result.lockstep/staging-%/trial-%",
                 ".result.lockstep/staging-%/trial-%/result/copy",
                 ".result.lockstep/staging-%/open",
-                ".result.lockstep/staging-%/#-#/part-*",
-                ".result.lockstep/staging-%/#-#/lockstep-uploads/begun-%%",
-                ".result.lockstep/staging-%/#-#/lockstep-uploads/part-*",
+                ".result.lockstep/staging-%/#-#-#/part-*",
+                ".result.lockstep/staging-%/#-#-#/lockstep-uploads/begun-%%",
+                ".result.lockstep/staging-%/#-#-#/lockstep-uploads/part-*",
             ],
             Owned::Beacons => &["%"],
         }

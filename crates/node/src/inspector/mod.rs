@@ -77,8 +77,9 @@ pub(crate) fn ask(question: Question) -> Outcome {
     // A client waits for the files that are found, and asks again by itself.
     let patience = began.filter(|_| !matches!(question, Question::Find(_)));
     let patience = patience.map_or(Duration::ZERO, |began| LONGEST_PATIENCE.min(began.elapsed()));
-    let finding = watch::run(command, channel::encode(&(&question, patience)), Limits::usual());
-    if let Ok(Finding::Unavailable(_)) = finding {
+    let limits = Limits::usual(began.is_none() && !matches!(question, Question::Find(_)));
+    let finding = watch::run(command, channel::encode(&(&question, patience)), limits);
+    if let Ok(Finding::Unavailable(_)) | Err(Fault::Passing(_)) = finding {
         let now = Instant::now();
         OUTAGES.lock().push(Outage { question: encoded, began: began.unwrap_or(now), last_tried: now });
     }

@@ -19,6 +19,8 @@ use crate::host::{self, ChildUsage};
 
 const TICK: Duration = Duration::from_millis(10);
 
+const FIRST_STANDSTILL: Duration = Duration::from_secs(10);
+
 /// Listing a graph in WebGraph's format may decode all of it. That takes a small part of this.
 const CPU_MICROS_A_BYTE: u64 = 10;
 
@@ -79,10 +81,15 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    pub fn usual() -> Limits {
+    /// A job's first try is soon given up if it stands still, so that the job can say why it waits. A retry leaves slow storage its time.
+    pub fn usual(is_first_try: bool) -> Limits {
         let (memory_bytes, minute) =
             ((host::machine_memory_bytes() / 2).min(4 << 30), Duration::from_secs(60));
-        Limits { memory_bytes, cpu_time: minute, standstill: minute }
+        Limits {
+            memory_bytes,
+            cpu_time: minute,
+            standstill: if is_first_try { FIRST_STANDSTILL } else { minute },
+        }
     }
 }
 

@@ -11,7 +11,7 @@
 //! | `peers` | When a member calls a checkpoint complete on the peers, and when an attempt resumes |
 //! | `permits` | At the start of each transfer |
 //! | `replies` | At each answer that a client accepts |
-//! | `restore` | Nothing, but it takes the account back when the store goes back |
+//! | `restore` | Only a restore takes a saved file before it is logged. The account then goes back with the store |
 //! | `ending` | When a job ends, and when the run does |
 //! | `load`, `wide` | On a wide cluster: at each request, message and attempt |
 
@@ -54,6 +54,7 @@ use self::peers::Participant;
 pub use self::peers::{progress_shown, resuming};
 pub use self::permits::Transfer;
 pub use self::replies::Witness;
+pub use self::restore::check_losses;
 use crate::coverage::Seen;
 use crate::executor::Holdings;
 use crate::graph::{File, Vertex};

@@ -1,10 +1,11 @@
 //! When the store goes back to an earlier copy, so does the checks' account of its log.
 
-use lockstep_protocol::{Checkpoint, SavedFile};
+use lockstep_protocol::{Checkpoint, Directive, Duty, FromCoordinator, SavedFile};
 
-use super::Checks;
 use super::log::LogFacts;
-use crate::world::Process;
+use super::{Checks, judge};
+use crate::coverage::Seen;
+use crate::world::{Process, World};
 
 /// What the log said of the first job when the store was copied.
 pub struct Backup {
@@ -12,6 +13,25 @@ pub struct Backup {
     attempts: usize,
     graph: Vec<SavedFile>,
     checkpoints: Vec<Checkpoint>,
+}
+
+/// No fault but a restore takes a saved file before it is logged. A leader that misses one otherwise has met a bug, which saving
+/// again would hide. One that has been deposed may miss what its successor has logged, or no longer needs.
+pub fn check_losses(world: &World, message: &FromCoordinator) {
+    let FromCoordinator::Directive(Directive { duty: Some(Duty { job: key, orders, .. }), .. }) = message
+    else {
+        return;
+    };
+    let jobs = world.checks.jobs.borrow();
+    let Some(job) = jobs.values().find(|job| job.key == *key && job.is_active()) else { return };
+    let is_lost = orders.lost_checkpoint > job.checkpoints.last().map(|checkpoint| checkpoint.id)
+        || orders.lost_graph_file.is_some_and(|hash| job.graph.iter().all(|file| file.path_hash() != hash));
+    if is_lost
+        && orders.attempt.0 as usize == job.attempts.len()
+        && world.times_seen(Seen::StoreRestored) == 0
+    {
+        judge(world, Err(format!("a saved file has gone before it was logged: {orders:?}")));
+    }
 }
 
 impl Checks {

@@ -106,6 +106,7 @@ impl Driver {
             match action {
                 Action::Send(id, message) => {
                     crate::checks::coordinator_says(&process.world, &message);
+                    crate::checks::check_losses(&process.world, &message);
                     if let Some(socket) = self.sockets.get(&id) {
                         socket.send(message);
                     }

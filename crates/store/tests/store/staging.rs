@@ -170,7 +170,7 @@ fn deleting_the_staging_frees_finished_uploads_and_those_of_writers_that_died() 
 #[test]
 fn sweeping_a_clients_folder_frees_the_uploads_of_its_result() {
     let store = bucket();
-    let folder = "clients/a/.result.lockstep/staging-0123456789abcdef/1-1";
+    let folder = "clients/a/.result.lockstep/staging-0123456789abcdef/1-7-1";
     stage(&store, folder, "clients/a/result/part-00001.parquet", b"part");
     let halfway = format!("{}/clients/a/result/part-00002.parquet", store.url());
     std::mem::forget(store.stage(folder, &halfway).unwrap());

@@ -227,6 +227,19 @@ fn a_process_that_starts_on_a_mount_which_hangs_says_so_and_goes_on_once_it_answ
 }
 
 #[test]
+fn a_job_says_soon_that_its_input_does_not_answer_the_coordinator() {
+    in_each([FOLDER], |rig| {
+        rig.start("", 1);
+        rig.release_brake();
+        rig.coordinator_tap.hold_reads(INPUT);
+        let job = rig.submit("--workers 1");
+        job.until_reason(JobState::Queued, "lists the input has had no answer for 10 s");
+        rig.coordinator_tap.heal();
+        rig.finish(&job);
+    });
+}
+
+#[test]
 fn workers_that_are_all_cut_off_from_the_store_compute_on() {
     in_each([FOLDER, BUCKET], |rig| {
         rig.start("--failure-timeout 3s", 2);
