@@ -12,6 +12,7 @@ pub struct Backup {
     log: LogFacts,
     attempts: usize,
     graph: Vec<SavedFile>,
+    graph_saved_at: Option<(usize, u64)>,
     checkpoints: Vec<Checkpoint>,
 }
 
@@ -40,7 +41,13 @@ impl Checks {
         let jobs = self.jobs.borrow();
         let job = jobs.get(&0).filter(|job| job.start.is_some())?;
         let (log, attempts) = (self.logs.borrow()[0].clone(), job.attempts.len());
-        Some(Backup { log, attempts, graph: job.graph.clone(), checkpoints: job.checkpoints.clone() })
+        Some(Backup {
+            log,
+            attempts,
+            graph: job.graph.clone(),
+            graph_saved_at: job.graph_saved_at,
+            checkpoints: job.checkpoints.clone(),
+        })
     }
 
     /// Gives false, and does nothing, once the job's fate is decided: a restore cannot take its output back.
@@ -50,7 +57,8 @@ impl Checks {
         let lost =
             job.attempts.drain(backup.attempts..).flat_map(|attempt| attempt.participants.into_values());
         self.lost_executors.borrow_mut().extend(lost.map(|member| member.process));
-        (job.graph, job.checkpoints, job.graph_saved_at) = (backup.graph, backup.checkpoints, None);
+        (job.graph, job.checkpoints, job.graph_saved_at) =
+            (backup.graph, backup.checkpoints, backup.graph_saved_at);
         // Workers that join afresh drop their copies.
         job.has_damaged_state = true;
         self.logs.borrow_mut()[0] = backup.log;
