@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::{JobState, JobStatus};
 
 use crate::support::storage_rig::*;
+use crate::support::{Signal, signal};
 
 const OUTAGE: Duration = Duration::from_secs(60);
 
@@ -233,6 +234,9 @@ fn a_job_says_soon_that_its_input_does_not_answer_the_coordinator() {
         rig.release_brake();
         rig.coordinator_tap.hold_reads(INPUT);
         let job = rig.submit("--workers 1");
+        // A held call keeps looking at its rules, whereas one to a dead mount stands still.
+        rig.coordinator_tap.await_struck(INPUT);
+        signal(rig.cluster.site.processes_running("inspect")[0].pid, Signal::STOP);
         job.until_reason(JobState::Queued, "lists the input has had no answer for 10 s");
         rig.coordinator_tap.heal();
         rig.finish(&job);
