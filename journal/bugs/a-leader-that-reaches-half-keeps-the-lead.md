@@ -11,10 +11,12 @@ standbys, so a standby cannot tell whether it reaches those too.
 **Fix.** While a job is paused or queued, the leader says so in its beacon, looks for standbys that have workers without a leader, and names them to
 its own workers, which connect to them too. A standby then bids once it has reached more workers than follow the leader for two failure timeouts. Each
 move thus gains a worker, so the lead comes to rest. A worker that a coordinator has counted, and that then did not follow it, is not counted
-again until it has followed some leader.
+again until it has followed some leader. A job that waits for the holders of its checkpoint counts as waiting too, and gives a standby that has
+such workers twelve failure timeouts to take over.
 
 **Test.** `a_standby_that_reaches_all_workers_takes_over_from_a_leader_that_reaches_half`,
 `the_lead_moves_only_for_a_job_that_waits_and_to_a_standby_that_reaches_more`,
+`holders_that_only_the_leader_has_lost_are_waited_for_until_a_standby_has_taken_over`,
 `a_worker_that_hears_standbys_but_no_leader_does_not_make_them_take_turns`, and in the simulator
 `the_lead_settles_on_the_coordinator_that_reaches_most_workers`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A standby took over only if the leader's beacon stopped, or the leader lacked workers.
 
-**Fix.** The beacon names the job that the leader's own calls hold up, and a standby bids after twelve failure timeouts of that. Only a try can tell a bad mount from an
+**Fix.** The beacon names the job that the leader's own calls hold up, and a standby bids after eight failure timeouts of that. Only a try can tell a bad mount from an
 outage, so each coordinator waits twice as long for each further turn at the same job.
 
 **Test.** `a_standby_finishes_a_job_whose_output_only_the_leader_cannot_reach`, `an_output_that_no_coordinator_reaches_costs_ever_fewer_elections`.

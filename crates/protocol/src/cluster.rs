@@ -34,7 +34,7 @@ pub struct Beacon {
     /// How many entries of the log a leader knows to be durable, so that the loss of the last can be noticed.
     /// A standby gives 0, since it may have read an entry that was not yet synced.
     pub log_length: u64,
-    /// Whether a leader has a job that is paused or queued, so that a standby which reaches more workers should take over.
+    /// Whether a leader has a job that waits for workers, so that a standby which reaches more workers should take over.
     #[serde(default)]
     pub lacks_workers: bool,
     /// The job that a leader's own calls to storage hold up, so that a standby may try them in its place. It is the default key

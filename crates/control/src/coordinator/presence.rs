@@ -33,8 +33,8 @@ const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// A standby that reaches only a few more workers waits this long, in which the last of them find a leader that is new.
 const COMPARISON_TIMEOUTS: u32 = 2;
 
-/// As long as a member gets, if it alone cannot reach a job's files.
-const STUCK_TIMEOUTS: u32 = 12;
+/// A standby takes its first turn once storage has held the leader up for this long.
+const STUCK_TIMEOUTS: u32 = 8;
 
 /// What changes within a term.
 #[derive(Clone, Copy, Default)]

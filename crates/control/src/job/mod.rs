@@ -228,9 +228,10 @@ impl Job {
         self.monitor.take_silent_members()
     }
 
-    /// Whether the job is queued or paused, other than by an obstacle in the way of its members.
+    /// Whether the job is queued, paused other than by an obstacle, or waiting for the holders of its checkpoint.
     pub fn lacks_workers(&self) -> bool {
         matches!(self.meter.counters().state, JobState::Queued | JobState::Paused)
+            || (self.attempt.is_some() && self.vacancies.lack_holders())
     }
 
     /// Whether this coordinator's own calls to storage hold the job up.

@@ -297,11 +297,21 @@ fn the_lead_moves_only_for_a_job_that_waits_and_to_a_standby_that_reaches_more()
 }
 
 #[test]
+fn holders_that_only_the_leader_has_lost_are_waited_for_until_a_standby_has_taken_over() {
+    let mut world = World::running(6, spec("out", 4));
+    world.checkpoint_on_peers(50);
+    world.add_coordinator();
+    world.cut_pairs = vec![(0, 2), (0, 3)];
+    world.run(12 * TIMEOUT);
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
 fn a_standby_finishes_a_job_whose_output_only_the_leader_cannot_reach() {
     let mut world = with_standby();
     world.stale_mounts.push(0);
     world.finish();
-    world.run(11 * TIMEOUT);
+    world.run(7 * TIMEOUT);
     world.assert_job(Paused, 1, "stale file handle");
     world.run(4 * TIMEOUT);
     world.assert_job(Done, 1, "");
@@ -313,9 +323,9 @@ fn an_output_that_no_coordinator_reaches_costs_ever_fewer_elections() {
     world.stale_mounts = vec![0, 1];
     world.finish();
     world.run(200 * TIMEOUT);
-    assert!(world.coordinators[1].machine.ledger().term() <= Term(6));
+    assert!(world.coordinators[1].machine.ledger().term() <= Term(7));
     world.stale_mounts.retain(|&it| world.coordinators[it].machine.is_leading());
-    world.run(100 * TIMEOUT);
+    world.run(70 * TIMEOUT);
     world.assert_job(Done, 1, "");
 }
 

@@ -158,6 +158,10 @@ impl Membership {
         self.standbys = standbys;
     }
 
+    pub fn has_named_standbys(&self) -> bool {
+        !self.standbys.is_empty()
+    }
+
     pub fn stand_by(&mut self) {
         self.term = None;
         self.expected.clear();

@@ -53,6 +53,10 @@ impl Vacancies {
         self.paused_since.is_some_and(|since| io.has_reached(since + duration))
     }
 
+    pub fn lack_holders(&self) -> bool {
+        self.lacks_holders_since.is_some()
+    }
+
     pub fn fill(
         &mut self,
         io: &Io,
@@ -172,6 +176,8 @@ impl Vacancies {
         );
         let (since, timeout) =
             (*self.lacks_holders_since.get_or_insert(io.now()), context.config.failure_timeout);
+        // A standby may reach the holders, and needs a few timeouts to find that out and take over.
+        let stake = if context.membership.has_named_standbys() { Duration::MAX } else { stake };
         let patience = stake.clamp(timeout * LEAST_HOLDER_TIMEOUTS, timeout * MOST_HOLDER_TIMEOUTS);
         silent.first().filter(|_| !io.has_reached(since + patience)).map(|worker| worker.name.clone())
     }
