@@ -124,18 +124,27 @@ impl Precommit {
 /// Looks whether an inherited job has been done before, in entries that the log has since lost.
 pub(super) struct Recognition {
     search: Task<Option<(Receipt, Fingerprint)>>,
+    /// The search holds only for the log's commit and stage at its start, since this leader may then take files away.
+    premise: (Option<Commit>, bool),
     failing_since: Option<Tick>,
 }
 
 impl Recognition {
     pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Recognition {
-        let (commit, is_retracting) = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
-        let (output, key, may_compute) = (output.clone(), record.key, record.may_compute());
+        let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
+        let (commit, is_retracting) = premise.clone();
+        let (output, key) = (output.clone(), record.key);
         let search = Task::start(io, |io| async move {
-            may_compute.then_some(())?;
             receipt::find(&io, &output, key, commit, is_retracting).await.ok().flatten()
         });
-        Recognition { search, failing_since: None }
+        Recognition { search, premise, failing_since: None }
+    }
+
+    pub fn is_outdated(&self, record: &JobRecord) -> bool {
+        let (commit, is_retracting) = &self.premise;
+        !record.may_compute()
+            || record.commit.as_ref().map(|it| &it.marker) != commit.as_ref().map(|it| &it.marker)
+            || matches!(record.stage, Stage::Retracting(_)) != *is_retracting
     }
 
     /// Such a job finds its folder taken, so its failure waits for the search.

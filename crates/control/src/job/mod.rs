@@ -284,7 +284,8 @@ impl Job {
         } else {
             self.step_attempt(record, context)
         };
-        if let Some(recognition) = self.recognition.as_mut().filter(|_| record.may_compute()) {
+        self.recognition.take_if(|recognition| recognition.is_outdated(record));
+        if let Some(recognition) = &mut self.recognition {
             recognition.overrule(&self.io, &mut events, &mut self.meter);
         }
         self.catch_up_on_age(context.membership);

@@ -399,6 +399,18 @@ fn an_output_in_which_another_program_is_uploading_is_refused_and_nothing_is_abo
 }
 
 #[test]
+#[should_panic(expected = "known bug: another program's upload is aborted because of its name")]
+fn another_programs_upload_is_not_aborted_although_it_is_named_exactly_like_a_part() {
+    let mut world = World::with_workers(1);
+    world.storage.uploads.insert("theirs".into(), "/data/out/part-00001.tsv".into());
+    world.submit("job", spec("out", 1));
+    assert!(
+        world.storage.uploads.contains_key("theirs"),
+        "known bug: another program's upload is aborted because of its name"
+    );
+}
+
+#[test]
 fn a_part_that_is_missing_or_short_before_the_commit_is_written_again() {
     for rest in [None, Some(""), Some("jo")] {
         let mut world = World::running(2, spec("out", 2));
@@ -591,6 +603,36 @@ fn a_job_that_has_its_answer_outlasts_a_coordinator_that_may_not_write_beside_th
     world.storage.meddler = None;
     world.run(2 * SECOND);
     world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_slow_look_for_a_receipt_does_not_make_a_job_done_whose_commit_is_being_taken_back() {
+    let mut world = World::running(2, spec("out", 2));
+    // The leader dies between publishing the marker and logging that, and a part is then altered.
+    world.storage.meddler =
+        Some(|url, call| is_copy_to(url, call, "_SUCCESS").then(|| Err(Error::Unavailable("held".into()))));
+    world.finish();
+    world.kill_coordinator(0);
+    world.storage.meddler = None;
+    let (path, call) =
+        (staged(&world, "success-")[6..].into(), StoreCall::Publish { to: "out/_SUCCESS".into() });
+    world.storage.perform(Operation::Store { url: "/data".into(), path, call }).unwrap();
+    world.storage.objects.insert("/data/out/part-00001.tsv".into(), "jab".into());
+
+    // The look gets through only once the staged marker has been deleted.
+    world.storage.meddler = Some(|_, call| {
+        matches!(call, StoreCall::Label | StoreCall::ListUploads)
+            .then(|| Err(Error::Unavailable("held".into())))
+    });
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    world.storage.meddler =
+        Some(|_, call| (*call == StoreCall::ListUploads).then(|| Err(Error::Unavailable("held".into()))));
+    world.run(3 * SECOND);
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    world.storage.published.clear();
+    assert_written_again(&mut world);
 }
 
 #[test]
