@@ -17,6 +17,7 @@ use lockstep_store::Error;
 use lockstep_store::outputs::{CLAIM_PREFIX, STAGING_PREFIX, SUCCESS, if_readable, inside_finished};
 use serde::{Deserialize, Serialize};
 
+use super::commit::outlast;
 use super::{Output, keys};
 use crate::Tick;
 use crate::coordinator::Config;
@@ -213,7 +214,7 @@ async fn reclaim(io: &Io, tenure: &Tenure) -> Result<(), Error> {
 
 /// Refuses if somebody has removed this job's claim, and another job has taken the folder since.
 pub(super) async fn check_still_held(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
-    if keys(&io.persist(|| output.companions(io)).await?, CLAIM_PREFIX).contains(&key) {
+    if keys(&outlast(io, output, || output.companions(io)).await?, CLAIM_PREFIX).contains(&key) {
         return Ok(());
     }
     check_unrivalled(io, output, key).await

@@ -101,7 +101,7 @@ async fn find_flaw(io: &Io, output: &Output, key: JobKey, commit: &Commit) -> Re
     let (store, staging) = (io.store(&output.parent_url), output.staging(key));
     let mut has_waited = false;
     loop {
-        let staged = by_path(io.persist(|| store.list(&staging)).await?);
+        let staged = by_path(outlast(io, output, || store.list(&staging)).await?);
         let find = |path: &str| staged.get(&format!("{staging}/{path}"));
         let flaw_of = |part: &Part| {
             let what = match find(&part.path) {
@@ -115,7 +115,7 @@ async fn find_flaw(io: &Io, output: &Output, key: JobKey, commit: &Commit) -> Re
             find(&commit.marker).map_or(Some(Flaw::NoMarker), |_| commit.parts.iter().find_map(flaw_of));
         for part in &commit.parts {
             if let (None, Some(found)) = (&flaw, find(&part.path))
-                && is_altered(io, output, found, part.seal.as_ref()).await?
+                && outlast(io, output, || is_altered(io, output, found, part.seal.as_ref())).await?
             {
                 flaw = Some(Flaw::Part(part.path.clone(), altered(output, found)));
             }

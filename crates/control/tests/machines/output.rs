@@ -1,6 +1,6 @@
 //! Claiming the output folder, and committing to it.
 
-use lockstep_control::io::{Answer, Operation, ProcessName, StoreCall};
+use lockstep_control::io::{Answer, Operation, Outcome, ProcessName, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Running};
 use lockstep_protocol::{Phase, Reply, Request};
 use lockstep_store::Error;
@@ -592,17 +592,25 @@ fn a_staged_file_that_is_lost_once_it_has_been_published_costs_nothing() {
 }
 
 #[test]
-fn a_job_that_has_its_answer_outlasts_a_coordinator_that_may_not_write_beside_the_output() {
-    let mut world = World::running(2, spec("out", 2));
-    world.storage.meddler = Some(|_, call| {
-        matches!(call, StoreCall::PutLabelled(_)).then(|| Err(Error::Refused("read-only".into())))
-    });
-    world.finish();
-    world.run(60 * SECOND);
-    world.assert_job(Paused, 1, "read-only");
-    world.storage.meddler = None;
-    world.run(2 * SECOND);
-    world.assert_job(Done, 1, "");
+fn a_job_that_has_its_answer_outlasts_a_coordinator_that_may_not_write_or_read_beside_the_output() {
+    fn refuse(is_refused: bool) -> Option<Outcome> {
+        is_refused.then(|| Err(Error::Refused("denied".into())))
+    }
+    let meddlers: [fn(&str, &StoreCall) -> _; 3] = [
+        |_, call| refuse(matches!(call, StoreCall::PutLabelled(_))),
+        |url, call| refuse(*call == StoreCall::List && url.contains("/staging-")),
+        |url, _| refuse(url.starts_with("/data")),
+    ];
+    for meddler in meddlers {
+        let mut world = World::running(2, spec("out", 2));
+        world.storage.meddler = Some(meddler);
+        world.finish();
+        world.run(60 * SECOND);
+        world.assert_job(Paused, 1, "denied");
+        world.storage.meddler = None;
+        world.run(2 * SECOND);
+        world.assert_job(Done, 1, "");
+    }
 }
 
 #[test]

@@ -24,5 +24,6 @@ impl Saboteur {
                 leader.resume();
             }
         }
+        world.see(Seen::FaultsPassed);
     }
 }

@@ -106,7 +106,7 @@ impl Saboteur {
             Theme::Peers | Theme::Moves => self.cause_moves().await,
             Theme::Calm | Theme::Faults => {}
         }
-        while world.times_seen(Seen::FaultsPassed) < threads as u64 {
+        while world.times_seen(Seen::FaultsPassed) < threads as u64 + u64::from(world.scenario.loses_parts) {
             world.await_seeing(&self.process, Seen::FaultsPassed, seconds(60)).await;
         }
     }

@@ -245,6 +245,20 @@ fn a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job() {
 }
 
 #[test]
+fn a_job_that_has_its_answer_waits_while_its_leader_may_not_look_at_the_input() {
+    in_each([FOLDER], |rig| {
+        rig.start("", 1);
+        let job = rig.submit("");
+        job.until_state(JobState::Running);
+        rig.coordinator_tap.deny_looks(INPUT);
+        rig.release_brake();
+        job.until_reason(JobState::Paused, "Permission denied");
+        rig.coordinator_tap.heal();
+        rig.finish(&job);
+    });
+}
+
+#[test]
 fn a_run_that_is_interrupted_after_its_commit_finishes_the_job() {
     in_each([FOLDER], |rig| {
         let site = rig.cluster.site;

@@ -94,6 +94,7 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
     bool may_hold = name && strstr(path, "/volume/");
     if (may_hold && applies("hold-looks", path)) record(path);
     while (may_hold && applies("hold-looks", path)) usleep(HOLD_CHECK_MICROSECONDS);
+    if (may_hold && applies("deny", path) && strike(path, EACCES)) return -1;
     static int looks;
     if (is_stale && number("stale-looks") && looks++ >= number("stale-looks")) is_stale = false;
     return is_stale && strike(path, ESTALE) ? -1 : REAL(statx)(folder, path, flags, mask, found);

@@ -133,6 +133,11 @@ impl Tap {
         self.add_rule(&format!("stale {fragment}"));
     }
 
+    /// Makes looking at a file or folder fail for want of the right.
+    pub fn deny_looks(&self, fragment: &str) {
+        self.add_rule(&format!("deny {fragment}"));
+    }
+
     /// Makes looking at a file hang. On a dead mount that comes before opening it.
     pub fn hold_looks(&self, fragment: &str) {
         self.add_rule(&format!("hold-looks {fragment}"));
