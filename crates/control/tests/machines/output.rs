@@ -536,7 +536,7 @@ fn half_published() -> World {
 
 #[test]
 fn a_leader_frozen_at_any_operation_of_a_retraction_harms_neither_the_new_output_nor_a_later_one() {
-    for wakes_into in ["attempt", "job", "later"] {
+    for wakes_into in ["attempt", "publication", "job", "later"] {
         for operations in 0.. {
             let mut world = half_published();
             world.add_coordinator();
@@ -558,6 +558,15 @@ fn a_leader_frozen_at_any_operation_of_a_retraction_harms_neither_the_new_output
             };
             if wakes_into == "attempt" {
                 wake(&mut world);
+            }
+            if wakes_into == "publication" {
+                world.storage.meddler = Some(|url, call| {
+                    is_copy_to(url, call, "_SUCCESS").then(|| Err(Error::Unavailable("held".into())))
+                });
+                world.finish();
+                wake(&mut world);
+                world.storage.meddler = None;
+                world.run(2 * SECOND);
             }
             world.finish();
             assert_eq!(world.status().state, Done, "frozen after {operations}: {:?}", world.status().reason);
