@@ -121,7 +121,7 @@ def starve(dealer, aim, random):
     )
 
 
-def partition(whom, choose, strikes_far_side=False):
+def partition(whom, choose):
     """`choose` gives the two sides, and the workers that a job may lose by it."""
 
     def fault(dealer, aim, random):
@@ -130,7 +130,7 @@ def partition(whom, choose, strikes_far_side=False):
         way, links = random.choice([("", out + back), (", one way", out), (", one way", back)])
         if not links:
             return
-        struck = [it for it in (far if strikes_far_side else near) if it in dealer.cluster.workers]
+        struck = [it for it in near if it in dealer.cluster.workers]
         held = dealer.fault(f"cut {whom}{way}", near, victims, struck=struck)
         with held as facts, dealer.cluster.network.cut(links):
             dealer.hold(aim, facts, random, times=2 if far == ["store"] else 1)

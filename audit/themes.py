@@ -90,9 +90,7 @@ WHOLE_MACHINES = [
 
 
 HALF = partition(
-    "the leader from half of the workers",
-    lambda c, aim: ([aim.leader], c.workers[::2], c.workers),
-    strikes_far_side=True,
+    "the leader from half of the workers", lambda c, aim: ([aim.leader], c.workers[::2], c.workers)
 )
 BAD_MOUNTS = FOLDER[2:] + 2 * [folder_faults.make_read_only, folder_faults.hide_from_a_machine]
 BAD_MOUNTS += 4 * [folder_faults.hang]

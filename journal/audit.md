@@ -204,9 +204,11 @@ The check of a job's age also finds that bug in 139 jobs of the kept records, ea
 At `fceaff3`, 51 rounds with fresh seeds ran 632 jobs under 739 faults, and 28 of those rounds were of the new themes. The load average was between 200 and 1,400 on 32 cores.
 No answer was wrong and no output was lost. The checker reported five violations, of two kinds.
 
-- **Three jobs stood still for as long as the leader's mount of their input or output hung,** beside a sound standby (seeds 316560, 316562 and 316565).
-- **Two jobs lost the checkpoint on their peers when the leader alone was cut off from half of the workers** (seeds 314520 and 314526). The fault's line in the log was wrong, for it
-  named no worker as struck. Each job had lost two members on different machines, and had waited the two failure timeouts that are promised. The line is corrected, and the check now demands that wait.
+- Three jobs stood still for as long as the leader's mount of their input or output hung, beside a sound standby (seeds 316560, 316562 and 316565). That is [fixed](bugs/a-leaders-bad-mount-holds-a-job-up.md).
+- Two jobs lost the checkpoint on their peers when the leader alone was cut off from half of the workers (seeds 314520 and 314526). They had waited the two failure timeouts that were promised,
+  but a standby reached all of their members. That is [fixed](bugs/a-leader-that-reaches-half-keeps-the-lead.md) too.
+
+On a debug build of `c2a13dc`, eight rounds that dealt only those two faults, 31 times, had no violation.
 
 ## What it does not show
 
