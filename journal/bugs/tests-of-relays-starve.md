@@ -6,7 +6,7 @@
 
 **Cause.** In the first, one member left after three seconds, before the others' clocks had reached their timeout, and was then rightly named. In the second, the kernel's figures showed that the accused member's threads had waited for a core for 1 to 3 s, often with a link's lock held. The accuser's clock stands still while the accuser does not run, which was meant to even that out. But the scheduler runs a thread that mostly sleeps far sooner than a busy one, so the clock of a member that only waited for its peer hardly stood still at all.
 
-**Fix.** The member of the first test stays until the others have returned. A member now gives a link up only after it has used 0.1 s of processor time itself and still heard nothing. It cannot get that much before the other threads on its cores have had their turns. Using it on one core only made the failure rarer, because one of the two cores had up to nine times as many threads waiting as the other. So it takes a part on each core that it may use.
+**Fix.** The member of the first test stays until the others have returned. A member now gives a link up only after it has used 0.1 s of processor time itself and still heard nothing. It cannot get that much before the other threads on its cores have had their turns. Using it on one core only made the failure rarer, because one of the two cores had up to nine times as many threads waiting as the other. So it takes a part on each core that it may use. Side by side on two cores, with 32 copies and 12 busy loops, the second test failed 9 of 48 runs without this and none of 48 with it.
 
 **Test.** `a_member_that_waits_for_a_core_while_it_holds_a_link_is_not_accused_of_silence` and `a_link_whose_making_waits_for_a_core_is_not_given_up`.
 
