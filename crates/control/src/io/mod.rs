@@ -219,7 +219,7 @@ impl Io {
     }
 
     pub fn retries(&self) -> Retries<'_> {
-        Retries { io: self, delay: FIRST_RETRY_DELAY }
+        Retries { io: self, delay: FIRST_RETRY_DELAY, has_failed: false }
     }
 }
 
@@ -231,10 +231,12 @@ async fn until(mut condition: impl FnMut() -> bool) {
 pub(crate) struct Retries<'a> {
     io: &'a Io,
     delay: Duration,
+    has_failed: bool,
 }
 
 impl Retries<'_> {
     pub async fn after(&mut self, error: &Error) {
+        self.has_failed = true;
         if self.io.obstacle.replace(Some(error.to_string())).is_none() {
             tracing::warn!("{error}; trying again");
         }
@@ -245,7 +247,10 @@ impl Retries<'_> {
 
 impl Drop for Retries<'_> {
     fn drop(&mut self) {
-        self.io.obstacle.take();
+        // Otherwise the obstacle is that of a larger step, which is still being retried.
+        if self.has_failed {
+            self.io.obstacle.take();
+        }
     }
 }
 
@@ -285,5 +290,25 @@ impl Future for Pending {
 impl Drop for Pending {
     fn drop(&mut self) {
         self.shared.borrow_mut().awaited.remove(&self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_obstacle_outlasts_the_steps_that_succeed_between_its_tries() {
+        let (io, full) = (Io::new(Tick::default(), 0), Error::Unavailable("the disk is full".into()));
+        let expected = full.to_string();
+        let mut task = Task::start(&io, |io| async move {
+            let mut retries = io.retries();
+            retries.after(&full).await;
+            io.persist(|| async { Ok(()) }).await.unwrap();
+            std::future::pending::<()>().await;
+        });
+        io.advance(Tick::default() + LONGEST_RETRY_DELAY);
+        task.poll();
+        assert_eq!(task.obstacle(), Some(expected));
     }
 }
