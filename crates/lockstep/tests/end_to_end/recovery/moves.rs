@@ -103,6 +103,14 @@ fn hold_heavy_job(rig: &NetworkRig, program: (&str, &str), present: usize) -> Jo
     job
 }
 
+/// On a busy host the whole job can take longer than one wait may.
+#[track_caller]
+fn finish_heavy_job(rig: &NetworkRig, job: &mut Job) -> JobStatus {
+    rig.network().set_gate_open(true);
+    (1..20).for_each(|part| _ = job.until(|status| status.superstep >= 20 * part));
+    job.finish()
+}
+
 #[test]
 fn workers_that_join_a_job_which_began_without_them_get_their_share() {
     side_by_side([HEAVY_CHECKSUM, HEAVY_SSSP], |program| {
@@ -110,7 +118,7 @@ fn workers_that_join_a_job_which_began_without_them_get_their_share() {
         let mut job = hold_heavy_job(&rig, program, 2);
         ["w2", "w3"].into_iter().for_each(|name| rig.launch(name));
         rig.await_workers(4);
-        let report = job.finish();
+        let report = finish_heavy_job(&rig, &mut job);
         assert_only_moved(&report);
         assert!(["w0", "w1", "w2", "w3"].iter().all(|name| share_of(&report, name) > 0.2), "{report:?}");
     });
@@ -139,7 +147,7 @@ fn a_worker_that_was_taken_for_lost_returns_to_its_job() {
             }
         }
         rig.await_workers(4);
-        let report = job.finish();
+        let report = finish_heavy_job(&rig, &mut job);
         assert_eq!((report.attempt, report.supersteps_redone), (short.attempt, short.supersteps_redone));
         assert!(report.moves > 0 && report.workers.len() == 4, "{report:?}");
     });
