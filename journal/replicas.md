@@ -64,7 +64,7 @@ On `generate road --scale 24`, with the same workers, a store of 20 MiB/s and in
 
 - A checkpoint that takes as long as half of the job's supersteps is seldom taken. On 900 million vertices of roads it cost 3.7 s against supersteps of 43 ms,
   and a kill at superstep 79 went back to superstep 1. That was before checkpoints were incremental.
-- Two workers that are lost together on different machines often take both copies of some partition. A second holder would double the cost.
+- An owner and its holder that are lost together take both copies. [Each owner now has one holder](bugs/most-pairs-of-losses-took-both-copies.md) for its states. A second would double the cost.
 - An attempt that resumes from the peers while the store has nothing takes a new checkpoint for the store at once, and copies it, although it could upload the one that it resumed from.
 
 ## At full size

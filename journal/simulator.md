@@ -136,7 +136,7 @@ checkpoint that it was really taken at. The checks keep weak references to them,
 |---|---|
 | No one worker, and no one of several machines, has all copies of any partition | A member calls a checkpoint complete on the peers |
 | All members restore one checkpoint, which is no older than the store's, and which no attempt has abandoned | An attempt resumes |
-| It is no older than the last that was complete on the peers, if only one worker or machine has been lost since | The same |
+| It is no older than the last that was complete on the peers, unless every executor that has had some partition of that is dead, damaged or out of reach | The same |
 | It is the store's, if no executor is left from before | The same |
 | No executor has outlived an attempt that went on without its worker | An attempt begins |
 | The checkpoints that it names exist, and the one on the peers was complete in its own attempt | A client gets a status |
@@ -190,7 +190,7 @@ carried on reports a file for each partition.
 ## What it does not cover
 
 - The real engine, sockets and stores, and how snapshots and copies are encoded; clusters that end with their `run`; uneven partitions.
-- Renumbered graphs, spools, and jobs that prepare a graph. A member that is short of memory for snapshots is not held to the newest checkpoint on the peers.
+- Renumbered graphs, spools, and jobs that prepare a graph.
 - Inventories are shared among the members once a real round has ended, rather than sent in its frames.
 - A copy is taken to read its source and write its target at one moment, and a listing to be of one moment.
 - A write that reports success is taken to have no duplicate still on its way, although the bucket client

@@ -10,4 +10,4 @@
 
 **Test.** `a_state_that_has_been_kept_stays_although_memory_is_taken_away_and_scratch_has_no_room`.
 
-**Cost.** A worker without scratch space can exceed its allowance by the states that it holds, until the next checkpoint.
+**Cost.** A worker without scratch space could exceed its limit by the states that it held, which is [mended too](states-that-scratch-refused-passed-the-limit.md).

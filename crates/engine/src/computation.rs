@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{Declarations, Delivery, Edges, NamedColumn, Output, Program, VertexId, Weights};
-use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span};
+use lockstep_protocol::{Footprint, JobSpec, Layout, PartitionId, Position, Span};
 
 use crate::settle::Settling;
 use crate::strict::Strict;
@@ -120,6 +120,10 @@ pub trait Computation: Send + Sync {
     /// Takes up the state of snapshots that any members took of the same superstep. It does not wait for peers: if
     /// the snapshots left their inboxes out, the next step first sends those messages again.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
+
+    /// Completes the restore of a partition that was given [`Snapshot::read_vertices`]. Its messages stay where they are, so
+    /// they need no room a second time.
+    fn share_messages(&mut self, snapshot: &Snapshot, partition: PartitionId);
 
     /// The results of some vertices of one of the plan's shards.
     fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn>;

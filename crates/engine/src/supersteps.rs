@@ -10,10 +10,11 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{NamedColumn, Output, Program};
-use lockstep_protocol::Span;
+use lockstep_protocol::{PartitionId, Span};
 
 use crate::barrier::Tally;
 use crate::snapshot::Snapshotter;
+use crate::spill::sorter::Run;
 use crate::{
     Chore, Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, Watched, parallel_map,
     snapshot,
@@ -49,6 +50,9 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
 
     /// `header` is what follows the tally's part.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
+
+    /// Gives a shard that has been restored its uncombined messages, if the engine has such.
+    fn adopt_runs(&mut self, _shard: usize, _runs: Vec<Arc<Run>>) {}
 
     /// Of one of the plan's shards.
     fn values(&self, shard: usize) -> &[P::Value];
@@ -142,6 +146,11 @@ impl<P: Program> Computation for Supersteps<P> {
             snapshot::read_shard(read, shard, take, |_| Ok(None))
         })
         .map(drop)
+    }
+
+    fn share_messages(&mut self, snapshot: &Snapshot, partition: PartitionId) {
+        let shard = self.plan.shards.iter().position(|shard| shard.id == partition);
+        self.engine.adopt_runs(shard.expect("the member owns it"), snapshot.runs(partition));
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {

@@ -90,6 +90,7 @@ impl Executor {
             Task::Link => self.link(assignment),
             Task::Plan { partitions, resumes_at_end } => {
                 self.holdings.shed_partitions();
+                self.budget.stranded = self.holdings.stranded();
                 let (_, room) = planned.insert(self.plan(assignment, partitions, resumes_at_end, build)?);
                 self.holdings.allow_memory(room.replicas.copy_bytes);
                 self.holdings.shed_partitions();
@@ -127,6 +128,7 @@ impl Executor {
             }
             Task::ReadGraph { .. } | Task::ReadPrepared { .. } => {
                 self.holdings.shed_partitions();
+                self.loader.count_stranded(self.holdings.stranded());
                 self.loader.perform(assignment, task)
             }
             Task::Conclude(outcome) => {
@@ -139,6 +141,7 @@ impl Executor {
                 // Loading plans with all the memory that there is, and counts on freed edges leaving the process.
                 self.holdings.allow_memory(0);
                 self.holdings.shed_partitions();
+                self.loader.count_stranded(self.holdings.stranded());
                 self.vertices = KnownVertices::default();
                 memory::free_eagerly();
                 self.loader.perform(assignment, task)
@@ -151,7 +154,11 @@ impl Executor {
                 let ((plan, room), running) = planned.as_ref().zip(running.as_ref()).expect(IN_ORDER);
                 self.write(assignment, plan, &*running.computation, room)
             }
-            loading => self.loader.perform(assignment, loading),
+            loading => self.loader.perform(assignment, loading).inspect(|event| {
+                if let Event::Adopted { states, .. } = event {
+                    self.holdings.count_adopted(states);
+                }
+            }),
         })
     }
 

@@ -35,6 +35,8 @@ pub struct Progress {
     pub resumed_superstep: Option<u64>,
     /// The superstep of the newest checkpoint of which every partition has a copy at its holder.
     pub peer_checkpoint: Option<u64>,
+    /// The superstep of the last such checkpoint of which this member has since let go of anything, to make room.
+    pub shed_checkpoint: Option<u64>,
     /// Set while this member waits at a barrier for a move.
     pub stopped: Option<Stopped>,
     /// This member's share of the output; set with [`Phase::Finished`].

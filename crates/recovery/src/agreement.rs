@@ -42,7 +42,8 @@ pub struct Agreement {
     pub checkpoint: Option<CheckpointId>,
     /// Whether the members hold all of that checkpoint. Otherwise the owners read the rest from the store.
     pub is_from_peers: bool,
-    /// An older checkpoint that would survive a loss, if the one to resume from would not. It is kept until a newer one would.
+    /// An older checkpoint that would survive a loss, or else the last that was complete, if the one to resume from would
+    /// not. It is kept until a newer one would.
     pub fallback: Option<CheckpointId>,
     /// Some member could not restore these from the peers, so nothing that the members have of them is used.
     pub misfits: BTreeSet<CheckpointId>,
@@ -88,10 +89,10 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
         |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
     let from_peers = covered.iter().rev().copied().find(|&id| is_eligible(id));
     let checkpoint = from_peers.or(stored);
-    let mut newer_than_stored =
-        covered.iter().rev().copied().filter(|&id| is_eligible(id) && Some(id) > stored);
-    let fallback = newer_than_stored
-        .find(|&id| survives_a_loss(plan, inventories, id))
+    let newer_than_stored = covered.iter().rev().copied().filter(|&id| is_eligible(id) && Some(id) > stored);
+    let was_complete = |&id: &CheckpointId| inventories.iter().any(|it| it.complete == Some(id));
+    let fallback = (newer_than_stored.clone().find(|&id| survives_a_loss(plan, inventories, id)))
+        .or_else(|| newer_than_stored.clone().find(was_complete))
         .filter(|&id| Some(id) != from_peers);
 
     // What a member knows of uploads is stale if it has missed an attempt.

@@ -26,6 +26,8 @@ pub struct Inventory {
     /// The partitions whose state it has, by checkpoint. Its own snapshots and its copies count alike.
     pub states: Vec<(CheckpointId, Vec<PartitionId>)>,
     pub lineage: Option<Lineage>,
+    /// The newest checkpoint that has had all of its copies, as far as this member knows.
+    pub complete: Option<CheckpointId>,
     /// This is the last checkpoint that this member took from its peers' replicas and failed to restore. No member resumes
     /// from those replicas again.
     pub misfit: Option<CheckpointId>,

@@ -108,6 +108,7 @@ impl<D: Data> Kept<D> {
             last_upload: self.snapshots.last_for_store(),
             interrupted_uploads: self.snapshots.interruptions,
             lineage: self.replicas.lineage,
+            complete: self.replicas.complete,
             misfit: self.replicas.misfit,
             copies_graph: self.replicas.copies_graph,
             graph_costs: self.partitions.costs(),
@@ -178,10 +179,26 @@ impl<D: Data> Kept<D> {
         let own = BTreeSet::from_iter(own.filter(|&id| Some(id) != needed));
         let is_shed = |id| own.contains(&id) || copies.iter().any(|item| item.checkpoint() == Some(id));
         if self.replicas.complete.is_some_and(is_shed) {
-            self.progress.peer_checkpoint = None;
+            self.report_shedding();
         }
         self.replicas.release_copies(|item| copies.contains(&item));
         self.release_states(|id| own.contains(&id));
+    }
+
+    /// Drops the states that this member holds for others.
+    pub fn shed_copies(&mut self) {
+        let complete = self.replicas.complete;
+        if self.replicas.copies.keys().any(|item| complete.is_some() && item.checkpoint() == complete) {
+            self.report_shedding();
+        }
+        self.replicas.release_copies(|item| item.checkpoint().is_some());
+    }
+
+    /// The other members go on calling the checkpoint complete, so the coordinator must be told that it is not.
+    fn report_shedding(&mut self) {
+        if let Some(superstep) = self.progress.peer_checkpoint.take() {
+            self.announce().shed_checkpoint = Some(superstep);
+        }
     }
 
     /// Drops all that this member has of some checkpoints.

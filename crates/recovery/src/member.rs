@@ -138,7 +138,7 @@ impl<D: Data> Member<D> {
     }
 
     /// Whether a newer snapshot waits behind the one that is being uploaded, which should then be dropped.
-    /// That is a job's last snapshot, or one that a leaving member could not hand over to its peers.
+    /// That is a job's last snapshot, one that a leaving member could not hand over to its peers, or one taken in an outage.
     pub fn is_overtaken(&self, attempt: Attempt) -> bool {
         self.course_of(attempt).is_some_and(Course::is_overtaken)
     }
@@ -163,6 +163,14 @@ impl<D: Data> Member<D> {
         let needed = course.still_to_upload(&self.kept);
         self.kept.shed_scratch(needed, snapshot_takes_any, copy_takes_any);
         true
+    }
+
+    /// Lets go of the states that this member holds for others, whose memory it needs to load or plan. Their owners have
+    /// them by then.
+    pub fn shed_copies(&mut self, attempt: Attempt) {
+        if self.course_of(attempt).is_some_and(Course::loads_or_plans) {
+            self.kept.shed_copies();
+        }
     }
 
     /// Whether the members are uploading a checkpoint, and nothing is known to be in their way.

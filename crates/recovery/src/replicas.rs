@@ -4,7 +4,7 @@
 //! partitions themselves are copied once, if that pays.
 //!
 //! Invariant: the copies of a checkpoint are dropped only once a newer one is complete, on the peers or in the store,
-//! or once a loss has left it without some of them and the members have agreed to resume from another.
+//! or once a loss has taken all of some partition's, or when the job cannot run without their room. A member reports the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -144,6 +144,8 @@ pub enum Event<D: Data> {
         uses_prepared: bool,
         /// The member that keeps a copy of each of this one's partitions, in their order. A lone member has none.
         holders: Vec<Rank>,
+        /// The same for their states.
+        state_holders: Vec<Rank>,
         /// How many partitions fit this member's memory at once.
         capacity: usize,
     },

@@ -9,7 +9,7 @@ use lockstep_protocol::{
     JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, SavedFile, Stop, Trouble,
 };
 use lockstep_recovery::inventory::{self, Numbering};
-use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, Task, Upload};
+use lockstep_recovery::{Changes, Data, Event, Item, Member, Need, Next, Outcome, Task, Upload};
 
 const NUMBERING: Numbering = Numbering(None);
 const REBUILDING: Duration = Duration::from_secs(1);
@@ -158,7 +158,12 @@ impl Team {
         match (&tasks[rank], &tasks[1 - rank]) {
             (Task::Link, _) => {
                 let holders = vec![Rank(1 - rank as u32); PARTITIONS_A_MEMBER as usize];
-                Event::Linked { uses_prepared: false, holders, capacity: usize::MAX }
+                Event::Linked {
+                    uses_prepared: false,
+                    state_holders: holders.clone(),
+                    holders,
+                    capacity: usize::MAX,
+                }
             }
             (Task::Adopt(copies), _) => {
                 let states = copies.iter().copied().filter(|(item, ())| matches!(item, Item::State(..)));
@@ -459,4 +464,68 @@ fn attempts_that_have_one_number_and_different_authors_write_no_file_in_common()
         [team.plan.graph[0].path.clone(), path]
     });
     assert!(first[0] != second[0] && first[1] != second[1], "{first:?}, {second:?}");
+}
+
+#[test]
+fn a_checkpoint_that_a_loss_has_left_without_copies_outlasts_a_newer_one_that_has_never_had_them() {
+    let mut team = Team::start(true);
+    team.run(2);
+    team.has_room_for_copies = false;
+    team.run(1);
+    team.begin();
+    team.run_until(is_superstep);
+    team.members[0].shed_scratch(team.plan.attempt, |_| false, |()| true);
+    team.begin();
+    team.run_until(is_superstep);
+    assert_eq!(team.superstep, 3);
+    team.has_room_for_copies = true;
+    team.lose(0);
+    team.run_until(is_superstep);
+    assert_eq!(team.superstep, 2);
+}
+
+#[test]
+fn a_member_that_lets_go_of_copies_says_so_at_once() {
+    let mut team = Team::start(true);
+    team.run(2);
+    team.members[0].take_report();
+    team.members[0].shed_scratch(team.plan.attempt, |_| false, |()| true);
+    assert!(team.members[0].is_report_urgent());
+    assert_eq!(team.members[0].progress().shed_checkpoint, Some(2));
+
+    team.begin();
+    team.run_until(|task| matches!(task, Task::Exchange(_)));
+    team.members[1].shed_copies(team.plan.attempt);
+    team.begin();
+    team.run_until(|task| matches!(task, Task::Plan { .. }));
+    assert_eq!(team.members[1].progress().shed_checkpoint, None);
+    team.members[1].shed_copies(team.plan.attempt);
+    assert_eq!(team.members[1].progress().shed_checkpoint, Some(2));
+}
+
+#[test]
+fn a_checkpoint_that_the_store_refuses_gives_way_to_the_newest_unless_a_member_is_getting_through() {
+    let uploaded_after_outage = |refused: usize| {
+        let mut team = Team::with_a_stuck_upload(true);
+        for member in &mut team.members[..refused] {
+            let mut retry = member.begin_retry(team.now, Need::Background);
+            member.handle_outage(team.now + Duration::from_secs(3), team.plan.attempt, &mut retry, "down");
+        }
+        team.run(3);
+        [0, 1].map(|rank| team.uploaded_checkpoint(rank).map(|id| id.superstep))
+    };
+    assert_eq!([2, 1].map(uploaded_after_outage), [[Some(4); 2], [Some(1); 2]]);
+}
+
+#[test]
+fn without_spare_memory_or_scratch_a_move_takes_no_third_snapshot() {
+    let mut team = Team::with_a_stuck_upload(false);
+    team.has_scratch = false;
+    team.run(2);
+    team.order(|orders| orders.stop = Some(Stop { id: 7, is_leaving: false }));
+    team.run(1);
+    assert_eq!(team.members[0].progress().stopped, None);
+    team.order(|orders| orders.complete = Some(CheckpointId { attempt: Attempt(1), superstep: 1 }));
+    team.run(1);
+    assert_eq!(team.members[0].progress().stopped.map(|it| it.superstep), Some(5));
 }

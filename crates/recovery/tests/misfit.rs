@@ -103,7 +103,8 @@ impl Pair {
         let (partition, numbering) = (PartitionId(rank as u32), Numbering(None));
         match (&tasks[rank], &tasks[1 - rank]) {
             (Task::Link, _) => {
-                Event::Linked { uses_prepared: false, holders: vec![Rank(1 - rank as u32)], capacity: 1 }
+                let holders = vec![Rank(1 - rank as u32)];
+                Event::Linked { uses_prepared: false, state_holders: holders.clone(), holders, capacity: 1 }
             }
             (Task::Adopt(copies), _) => Event::Adopted {
                 numbering: Some(numbering),
@@ -154,7 +155,15 @@ fn a_member_keeps_a_partition_for_its_new_owner_only_if_that_fits_beside_its_own
         let mut pair = Pair::new();
         pair.begin(1);
         pair.announce(2, owners.map(Rank));
-        pair.tell(0, Event::Linked { uses_prepared: false, holders: vec![Rank(1)], capacity });
+        pair.tell(
+            0,
+            Event::Linked {
+                uses_prepared: false,
+                holders: vec![Rank(1)],
+                state_holders: vec![Rank(1)],
+                capacity,
+            },
+        );
         let numbering = Some(Numbering(None));
         pair.tell(0, Event::Adopted { numbering, partitions: Vec::new(), states: Vec::new() });
         match pair.0[0].poll_task(NOW, Attempt(2)) {

@@ -40,7 +40,7 @@ sightings! {
     CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, StateSpilled, DamagedCopyFound, PartitionAdopted,
     DifferenceApplied, DamagedBaseFound,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers, ResumedFromPeersWithoutAMachine,
-    PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
+    ResumedFromPeersWithoutAPair,    PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
     // Moves.
     MemberStopped, Moved, MovedToJoiner, MovedFromLeaver, MovedForSpeed, ResumedAfterMove, MoveFailed,
     // Other answers and ends.

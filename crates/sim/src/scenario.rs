@@ -166,7 +166,13 @@ impl Scenario {
                 let theme = if scenario.theme == Theme::Calm { Theme::Faults } else { scenario.theme };
                 Scenario { loses_parts: true, theme, ..scenario }
             }
-            Scale::Peers => Scenario::peers(dice),
+            Scale::Peers => {
+                let mut scenario = Scenario::peers(dice);
+                if scenario.theme == Theme::Peers && dice.one_in(5) {
+                    scenario.clusters[0].worker_memory_bytes.fill((dice.pick(&[16, 20, 24, 32]) + 1) << 20);
+                }
+                scenario
+            }
             Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
             Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
             Scale::Divide => {

@@ -10,7 +10,7 @@ use lockstep_sim::{Measure, Scale, Seen, run, run_all};
 use xxhash_rust::xxh3::Xxh3;
 
 /// The faults and paths that [`Scale::Peers`] is there for. The last two are rare.
-const COPIES_AND_MOVES: [Seen; 17] = [
+const COPIES_AND_MOVES: [Seen; 18] = [
     Seen::MachineLost,
     Seen::OwnerAndHoldersKilled,
     Seen::AllWorkersKilled,
@@ -26,6 +26,7 @@ const COPIES_AND_MOVES: [Seen; 17] = [
     Seen::NoRoomForCopy,
     Seen::StateSpilled,
     Seen::ResumedFromPeersWithoutAMachine,
+    Seen::ResumedFromPeersWithoutAPair,
     Seen::MoveFailed,
     Seen::UploadCarriedOn,
 ];

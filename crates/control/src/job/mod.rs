@@ -515,10 +515,13 @@ impl Job {
         if attempt.risks_checkpoint_without(record, |rank| attempt.is_lost(rank, context.membership)) {
             self.reserves.workers().for_each(|worker| self.monitor.let_off(worker));
         }
+        self.monitor.reprieve_holders(record, attempt, context.membership);
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
         let prospects = Prospects { record, attempt, bars, footprint, context };
+        let (measures, has_given_leavers_up) =
+            ((&self.meter, &self.pace), self.monitor.has_given_leavers_up());
         let mut staffing =
-            self.vacancies.fill(&self.io, &prospects, &self.reserves, (&self.meter, &self.pace));
+            self.vacancies.fill(&self.io, &prospects, &self.reserves, measures, has_given_leavers_up);
         // A job that can only try the same workers in vain must not hold the queue up, unless its checkpoint needs them.
         let turn_ends = self.kept_workers_at + QUEUES_TURN_TIMEOUTS * context.config.failure_timeout;
         let gives_way = context.has_queue

@@ -45,6 +45,18 @@ fn after_two_losses_a_status_names_a_checkpoint_on_the_peers_only_if_its_holders
 }
 
 #[test]
+fn a_status_names_no_checkpoint_on_the_peers_of_which_a_member_has_shed_its_copies() {
+    let mut world = World::running(4, spec("out", 4));
+    world.checkpoint_on_peers(7);
+    let progress = &mut world.executor(2).progress;
+    progress.shed_checkpoint = progress.peer_checkpoint.take();
+    world.run(SECOND);
+    assert_eq!(world.status().peer_checkpoint_superstep, None);
+    world.checkpoint_on_peers(9);
+    assert_eq!(world.status().peer_checkpoint_superstep, Some(9));
+}
+
+#[test]
 fn a_member_is_told_only_of_the_files_that_hold_its_partitions() {
     let mut world = World::running(4, spec("out", 4));
     world.checkpoint(3);

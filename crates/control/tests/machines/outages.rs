@@ -195,6 +195,48 @@ fn a_worker_that_has_notice_stays_for_the_recovery_from_the_loss_of_its_holder()
 }
 
 #[test]
+fn an_owner_and_its_holder_that_have_notice_stay_for_an_attempt_that_another_trouble_calls_for() {
+    let mut world = with_copies(6, 4);
+    world.ignores_stops = true;
+    [1, 2].into_iter().for_each(|worker| world.give_notice(worker));
+    world.run(MOMENT);
+    world.complain(0, Trouble::Unreachable(Rank(3)));
+    world.complain(3, Trouble::Unreachable(Rank(0)));
+    world.run(2 * TIMEOUT);
+    assert!(world.plan().attempt.0 > 1);
+    assert!(["w1", "w2"].iter().all(|name| world.member_names().contains(&name.to_string())));
+}
+
+#[test]
+fn a_silent_member_is_waited_for_while_nobody_knows_which_checkpoint_the_peers_still_have() {
+    let mut world = with_copies(8, 4);
+    world.begins_by_loading = true;
+    world.kill_worker(0);
+    world.kill_worker(1);
+    world.run(MOMENT);
+    world.executors.values_mut().for_each(|executor| executor.progress.resumed_superstep = None);
+    world.run(SECOND);
+    set_silent(&mut world, [2], true);
+    world.run(TIMEOUT + SECOND);
+    world.assert_job(Recovering, 2, "waiting a moment for worker w2");
+}
+
+#[test]
+fn a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_made_again() {
+    let mut world = with_copies(6, 4);
+    let (executor, refusal) = (world.executor(1).id, Trouble::Refused("read-only file system".into()));
+    world.complain(1, refusal.clone());
+    world.kill_worker(2);
+    world.run(SECOND);
+    assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, 2));
+
+    world.complain(1, refusal);
+    world.run(SECOND);
+    world.assert_job(Running, 3, "");
+    assert!(!world.member_names().contains(&"w1".to_owned()));
+}
+
+#[test]
 fn a_silent_worker_is_waited_for_if_the_executor_of_its_holder_has_died() {
     let mut world = with_copies(6, 4);
     set_silent(&mut world, [1], true);

@@ -77,6 +77,25 @@ impl Snapshot {
         })
     }
 
+    /// As [`Self::read`], without the uncombined messages, for [`crate::Computation::share_messages`].
+    pub fn read_vertices(
+        &self,
+        partition: PartitionId,
+        take: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let part = self.part(partition);
+        take(&part.head)?;
+        part.blocks.iter().try_for_each(|block| take(&block.encoded))
+    }
+
+    pub(crate) fn runs(&self, partition: PartitionId) -> Vec<Arc<Run>> {
+        self.part(partition).runs.clone()
+    }
+
+    fn part(&self, partition: PartitionId) -> &Part {
+        self.parts.iter().find(|part| part.partition == partition).expect("a partition of this snapshot")
+    }
+
     /// Gives the same pieces as [`Self::read`]. If the reader `has_base`, they may refer to the previous snapshot.
     pub fn read_changes(
         &self,
@@ -84,8 +103,7 @@ impl Snapshot {
         has_base: bool,
         take: &mut dyn FnMut(Change) -> Result<()>,
     ) -> Result<()> {
-        let part =
-            self.parts.iter().find(|part| part.partition == partition).expect("a partition of this snapshot");
+        let part = self.part(partition);
         take(Change::Piece(&part.head))?;
         let mut scratch = Default::default();
         for (nth, block) in part.blocks.iter().enumerate() {

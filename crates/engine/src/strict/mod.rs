@@ -32,7 +32,7 @@ use lockstep_program::host::Superstep;
 use lockstep_program::{Datum, Fold, Program};
 
 use self::hubs::FromHubs;
-use self::inbox::{Arrivals, Received, Trays};
+use self::inbox::{Arrivals, Received, Trays, Waiting};
 use self::outbox::{Outbox, Sent};
 use self::resend::Rule;
 use self::state::{Computed, State};
@@ -45,6 +45,7 @@ use crate::slots::rows::Broadcast;
 use crate::slots::stripe::Sending;
 use crate::slots::totals::{All, Masked};
 use crate::snapshot::{Snapshotter, Writer};
+use crate::spill::sorter::Run;
 use crate::supersteps::Engine;
 use crate::{
     Chore, Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_chores,
@@ -148,6 +149,12 @@ impl<P: Program> Engine<P> for Strict<P> {
 
     fn restore(&mut self, _: &[u8], read: &ReadPieces) -> Result<()> {
         saved::restore(read, &self.plan, &self.settings.spill, &mut self.states, &mut self.broadcasts)
+    }
+
+    fn adopt_runs(&mut self, shard: usize, runs: Vec<Arc<Run>>) {
+        if let Waiting::Singly(waiting) = &mut self.states[shard].inbox.messages {
+            *waiting = runs;
+        }
     }
 
     fn resend(&mut self, mesh: &Mesh, superstep: u64) -> Result<u64> {

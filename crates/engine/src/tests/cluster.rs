@@ -34,6 +34,8 @@ pub struct Cluster<'a> {
     pub stop_at: Option<u64>,
     pub initial: fn(u64) -> Option<Number>,
     pub resume_from: &'a [Snapshot],
+    /// Whether the members share the messages of those, as they do with their own snapshots.
+    pub shares_messages: bool,
     /// If it is set, the plan has only the vertices, of which the member of each rank knows these already.
     pub known_vertices: Option<&'a [KnownVertices]>,
     /// For a partition that has one, a vertex's name is the complement of its id.
@@ -53,6 +55,7 @@ pub const THREE: Cluster = Cluster {
     stop_at: None,
     initial: |_| None,
     resume_from: &[],
+    shares_messages: false,
     known_vertices: None,
     renumbering: |_| None,
 };
@@ -68,6 +71,7 @@ pub struct Outcome {
     pub vertices: Vec<KnownVertices>,
     /// Of each superstep that was run.
     pub work: Vec<u64>,
+    pub restore_spilled_bytes: u64,
     /// Of the member whose plan has the most.
     pub arrivals: u64,
     /// This is the most waves that any member has, if its messages have 8 bytes.
@@ -110,7 +114,7 @@ impl Cluster<'_> {
                     compression: self.compression,
                     index: self.index,
                     bin_bytes: self.bin_bytes,
-                    spill,
+                    spill: spill.clone(),
                     initial,
                 },
             );
@@ -118,11 +122,15 @@ impl Cluster<'_> {
                 let holder = |partition| {
                     self.resume_from.iter().find(|snapshot| snapshot.partitions().any(|id| id == partition))
                 };
+                let read = if self.shares_messages { Snapshot::read_vertices } else { Snapshot::read };
                 computation.restore(&any.header, &|partition, take| {
-                    holder(partition).unwrap().read(partition, take)
+                    read(holder(partition).unwrap(), partition, take)
                 })?;
+                for shard in plan.shards.iter().filter(|_| self.shares_messages) {
+                    computation.share_messages(holder(shard.id).unwrap(), shard.id);
+                }
             }
-            let mut work = Vec::new();
+            let (restore_spilled_bytes, mut work) = (spill.take_spilled_bytes(), Vec::new());
             while !computation.position().finished && Some(computation.position().superstep) != self.stop_at {
                 work.push(computation.step(mesh, &|| false)?.work);
             }
@@ -138,6 +146,7 @@ impl Cluster<'_> {
                 snapshots: vec![snapshot],
                 vertices: vec![plan.known_vertices()],
                 work,
+                restore_spilled_bytes,
                 arrivals: plan.arrivals,
                 waves: Wave::all::<u64>(&plan, self.bin_bytes).len(),
             })
@@ -157,6 +166,7 @@ impl Cluster<'_> {
             let outcome = result?;
             all.values.extend(outcome.values);
             all.arrivals = all.arrivals.max(outcome.arrivals);
+            all.restore_spilled_bytes += outcome.restore_spilled_bytes;
             all.waves = all.waves.max(outcome.waves);
             all.snapshots.extend(outcome.snapshots);
             all.vertices.extend(outcome.vertices);

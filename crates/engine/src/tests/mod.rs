@@ -84,6 +84,18 @@ fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)]) {
 }
 
 #[test]
+fn a_restore_from_a_members_own_snapshot_spills_no_message_a_second_time() {
+    let cluster = Cluster { combine: false, allowance_bytes: 0, ..THREE };
+    let run = |cluster: Cluster| cluster.run(Erratic, &graph()).unwrap();
+    let (whole, stopped) = (run(cluster), run(Cluster { stop_at: Some(3), ..cluster }));
+    let [copied, shared] = [false, true]
+        .map(|shares_messages| run(Cluster { resume_from: &stopped.snapshots, shares_messages, ..cluster }));
+    assert!(shared.values == whole.values && copied.values == whole.values);
+    assert_eq!(shared.totals.messages_received, whole.totals.messages_received);
+    assert!(copied.restore_spilled_bytes > 0 && shared.restore_spilled_bytes == 0);
+}
+
+#[test]
 fn busy_supersteps_match_a_serial_run() {
     assert_matches_serial_run::<Checksum>(&[("iterations", "6")]);
 }

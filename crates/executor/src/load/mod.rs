@@ -36,10 +36,10 @@ pub use self::read::SpoolMap;
 use self::read::{Spools, StringNumbers};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
-pub use self::survey::Survey;
 use self::survey::Surveyor;
+pub use self::survey::{Grouping, Survey};
 use crate::member::{Assignment, Event, Task};
-use crate::memory::Budget;
+use crate::memory::{Budget, Stranded};
 use crate::replicas::{self, Replica};
 use crate::save;
 
@@ -78,9 +78,11 @@ impl Loader {
     /// Returns the event that ends [`Task::Link`].
     pub fn linked(&self, assignment: &Assignment) -> Event {
         let mesh = &assignment.mesh;
-        let holders = mesh.routes().holders(mesh.rank(), assignment.partitions().count(), |_| true);
+        let (routes, owned) = (mesh.routes(), assignment.partitions().count());
+        let (holders, state_holders) =
+            (routes.holders(mesh.rank(), owned, |_| true), routes.state_holders(mesh.rank(), owned));
         let capacity = assignment.footprint().map_or(usize::MAX, |footprint| self.budget.capacity(footprint));
-        Event::Linked { uses_prepared: self.uses_prepared, holders, capacity }
+        Event::Linked { uses_prepared: self.uses_prepared, holders, state_holders, capacity }
     }
 
     /// Performs one of the tasks between linking and planning.
@@ -161,6 +163,10 @@ impl Loader {
         self.budget
     }
 
+    pub fn count_stranded(&mut self, stranded: Stranded) {
+        self.budget.stranded = stranded;
+    }
+
     pub fn layout(&self) -> Layout {
         self.layout
     }
@@ -224,7 +230,7 @@ impl Loader {
         Ok(built)
     }
 
-    /// Takes the survey that most members have, or makes one. With a renumbered one come this member's
+    /// Takes the survey that most members have, or makes one that fits the store's checkpoint. With a renumbered one come this member's
     /// share under the new ids, and its partitions' names.
     fn agree_on_survey<'a>(
         &self,
@@ -232,22 +238,31 @@ impl Loader {
         inventories: &[Inventory],
     ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, Names>)> {
         let (mesh, share) = (&surveyor.assignment.mesh, surveyor.share);
-        let (survey, grouping) = match inventory::survey_holder(inventories) {
+        let (survey, grouping, is_decided) = match inventory::survey_holder(inventories) {
             Some(holder) => {
                 let survey = survey::of_holder(mesh, inventories, holder, self.survey.as_deref())?;
                 surveyor.check_same_input(&survey)?;
                 let grouping = survey.grouping;
-                (survey, grouping)
+                (survey, grouping, true)
             }
             None => {
                 let (survey, sample) = surveyor.of_input()?;
-                let grouping =
-                    renumber::prospect(mesh, self.layout, self.supersteps, &survey.cuts, &sample, share)?;
-                (survey, grouping)
+                let saved = save::read_grouping(surveyor.assignment, &self.store, &self.budget)?;
+                match mesh.all_reduce(saved, Option::or)? {
+                    Some(grouping) => (survey, grouping, true),
+                    None => {
+                        let (layout, supersteps) = (self.layout, self.supersteps);
+                        let grouping =
+                            renumber::prospect(mesh, layout, supersteps, &survey.cuts, &sample, share)?;
+                        (survey, grouping, false)
+                    }
+                }
             }
         };
+        // A checkpoint is of no use under other ids.
+        let is_needed = is_decided && surveyor.assignment.resumes_midway();
         if let Some(grouping) = grouping
-            && let Some(outcome) = renumber::run(surveyor, &survey, grouping)?
+            && let Some(outcome) = renumber::run(surveyor, &survey, grouping, is_needed)?
         {
             return Ok((outcome.survey, Some(outcome.share), outcome.names));
         }

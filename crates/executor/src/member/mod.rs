@@ -14,5 +14,5 @@ pub mod whereabouts;
 pub use lockstep_recovery::Need;
 
 pub use self::assignment::Assignment;
-pub use self::data::{Base, Event, Outgoing, Restore, State, Task, Upload};
+pub use self::data::{Base, Event, Member, Outgoing, Restore, State, Task, Upload};
 pub use self::line::Line;

@@ -15,7 +15,7 @@ use lockstep_store::BUCKET_WRITER_BYTES;
 
 use super::system::{free_eagerly, private_resident_bytes, resident_bytes};
 use crate::load::Survey;
-use crate::member::Assignment;
+use crate::member::{Assignment, Member};
 
 const MIB: u64 = 1 << 20;
 /// The worker, the executor's code, the least buffers of the mesh, the queues of the store, and about 2 MiB for TLS.
@@ -65,6 +65,35 @@ pub struct Budget {
     uploads: bool,
     value_bytes: u64,
     message_bytes: u64,
+    /// As of the start of the stage.
+    pub stranded: Stranded,
+}
+
+/// States that belong on scratch, and are in memory because it has no room for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Stranded {
+    /// The messages that wait in this member's own.
+    pub own_bytes: u64,
+    /// Those that it holds for others.
+    pub copy_bytes: u64,
+}
+
+impl Stranded {
+    /// Returns what they leave of a stage's `spare_bytes`. Copies that do not fit must be shed, and their owners go without.
+    fn leave_of(self, spare_bytes: u64, shed_copies: impl FnOnce()) -> Result<u64> {
+        let spare_bytes = spare_bytes.checked_sub(self.own_bytes).ok_or_else(no_room_for_messages)?;
+        Ok(spare_bytes.checked_sub(self.copy_bytes).unwrap_or_else(|| {
+            shed_copies();
+            spare_bytes
+        }))
+    }
+}
+
+/// Whoever has sent the states still has them, so another worker can take them up.
+pub fn no_room_for_messages() -> Error {
+    Error::Trouble(Trouble::Unfit(
+        "the messages of a checkpoint fit neither its scratch disk nor its memory; make room, or give it another --scratch".into(),
+    ))
 }
 
 /// What a survey leaves room for.
@@ -142,6 +171,7 @@ impl Budget {
             uploads,
             value_bytes: traits.value_bytes,
             message_bytes: traits.message_bytes,
+            stranded: Stranded::default(),
         }
     }
 
@@ -190,7 +220,7 @@ impl Budget {
         self.limit_bytes.saturating_sub(BASE_BYTES + self.threads * THREAD_BYTES + private_resident_bytes())
     }
 
-    fn free_bytes(&self) -> u64 {
+    pub fn free_bytes(&self) -> u64 {
         self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes())
     }
 
@@ -289,7 +319,8 @@ impl Budget {
             partition_bytes: chunk_bytes.max(sizes.partition_bytes / owned) / 10 * 11,
         };
         self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
-        let spare_bytes = lend_to_links(assignment, self.limit_bytes - need_bytes(loading, owned));
+        let spare_bytes = self.beside_stranded(assignment, self.limit_bytes - need_bytes(loading, owned))?;
+        let spare_bytes = lend_to_links(assignment, spare_bytes);
         // No builder is at work during the shuffle, but the tables of a renumbering are still held. Routers get half
         // of what is free, and the other half is for edges that take more bytes than in the spools.
         let free_bytes = (builder_bytes + spare_bytes).saturating_sub(private_resident_bytes());
@@ -362,6 +393,7 @@ impl Budget {
         let all_fit = wanted.when != Compress::Auto || mesh.all_reduce(fits, |a, b| a && b)?;
         let (sizes, compression) = if all_fit { (coded, wanted) } else { (needed, Compression::NONE) };
         let spare_bytes = spare_with(sizes, indexed).expect("these sizes were found to fit");
+        let spare_bytes = self.beside_stranded(assignment, spare_bytes)?;
         let for_index = if indexed { Ok(()) } else { Err(self.computing(needed, true)) };
         // Bins leave at least half to the links and the messages, which lose more by having too little.
         let bin_bytes = useful_bin_bytes(plan, self.message_bytes, spare_bytes / 2);
@@ -455,8 +487,13 @@ impl Budget {
         let spare =
             self.limit_bytes.checked_sub(need_bytes(footprint, assignment.partitions().count() as u64));
         let spare = spare.ok_or(Error::Trouble(Trouble::OutOfMemory(footprint)))?;
+        let spare = self.beside_stranded(assignment, spare)?;
         self.return_freed_memory_unless_room_for(self.limit_bytes - spare);
         Ok(lend_to_links(assignment, spare))
+    }
+
+    fn beside_stranded(&self, assignment: &Assignment, spare_bytes: u64) -> Result<u64> {
+        self.stranded.leave_of(spare_bytes, || assignment.drive(Member::shed_copies))
     }
 }
 
@@ -486,5 +523,20 @@ impl Sizes {
             sizes.hub_rows += partition.hub_rows();
         }
         sizes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn states_that_scratch_refuses_take_what_is_spare_and_copies_go_if_that_is_too_little() {
+        let left_of = |spare_bytes| {
+            let mut are_shed = false;
+            let left = Stranded { own_bytes: 10, copy_bytes: 30 }.leave_of(spare_bytes, || are_shed = true);
+            left.ok().map(|left| (left, are_shed))
+        };
+        assert_eq!([50, 39, 9].map(left_of), [Some((10, false)), Some((29, true)), None]);
     }
 }

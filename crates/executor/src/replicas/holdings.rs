@@ -14,6 +14,7 @@ use lockstep_recovery::Item;
 use parking_lot::Mutex;
 
 use super::frames::{self, Ends, Label, TakePiece};
+use crate::memory::Stranded;
 
 /// Copies take no more than one part in this many of the free scratch space, since the job needs it for messages.
 const SCRATCH_SHARE: u64 = 4;
@@ -44,6 +45,8 @@ pub struct Holdings {
     folder: PathBuf,
     allowance_bytes: u64,
     copies: Vec<(Item, Weak<Replica>)>,
+    /// The states that this member has last adopted as its own.
+    adopted: Vec<Weak<Replica>>,
 }
 
 /// The items of one round, as they arrive.
@@ -113,6 +116,17 @@ impl Replica {
         self.bytes().1 > 0
     }
 
+    /// Returns the bytes in memory of a state's frames that are no blocks. Beyond its head, those are its messages.
+    fn message_bytes_in_memory(&self) -> u64 {
+        let is_block =
+            |bytes: &[u8]| frames::split(bytes).is_some_and(|(_, label)| label.ends == Ends::Block);
+        let bytes = |frame: &Frame| match frame {
+            Frame::InMemory(bytes) if !is_block(bytes) => bytes.capacity() as u64,
+            _ => 0,
+        };
+        self.frames.lock().iter().map(bytes).sum()
+    }
+
     /// Returns the bytes that it takes in memory, and on scratch.
     fn bytes(&self) -> (u64, u64) {
         self.frames.lock().iter().fold((0, 0), |(in_memory, on_scratch), frame| match frame {
@@ -144,7 +158,7 @@ impl Frame {
 
 impl Holdings {
     pub fn new(folder: PathBuf) -> Holdings {
-        Holdings { folder, allowance_bytes: 0, copies: Vec::new() }
+        Holdings { folder, allowance_bytes: 0, copies: Vec::new(), adopted: Vec::new() }
     }
 
     /// Moves whatever exceeds the new allowance to scratch. What does not fit there stays in memory.
@@ -173,6 +187,19 @@ impl Holdings {
                 excess_bytes = excess_bytes.saturating_sub(in_memory);
                 copy.frames.lock().clear();
             }
+        }
+    }
+
+    pub fn count_adopted(&mut self, states: &[(Item, Arc<Replica>)]) {
+        self.adopted = states.iter().map(|(_, state)| Arc::downgrade(state)).collect();
+    }
+
+    /// Returns what is in memory only because scratch has had no room for it.
+    pub fn stranded(&self) -> Stranded {
+        let messages = self.adopted.iter().filter_map(Weak::upgrade).map(|it| it.message_bytes_in_memory());
+        Stranded {
+            own_bytes: messages.sum::<u64>().saturating_sub(OWN_HEAD_BYTES),
+            copy_bytes: Some(self.bytes().0).filter(|&bytes| bytes > self.allowance_bytes).unwrap_or(0),
         }
     }
 
@@ -213,8 +240,9 @@ impl Holdings {
 }
 
 impl Arrivals {
-    pub fn for_owner(scratch: &Path) -> Arrivals {
-        Arrivals::new(Room::for_owner(scratch), true)
+    /// Messages may take `reserve_bytes` of memory, if scratch has no room for them.
+    pub fn for_owner(scratch: &Path, reserve_bytes: u64) -> Arrivals {
+        Arrivals::new(Room { reserve_bytes, ..Room::for_owner(scratch) }, true)
     }
 
     fn new(room: Room, are_own: bool) -> Arrivals {
@@ -253,7 +281,7 @@ impl Arrivals {
 }
 
 impl Room {
-    /// An owner refuses nothing.
+    /// An owner refuses nothing that is in its memory already.
     pub fn for_owner(scratch: &Path) -> Room {
         Room {
             memory_bytes: OWN_HEAD_BYTES,
@@ -387,7 +415,7 @@ mod tests {
     #[test]
     fn an_owner_keeps_the_messages_of_a_state_on_scratch_whether_it_is_sent_them_or_holds_them() {
         let folder = std::env::temp_dir();
-        let sent = arrive(Arrivals::for_owner(&folder), STATE).unwrap();
+        let sent = arrive(Arrivals::for_owner(&folder, 0), STATE).unwrap();
         let mut holdings = Holdings::new(folder.clone());
         holdings.allow_memory(u64::MAX);
         let held = arrive(holdings.arrivals(0), STATE).unwrap().adopt(&mut Room::for_owner(&folder)).unwrap();
@@ -395,6 +423,25 @@ mod tests {
             assert_eq!(read_back(copy), Some(pieces()));
             assert!(copy.bytes().0 <= OWN_HEAD_BYTES);
         }
+    }
+
+    #[test]
+    fn what_scratch_has_no_room_for_is_counted_and_an_owner_takes_no_more_of_it_than_it_has_memory_for() {
+        let folder = PathBuf::from("/dev/null/scratch");
+        assert!(arrive(Arrivals::for_owner(&folder, 0), STATE).is_none());
+        let own = [(STATE, arrive(Arrivals::for_owner(&folder, 1 << 20), STATE).unwrap())];
+        let mut holdings = Holdings::new(folder);
+        holdings.allow_memory(2 << 20);
+        let copy = arrive(holdings.arrivals(0), STATE).unwrap();
+        holdings.count(STATE, &copy);
+        assert_eq!(holdings.stranded(), Stranded::default());
+
+        holdings.count_adopted(&own);
+        holdings.allow_memory(0);
+        let Stranded { own_bytes, copy_bytes } = holdings.stranded();
+        assert!(own_bytes + OWN_HEAD_BYTES >= 1_500_000 && copy_bytes >= 1_500_000);
+        drop((own, copy));
+        assert_eq!(holdings.stranded(), Stranded::default());
     }
 
     #[test]

@@ -21,7 +21,7 @@ use self::holdings::Arrivals;
 pub use self::holdings::{Holdings, Replica, Room};
 use crate::load::Survey;
 use crate::member::{Base, Event, Outgoing, State};
-use crate::memory::Budget;
+use crate::memory::{self, Budget};
 
 /// Performs [`lockstep_recovery::Task::Copy`].
 pub fn copy(
@@ -49,7 +49,10 @@ pub fn transfer(
     survey: Option<&Survey>,
     outgoing: Vec<Outgoing>,
 ) -> Result<Event> {
-    exchange(mesh, budget, survey, outgoing, None, Arrivals::for_owner(scratch))
+    match exchange(mesh, budget, survey, outgoing, None, Arrivals::for_owner(scratch, budget.free_bytes()))? {
+        Event::Received { has_kept_all: false, .. } => Err(memory::no_room_for_messages()),
+        received => Ok(received),
+    }
 }
 
 /// Performs [`lockstep_recovery::Task::Spill`].

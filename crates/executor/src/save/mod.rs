@@ -7,7 +7,10 @@
 mod read;
 mod write;
 
-pub use read::{read_graph, restore};
+pub use read::{read_graph, read_grouping, restore};
 pub use write::start_uploads;
 
 const HEADER_KEY: u64 = u64::MAX;
+
+/// In a checkpoint's files: how the vertices were renumbered, if they were. It outlasts the workers and the saved graph.
+const GROUPING_KEY: u64 = u64::MAX - 1;

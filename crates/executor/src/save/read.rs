@@ -8,9 +8,9 @@ use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 
-use super::HEADER_KEY;
-use crate::load::Survey;
-use crate::member::{Assignment, Need, Restore};
+use super::{GROUPING_KEY, HEADER_KEY};
+use crate::load::{Grouping, Survey};
+use crate::member::{Assignment, Need, Restore, State};
 use crate::memory::Budget;
 use crate::replicas;
 use crate::storage::{failure, overlap};
@@ -51,6 +51,22 @@ pub fn read_graph(
     })
 }
 
+/// Reads how the vertices of the store's checkpoint are grouped, if there is one and any of this member's files says.
+pub fn read_grouping(
+    assignment: &Assignment,
+    store: &Store,
+    budget: &Budget,
+) -> Result<Option<Option<Grouping>>> {
+    let Some(checkpoint) = &assignment.plan.restore else { return Ok(None) };
+    transfer(assignment, store, budget, |pace| {
+        let read =
+            |file| Opened::new(store, file, pace)?.decode(GROUPING_KEY, |it| postcard::from_bytes(it).ok());
+        // Damage is for the restore to report.
+        let is_sound = |read: &Result<_>| !matches!(read, Err(Error::Trouble(Trouble::CheckpointDamaged(_))));
+        checkpoint.files.iter().map(read).find(is_sound).transpose()
+    })
+}
+
 /// Brings a fresh computation to a checkpoint.
 pub fn restore(
     assignment: &Assignment,
@@ -66,8 +82,10 @@ pub fn restore(
             None => opened.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?,
         };
         computation.restore(&header, &|partition, take| {
-            if let Some((_, state)) = in_memory.iter().find(|(id, _)| *id == partition) {
-                return replicas::read_state(state, partition, take);
+            match in_memory.iter().find(|(id, _)| *id == partition) {
+                Some((_, State::Snapshot(snapshot))) => return snapshot.read_vertices(partition, take),
+                Some((_, state)) => return replicas::read_state(state, partition, take),
+                None => {}
             }
             let holder =
                 opened.iter().find(|it| it.file.partitions.contains(&partition)).ok_or_else(incomplete)?;
@@ -75,7 +93,13 @@ pub fn restore(
                 assignment.check()?;
                 take(&piece.map_err(failure::of_saved)?)
             })
-        })
+        })?;
+        for (partition, state) in in_memory {
+            if let State::Snapshot(snapshot) = state {
+                computation.share_messages(snapshot, *partition);
+            }
+        }
+        Ok(())
     };
     if from_store.is_empty() {
         return restore_with(&[]);

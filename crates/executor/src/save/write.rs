@@ -12,7 +12,7 @@ use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleWriter;
 use lockstep_store::{Pace, Store};
 
-use super::HEADER_KEY;
+use super::{GROUPING_KEY, HEADER_KEY};
 use crate::load::Survey;
 use crate::member::{Assignment, Event, Need, State, Upload};
 use crate::replicas;
@@ -52,11 +52,17 @@ impl Uploads {
     fn save_graph(&self, path: String, partitions: Vec<(PartitionId, Arc<Partition>)>) -> Result<()> {
         let (ids, mut bytes) = (partitions.iter().map(|&(id, _)| id).collect(), Vec::new());
         let partitions = Vec::from_iter(partitions.into_iter().map(|(_, it)| Arc::downgrade(&it)));
-        let file = self.upload(path, &self.survey.to_bytes(), ids, |nth, append| {
-            bytes.clear();
-            partitions[nth].upgrade().ok_or(Error::Interrupted)?.put(&mut bytes);
-            append(&bytes)
-        })?;
+        let file = self.upload(
+            path,
+            &[(HEADER_KEY, &self.survey.to_bytes())],
+            ids,
+            || Ok(()),
+            |nth, append| {
+                bytes.clear();
+                partitions[nth].upgrade().ok_or(Error::Interrupted)?.put(&mut bytes);
+                append(&bytes)
+            },
+        )?;
         self.assignment.tell(Event::GraphSaved(file));
         Ok(())
     }
@@ -66,12 +72,11 @@ impl Uploads {
             (states.iter().map(|&(id, _)| id).collect(), replicas::header(&states[0].1)?);
         let work_time = || thread_cpu_time() + self.store.background_time();
         let began = work_time();
-        let uploaded = self.upload(path, &header, partitions, |nth, append| {
-            if self.assignment.is_overtaken() {
-                Err(Error::Interrupted)
-            } else {
-                replicas::read_state(&states[nth].1, states[nth].0, append)
-            }
+        let grouping = postcard::to_stdvec(&self.survey.grouping).expect("it is plain data");
+        let headers = [(HEADER_KEY, &header[..]), (GROUPING_KEY, &grouping)];
+        let check = || if self.assignment.is_overtaken() { Err(Error::Interrupted) } else { Ok(()) };
+        let uploaded = self.upload(path, &headers, partitions, check, |nth, append| {
+            replicas::read_state(&states[nth].1, states[nth].0, append)
         });
         match uploaded {
             Ok(file) => {
@@ -84,18 +89,24 @@ impl Uploads {
         Ok(())
     }
 
-    /// `pieces` hands the pieces of the nth of `partitions` to the function given.
+    /// `pieces` hands the pieces of the nth of `partitions` to the function given. `check` fails once the file is no longer wanted.
     fn upload(
         &self,
         path: String,
-        header: &[u8],
+        headers: &[(u64, &[u8])],
         partitions: Vec<PartitionId>,
+        check: impl Fn() -> Result<()>,
         mut pieces: impl FnMut(usize, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>,
     ) -> Result<SavedFile> {
         let mut write = |pace: Pace| {
+            // A store that is down may refuse even to begin a file.
+            check()?;
             let mut bundle = BundleWriter::create(&self.store, &path, pace).map_err(failure::of_store)?;
-            bundle.append(HEADER_KEY, header).map_err(failure::of_store)?;
+            for &(key, header) in headers {
+                bundle.append(key, header).map_err(failure::of_store)?;
+            }
             for (nth, partition) in partitions.iter().enumerate() {
+                check()?;
                 pieces(nth, &mut |piece| {
                     self.assignment.check()?;
                     bundle.append(partition.0.into(), piece).map_err(failure::of_store)

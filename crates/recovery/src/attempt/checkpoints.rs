@@ -34,11 +34,17 @@ impl<D: Data> Course<D> {
         }
     }
 
-    /// A checkpoint that still waits for the graph gives way to the next, so that the store gets the newest.
+    /// A checkpoint that still waits for the graph gives way to the next, so that the store gets the newest. So does one of
+    /// which the store has refused all. Every member must vote for that, so no part that is saved is given up.
     pub(super) fn vote_for_store(&self, superstep: u64, orders: &Orders, kept: &Kept<D>) -> bool {
         let awaits_graph = self.queued.is_some() && !orders.is_graph_saved;
+        let is_stuck =
+            self.queued.is_some() && kept.progress.cannot_save.is_some() && kept.snapshots.files.is_empty();
+        let is_due = kept.snapshots.is_due_by_interval(superstep);
         kept.snapshots.vote(superstep, orders)
-            || (awaits_graph && kept.snapshots.is_due_by_interval(superstep) == Some(true))
+            || ((awaits_graph || is_stuck) && is_due == Some(true))
+            // This takes no snapshot of its own, but only one that the peers get anyway.
+            || (is_stuck && is_due.is_none() && matches!(self.stage, Stage::OfferToStore(_)))
     }
 
     /// Copies those of this member's states in these checkpoints that have no copy.
@@ -53,7 +59,7 @@ impl<D: Data> Course<D> {
         Stage::Copy(Copying {
             purpose,
             items: kept.replicas.unreplicated(states),
-            recipients: self.holders.clone(),
+            recipients: self.state_holders.clone(),
         })
     }
 
@@ -238,6 +244,10 @@ impl<D: Data> Course<D> {
     /// In these stages the task that runs has all that it needs, and no later one counts on an earlier checkpoint.
     pub fn may_shed(&self) -> bool {
         matches!(self.stage, Stage::Restoring | Stage::Superstep | Stage::Snapshot)
+    }
+
+    pub fn loads_or_plans(&self) -> bool {
+        matches!(self.stage, Stage::ReadPrepared | Stage::Build(_) | Stage::Plan)
     }
 
     /// An upload that the attempt carries on with is queued only once the computation is restored.

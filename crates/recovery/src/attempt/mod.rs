@@ -37,8 +37,9 @@ pub struct Course<D: Data> {
     rank: Rank,
     /// This member's partitions, ascending.
     pub own: Vec<PartitionId>,
-    /// The holder of each of those, unless this is the only member.
+    /// The holder of each of those, and that of its state, unless this is the only member.
     holders: Vec<Rank>,
+    state_holders: Vec<Rank>,
     stage: Stage,
     transfers: u32,
     /// This is `None` until the members have agreed, and have made all the transfers.
@@ -143,6 +144,7 @@ impl<D: Data> Course<D> {
         Course {
             own: owned.map(|(id, _)| id).collect(),
             holders: Vec::new(),
+            state_holders: Vec::new(),
             job,
             plan,
             rank,
@@ -286,18 +288,19 @@ impl<D: Data> Course<D> {
         let for_peers =
             !self.holders.is_empty() && is_due.unwrap_or_else(|| kept.schedule.is_due(now, remaining));
         let is_wanted = for_peers || self.vote_for_store(superstep, orders, kept);
-        // Without room for another snapshot, the next checkpoint waits until the upload is over.
-        let has_room = self.in_the_way(orders, kept).is_none_or(|id| self.spilled == Some((id, true)));
-        (is_wanted && has_room) || self.pending_stop(orders, kept).is_some()
+        // Without room for another snapshot, the next checkpoint waits until the upload is over, and so does a move.
+        let has_room = self.in_the_way(orders, kept).is_none_or(|id| self.spilled == Some((id, true)))
+            && (self.has_spare_memory || !self.is_overtaken());
+        (is_wanted || self.pending_stop(orders, kept).is_some()) && has_room
     }
 
     /// Takes an event of this attempt, after the member has taken in what outlives the attempt.
     pub fn handle(&mut self, now: Duration, event: Event<D>, orders: &Orders, kept: &mut Kept<D>) {
         match event {
-            Event::Linked { uses_prepared, holders, capacity } => {
+            Event::Linked { uses_prepared, holders, state_holders, capacity } => {
                 kept.partitions.make_room(&self.own, capacity);
                 kept.progress.uses_prepared_partitions = uses_prepared;
-                (self.holders, self.stage) = (holders, Stage::Adopt);
+                (self.holders, self.state_holders, self.stage) = (holders, state_holders, Stage::Adopt);
             }
             Event::Adopted { partitions, .. } => {
                 let is_durable =

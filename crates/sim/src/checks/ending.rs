@@ -52,7 +52,9 @@ fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
         .sum::<u64>();
     let has_loaded =
         !job.stored_supersteps.is_empty() || job.attempts.iter().any(|it| !it.on_peers.is_empty());
-    let lacks_memory = !has_loaded && (!fits(job, memories(world, job)) || lacks_absentees(world, job));
+    let has_run = job.attempts.iter().any(|attempt| attempt.has_run);
+    let lacks_memory =
+        !has_loaded && !has_run && (!fits(job, memories(world, job)) || lacks_absentees(world, job));
     // One worker's word fails a job only if there was never another to try.
     let culprits =
         world.checks.crashed.borrow().len() + (breakdowns - world.times_seen(Seen::ExecutorKilled)) as usize;

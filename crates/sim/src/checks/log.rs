@@ -27,7 +27,7 @@ pub struct LogFacts {
 
 pub fn before_write(writer: &Process, cluster: usize, path: &str, bytes: Option<&[u8]>) -> Verdict {
     let world = &writer.world;
-    let facts = &mut world.checks.logs.borrow_mut()[cluster];
+    let mut facts = world.checks.logs.borrow()[cluster].clone();
     ensure!(world.storage.get(path).is_none(), "the log's entry {path} is replaced or deleted");
     ensure!(path.ends_with(&log::path(facts.positions)), "{path} leaves a gap in the log");
     let entries =
@@ -46,6 +46,7 @@ pub fn before_write(writer: &Process, cluster: usize, path: &str, bytes: Option<
             (facts.term, facts.term_began) = (leadership.term, world.now());
         }
         ensure!(facts.leader == Some(writer.id), "{} adds to the log but does not lead", writer.name);
+        world.checks.logs.borrow_mut()[cluster] = facts.clone();
         apply(world, cluster, entry, &in_sight)?;
     }
     Ok(())
@@ -105,12 +106,12 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             check_succession(world, job, &roster)?;
             wide::check_attempt(world, job, &roster)?;
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
-            job.attempts.push(AttemptFacts::next(job, roster, None, world.now()));
+            job.attempts.push(AttemptFacts::next(world, job, roster, None));
         }
         JobEvent::Move { roster, superstep, .. } => {
             check_roster(job, &plan.spec, &roster)?;
             wide::check_attempt(world, job, &roster)?;
-            let attempt = AttemptFacts::next(job, roster, Some(superstep), world.now());
+            let attempt = AttemptFacts::next(world, job, roster, Some(superstep));
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
         }
@@ -120,14 +121,16 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.graph.extend(files);
             let saved = BTreeSet::from_iter(job.graph.iter().flat_map(|file| &file.partitions));
             if let Some(attempt) = job.attempts.last().filter(|it| it.roster.owners.len() == saved.len()) {
-                job.graph_saved_at.get_or_insert((job.attempts.len(), attempt.furthest));
+                job.store_ready_at.get_or_insert((job.attempts.len(), attempt.furthest));
             }
         }
         JobEvent::CheckpointComplete(checkpoint) => {
             check_checkpoint(world, job, &checkpoint)?;
             check_recency(world, job, &checkpoint)?;
+            job.store_ready_at = job.attempts.last().map(|attempt| (job.attempts.len(), attempt.furthest));
             world.see(Seen::CheckpointLogged);
             job.stored_supersteps.insert(checkpoint.id.superstep);
+            job.newest_ever_stored = job.newest_ever_stored.max(Some(checkpoint.id));
             job.checkpoints.push(checkpoint);
             if job.checkpoints.len() > 2 {
                 job.superseded.push((job.checkpoints.remove(0).id, world.now()));
@@ -271,9 +274,10 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
     Ok(())
 }
 
-/// However long the graph has taken, the checkpoint that follows it is the newest that the job's interval allows.
+/// However long the graph or the last checkpoint has taken, the one that follows is the newest that the job's interval allows.
+/// So the store lags by two uploads at most.
 fn check_recency(world: &World, job: &JobFacts, Checkpoint { id, .. }: &Checkpoint) -> Verdict {
-    let Some((_, reached)) = job.graph_saved_at.filter(|(attempt, _)| *attempt == id.attempt.0 as usize)
+    let Some((_, reached)) = job.store_ready_at.filter(|(attempt, _)| *attempt == id.attempt.0 as usize)
     else {
         return Ok(());
     };
@@ -286,7 +290,10 @@ fn check_recency(world: &World, job: &JobFacts, Checkpoint { id, .. }: &Checkpoi
         None if world.times_seen(Seen::WorkerGivenNotice) > 0 => 0,
         None => reached,
     };
-    ensure!(id.superstep >= newest, "the store gets {id:?}, but had the graph only at superstep {reached}");
+    ensure!(
+        id.superstep >= newest,
+        "the store gets {id:?}, but was ready for it only at superstep {reached}"
+    );
     Ok(())
 }
 

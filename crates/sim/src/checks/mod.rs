@@ -100,14 +100,15 @@ struct JobFacts {
     reference: Vec<Vec<Vertex>>,
     attempts: Vec<AttemptFacts>,
     graph: Vec<SavedFile>,
-    /// The attempt in which the log first had the whole graph, and how many supersteps were behind it then.
-    graph_saved_at: Option<(usize, u64)>,
+    /// The attempt in which the log got its last checkpoint, or else the whole graph, and how many supersteps were behind it then.
+    store_ready_at: Option<(usize, u64)>,
     /// The last two.
     checkpoints: Vec<Checkpoint>,
     /// Each with the time at which it stopped being one of those.
     superseded: Vec<(CheckpointId, Duration)>,
     /// The supersteps of all checkpoints that the log has ever had.
     stored_supersteps: BTreeSet<u64>,
+    newest_ever_stored: Option<CheckpointId>,
     /// Whether a fault has damaged a copy, or a checkpoint in the store that was needed.
     has_damaged_state: bool,
     has_halted: bool,
@@ -145,6 +146,10 @@ struct AttemptFacts {
     agreed_superstep: Option<u64>,
     /// The checkpoints that a member has called complete on the peers, oldest first.
     on_peers: Vec<CheckpointId>,
+    /// By partition, the executors that have had a sound state of it in the last of those.
+    keepers: Vec<BTreeSet<u32>>,
+    /// The executors of earlier attempts that were within the leader's reach when it logged this one.
+    within_reach: BTreeMap<u32, (Host, Duration)>,
     /// The most supersteps that any member has had behind it.
     furthest: u64,
     /// Each member that has stopped for a move, and the superstep at which it did.
@@ -158,18 +163,20 @@ struct AttemptFacts {
 
 impl AttemptFacts {
     /// Returns the attempt that follows those of `job`.
-    fn next(job: &JobFacts, roster: Roster, moved_at: Option<u64>, logged_at: Duration) -> AttemptFacts {
+    fn next(world: &World, job: &JobFacts, roster: Roster, moved_at: Option<u64>) -> AttemptFacts {
         let shown_before = job.attempts.last().map_or(0, |before| before.shown_as.0);
         AttemptFacts {
             roster,
             restore: job.checkpoints.last().map(|checkpoint| checkpoint.id),
-            logged_at,
+            logged_at: world.now(),
             has_paused: false,
             participants: BTreeMap::new(),
             resumed_from: None,
             has_run: false,
             agreed_superstep: None,
             on_peers: Vec::new(),
+            keepers: Vec::new(),
+            within_reach: peers::within_reach(world, job),
             furthest: 0,
             stops: BTreeSet::new(),
             moved_at,
@@ -345,6 +352,7 @@ fn check_beginning(
             world.see(Seen::WorkerReturned);
         }
     }
+    peers::count_keeper(earlier, &member);
     logged.participants.insert(rank, member);
     Ok(())
 }

@@ -2,10 +2,12 @@
 //!
 //! These checks go by the log, and by the snapshots and copies that executors really hold.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use lockstep_protocol::{Attempt, CheckpointId, JobKey, JobStatus, PartitionId, Phase, Progress, Rank};
+use lockstep_recovery::Item;
 
 use super::{AttemptFacts, Checks, JobFacts, Verdict, judge, moves};
 use crate::coverage::Seen;
@@ -37,9 +39,19 @@ impl Checks {
     pub fn damage_copies(&self, is_hit: impl Fn() -> bool) {
         for job in self.jobs.borrow_mut().values_mut() {
             let members = job.attempts.last().into_iter().flat_map(|attempt| attempt.participants.values());
-            for copy in members.flat_map(|member| member.holdings.copies()).filter(|_| is_hit()) {
-                copy.is_damaged.set(true);
-                job.has_damaged_state = true;
+            let mut spoilt = Vec::new();
+            for member in members {
+                for copy in member.holdings.copies().into_iter().filter(|_| is_hit()) {
+                    copy.is_damaged.set(true);
+                    spoilt.push((member.process, copy.content.item()));
+                }
+            }
+            job.has_damaged_state |= !spoilt.is_empty();
+            for (process, item) in spoilt {
+                let Item::State(id, partition) = item else { continue };
+                for attempt in job.attempts.iter_mut().filter(|it| it.on_peers.last() == Some(&id)) {
+                    attempt.keepers[partition.index()].remove(&process);
+                }
             }
         }
     }
@@ -48,6 +60,20 @@ impl Checks {
 /// Returns the newest checkpoint that a member has called complete on the peers, and the attempt in which it did.
 fn newest_on_peers(attempts: &[AttemptFacts]) -> Option<(&AttemptFacts, CheckpointId)> {
     attempts.iter().rev().find_map(|attempt| Some((attempt, *attempt.on_peers.last()?)))
+}
+
+/// A member that begins an attempt may have been given more of the newest checkpoint since that was complete.
+pub(super) fn count_keeper(earlier: &mut [AttemptFacts], member: &Participant) {
+    if let Some(attempt) = earlier.iter_mut().rfind(|it| !it.on_peers.is_empty()) {
+        add_keeper(&mut attempt.keepers, attempt.on_peers[attempt.on_peers.len() - 1], member);
+    }
+}
+
+fn add_keeper(keepers: &mut [BTreeSet<u32>], id: CheckpointId, member: &Participant) {
+    member
+        .holdings
+        .sound_states(id)
+        .for_each(|partition| _ = keepers[partition.index()].insert(member.process));
 }
 
 impl AttemptFacts {
@@ -89,6 +115,8 @@ fn check_progress(world: &World, job: &mut JobFacts, rank: Rank, progress: &Prog
         return Err(format!("a member names a checkpoint of superstep {superstep}, which no member has"));
     };
     attempt.on_peers.push(id);
+    attempt.keepers = vec![BTreeSet::new(); attempt.roster.owners.len()];
+    attempt.participants.values().for_each(|member| add_keeper(&mut attempt.keepers, id, member));
     world.see(Seen::PeerCheckpointComplete);
     // Members that have died, or have turned to a newer attempt, have let go of what they held.
     if !is_newest || attempt.participants.values().any(|member| !world.is_alive(member.process)) {
@@ -176,33 +204,72 @@ fn check_resumption(
     }
 
     let Some((copied_in, copied)) = newest_on_peers(earlier) else { return Ok(()) };
-    // If an attempt in between has agreed to go further back, then what counts is who was missing from that one.
-    let mut since = earlier.iter().skip_while(|it| !std::ptr::eq(*it, copied_in)).skip(1);
-    let judged = since.find(|it| it.agreed_superstep.is_some_and(|at| at < copied.superstep));
-    let took_part = |member: &Participant| {
-        judged.unwrap_or(attempt).participants.values().any(|it| it.process == member.process)
-    };
-    let lost = copied_in.participants.iter().filter(|(_, member)| !took_part(member));
-    let lost = BTreeSet::from_iter(lost.map(|(rank, _)| rank.index()));
-    // Once a loss has taken some of its copies, an attempt that resumes from a newer checkpoint gives this one up.
-    if lost.len() > 1 && earlier.iter().any(|it| it.resumed_from > Some(Some(copied))) {
-        return Ok(());
-    }
     if superstep(checkpoint) < copied.superstep {
-        // A job that saves nothing keeps a checkpoint only for the length of a move.
-        let plan = &world.scenario.jobs[job.index];
-        let is_excused = job.has_damaged_state || plan.spec.checkpoint_every == Some(0);
-        ensure!(
-            is_excused || !copied_in.can_fail_together(&lost),
-            "{copied:?} was complete, and only {lost:?} are lost"
-        );
-        ensure!(
-            is_excused || world.scenario.theme != Theme::Outage,
-            "{copied:?} was complete, and no worker has failed"
-        );
         world.see(Seen::PeerCheckpointLost);
-    } else if lost.len() > 1 && checkpoint != attempt.restore && copied_in.can_fail_together(&lost) {
-        world.see(Seen::ResumedFromPeersWithoutAMachine);
+        return check_loss(world, job, &job.attempts[..=index], copied_in, copied);
+    }
+    let lost = copied_in.participants.iter().filter(|(_, member)| !is_present(member));
+    let lost = BTreeSet::from_iter(lost.map(|(rank, _)| rank.index()));
+    if lost.len() > 1 && checkpoint != attempt.restore {
+        world.see(match copied_in.can_fail_together(&lost) {
+            true => Seen::ResumedFromPeersWithoutAMachine,
+            false => Seen::ResumedFromPeersWithoutAPair,
+        });
     }
     Ok(())
+}
+
+/// The last of `attempts` goes back behind the newest checkpoint that was complete on the peers. It may only if every
+/// executor that has had a sound state of some partition is gone.
+fn check_loss(
+    world: &World,
+    job: &JobFacts,
+    attempts: &[AttemptFacts],
+    copied_in: &AttemptFacts,
+    copied: CheckpointId,
+) -> Verdict {
+    // A job that saves nothing keeps a checkpoint only for the length of a move. A newer one in the store replaces it,
+    // although that may turn out to be damaged.
+    if world.scenario.jobs[job.index].spec.checkpoint_every == Some(0)
+        || job.newest_ever_stored > Some(copied)
+        || world.times_seen(Seen::StoreRestored) > 0
+    {
+        return Ok(());
+    }
+    ensure!(world.scenario.theme != Theme::Outage, "{copied:?} was complete, and no worker has failed");
+    // If an attempt in between has agreed to go further back, then what counts is who was missing from that one.
+    let mut since = attempts.iter().skip_while(|it| !std::ptr::eq(*it, copied_in)).skip(1);
+    let judged = since.find(|it| it.agreed_superstep.is_some_and(|at| at < copied.superstep));
+    let judged = judged.unwrap_or(&attempts[attempts.len() - 1]);
+    let mut left = BTreeSet::from_iter(judged.participants.values().map(|member| member.process));
+    let has_all = |left: &BTreeSet<u32>| copied_in.keepers.iter().all(|keepers| !keepers.is_disjoint(left));
+    ensure!(!has_all(&left), "{copied:?} was complete, and its members have had every partition of that");
+    // Nor may the leader have left out an executor that it could have had, though it cannot know of damage to the others' copies.
+    if job.has_damaged_state {
+        return Ok(());
+    }
+    let passed_over = judged.within_reach.iter().filter(|(process, (host, since))| {
+        !left.contains(process) && world.checks.reach.is_spared_since(world, *host, *since)
+    });
+    let passed_over = Vec::from_iter(passed_over.map(|(process, _)| *process));
+    left.extend(&passed_over);
+    ensure!(!has_all(&left), "{copied:?} was complete, and the sound executors {passed_over:?} are left out");
+    Ok(())
+}
+
+/// Returns the executors whose workers the leader has heard ever since their last attempt began, each with its host and that time.
+pub(super) fn within_reach(world: &World, job: &JobFacts) -> BTreeMap<u32, (Host, Duration)> {
+    let mut within_reach = BTreeMap::new();
+    for attempt in &job.attempts {
+        for (rank, member) in &attempt.participants {
+            let worker = attempt.roster.seats[rank.index()].worker.incarnation;
+            if attempt.roster.seats.len() == 1 {
+                // A lone member has nobody to hand its state to.
+                within_reach.remove(&member.process);
+            } else if world.checks.reach.has_lasted_since(world, worker, attempt.logged_at) {
+                within_reach.insert(member.process, (member.host, attempt.logged_at));
+            }
+        }
+    }
+    within_reach
 }

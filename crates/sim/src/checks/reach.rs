@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, Term, WorkerInfo};
 
-use crate::world::{Process, World};
+use crate::world::{Host, Process, World};
 
 #[derive(Default)]
 pub struct Reach {
     /// When a leader's connection to each worker last ended.
     dropped_at: RefCell<BTreeMap<Incarnation, Duration>>,
+    /// When a fault last killed or paused a process on each host, gave it notice, or had one of its links cut.
+    struck_at: RefCell<BTreeMap<Host, Duration>>,
     /// When each worker was first heard to follow the leader of each term.
     followed_at: RefCell<BTreeMap<(Incarnation, Term), Duration>>,
     /// The memory of each worker that follows a leader now, with that leader's term.
@@ -21,6 +23,18 @@ pub struct Reach {
 }
 
 impl Reach {
+    pub fn strike(&self, victim: &Process) {
+        self.struck_at.borrow_mut().insert(victim.host, victim.world.now());
+    }
+
+    pub fn heal(&self, world: &World, (from, to): (Host, Host)) {
+        self.struck_at.borrow_mut().extend([(from, world.now()), (to, world.now())]);
+    }
+
+    pub(super) fn is_spared_since(&self, world: &World, host: Host, time: Duration) -> bool {
+        !world.network.has_cut(host) && self.struck_at.borrow().get(&host).is_none_or(|struck| *struck < time)
+    }
+
     pub fn dropped(&self, coordinator: &Process, worker: Incarnation) {
         if coordinator.world.checks.leader() == Some(coordinator.id) {
             self.dropped_at.borrow_mut().insert(worker, coordinator.world.now());

@@ -12,7 +12,7 @@ pub struct Backup {
     log: LogFacts,
     attempts: usize,
     graph: Vec<SavedFile>,
-    graph_saved_at: Option<(usize, u64)>,
+    store_ready_at: Option<(usize, u64)>,
     checkpoints: Vec<Checkpoint>,
 }
 
@@ -45,7 +45,7 @@ impl Checks {
             log,
             attempts,
             graph: job.graph.clone(),
-            graph_saved_at: job.graph_saved_at,
+            store_ready_at: job.store_ready_at,
             checkpoints: job.checkpoints.clone(),
         })
     }
@@ -57,8 +57,8 @@ impl Checks {
         let lost =
             job.attempts.drain(backup.attempts..).flat_map(|attempt| attempt.participants.into_values());
         self.lost_executors.borrow_mut().extend(lost.map(|member| member.process));
-        (job.graph, job.checkpoints, job.graph_saved_at) =
-            (backup.graph, backup.checkpoints, backup.graph_saved_at);
+        (job.graph, job.checkpoints, job.store_ready_at) =
+            (backup.graph, backup.checkpoints, backup.store_ready_at);
         // Workers that join afresh drop their copies.
         job.has_damaged_state = true;
         self.logs.borrow_mut()[0] = backup.log;

@@ -68,10 +68,12 @@ impl Executor {
         Ok(match task {
             Task::Link => {
                 assignment.wait_until_linked().await?;
-                let holders =
-                    assignment.routes.holders(assignment.rank, assignment.partitions().count(), |_| true);
+                let (routes, rank, owned) =
+                    (&assignment.routes, assignment.rank, assignment.partitions().count());
+                let (holders, state_holders) =
+                    (routes.holders(rank, owned, |_| true), routes.state_holders(rank, owned));
                 let uses_prepared = self.plan().uses_prepared(self.graph.vertices);
-                Event::Linked { uses_prepared, holders, capacity: usize::MAX }
+                Event::Linked { uses_prepared, holders, state_holders, capacity: usize::MAX }
             }
             Task::Adopt(copies) => self.adopt(assignment, copies),
             Task::Transfer(outgoing) => replicas::transfer(assignment, outgoing).await?,

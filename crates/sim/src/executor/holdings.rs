@@ -106,9 +106,17 @@ impl Holdings {
 
     /// Returns the partitions whose state in a checkpoint is here, damaged or not.
     pub fn states(&self, id: CheckpointId) -> impl Iterator<Item = PartitionId> {
+        self.states_among(self.copies(), id)
+    }
+
+    pub fn sound_states(&self, id: CheckpointId) -> impl Iterator<Item = PartitionId> {
+        self.states_among(self.copies().into_iter().filter(|copy| !copy.is_damaged.get()).collect(), id)
+    }
+
+    fn states_among(&self, copies: Vec<Rc<Replica>>, id: CheckpointId) -> impl Iterator<Item = PartitionId> {
         let own =
             self.snapshots().into_iter().filter(move |it| it.id == id).flat_map(|it| it.state.partitions());
-        let copied = self.copies().into_iter().map(|copy| copy.content.item());
+        let copied = copies.into_iter().map(|copy| copy.content.item());
         own.chain(copied.filter(move |item| item.checkpoint() == Some(id)).filter_map(Item::partition))
     }
 }

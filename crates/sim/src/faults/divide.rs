@@ -32,7 +32,7 @@ impl Saboteur {
             }
         }
         let (_, links) = cuts.iter().find(|(host, _)| **host != leader).expect("there is a standby");
-        links.iter().for_each(|&(from, to)| world.network.heal(from, to));
+        links.iter().for_each(|&link| self.heal(link));
         world.wake_all();
     }
 }

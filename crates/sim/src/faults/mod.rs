@@ -166,6 +166,11 @@ impl Saboteur {
         others.flat_map(|other| [(host, other), (other, host)][ways.clone()].to_vec()).collect()
     }
 
+    fn heal(&self, (from, to): (Host, Host)) {
+        self.world().network.heal(from, to);
+        self.world().checks.reach.heal(self.world(), (from, to));
+    }
+
     fn cut(&self, links: &[(Host, Host)]) {
         self.process.trace(format_args!("cuts {links:?}"));
         links.iter().for_each(|&(from, to)| self.world().network.cut(from, to));

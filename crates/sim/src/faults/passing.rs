@@ -85,7 +85,7 @@ impl Saboteur {
         self.cut(&links);
         self.process.sleep(self.duration()).await;
         self.process.trace(format_args!("heals {links:?}"));
-        links.iter().for_each(|&(from, to)| world.network.heal(from, to));
+        links.iter().for_each(|&link| self.heal(link));
         world.wake_all();
     }
 
@@ -102,7 +102,7 @@ impl Saboteur {
         while !down.is_empty() {
             down.swap_remove(dice.among(0..=down.len() - 1));
             let healed = links.extract_if(.., |(from, to)| !down.contains(from) && !down.contains(to));
-            healed.for_each(|(from, to)| world.network.heal(from, to));
+            healed.for_each(|link| self.heal(link));
             world.wake_all();
             self.process.sleep(longest_gap).await;
         }
@@ -122,6 +122,7 @@ impl Saboteur {
         if let Some(executor) = worker.executor() {
             self.world().see(Seen::ExecutorKilled);
             self.world().checks.crashed.borrow_mut().insert(worker.host);
+            self.world().checks.reach.strike(&executor);
             executor.kill();
         }
     }

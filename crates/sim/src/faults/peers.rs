@@ -31,7 +31,7 @@ impl Saboteur {
         self.await_running().await;
         world.await_seeing(&self.process, dice.pick(&MOMENTS), dice.up_to(seconds(6))).await;
         self.process.sleep(dice.at_any_scale(millis(60))).await;
-        match dice.among(1..=20) {
+        match dice.among(1..=25) {
             1..=3 => self.kill(vec![self.worker()]).await,
             4..=5 => {
                 world.see(Seen::MachineLost);
@@ -51,6 +51,9 @@ impl Saboteur {
             13 => self.interrupt_uploads().await,
             14 => self.replace_leaders().await,
             15..=16 => self.kill_in_turn().await,
+            17..=18 => self.kill(vec![self.worker(), self.worker()]).await,
+            19 => self.silence_keepers().await,
+            20..=21 => self.take_network_down(&self.nodes, self.duration()).await,
             _ => self.any_passing_fault().await,
         }
     }
@@ -96,6 +99,16 @@ impl Saboteur {
         world.await_seeing(&self.process, moment, seconds(6)).await;
         self.kill(vec![self.worker()]).await;
         first.start();
+    }
+
+    /// The owner of a partition and its holder fall silent together, and may be back before the job has given them up.
+    async fn silence_keepers(&self) {
+        let keepers = self.workers_on(&self.world().checks.keepers_of_a_partition(self.dice()));
+        let processes = Vec::from_iter(keepers.iter().flat_map(|it| [it.process(), it.executor()]).flatten());
+        self.world().see(Seen::WorkerPaused);
+        processes.iter().for_each(|process| process.pause());
+        self.process.sleep(self.duration()).await;
+        processes.iter().for_each(|process| process.resume());
     }
 
     /// A worker is killed too, so that the copies are needed. They may first serve as the bases of the next ones.

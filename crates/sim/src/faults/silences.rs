@@ -58,7 +58,7 @@ impl Saboteur {
     async fn cut_for(&self, links: Vec<(Host, Host)>, length: Duration) {
         self.cut(&links);
         self.process.sleep(length).await;
-        links.iter().for_each(|&(from, to)| self.world().network.heal(from, to));
+        links.iter().for_each(|&link| self.heal(link));
         self.world().wake_all();
     }
 }

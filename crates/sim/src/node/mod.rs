@@ -100,7 +100,10 @@ impl Node {
 
     /// An executor ends by itself, when it next runs and finds its worker gone.
     pub fn kill(&self) {
-        self.process().inspect(|process| process.kill());
+        self.process().inspect(|process| {
+            self.world.checks.reach.strike(process);
+            process.kill();
+        });
     }
 
     /// Gives the process that it went to.
@@ -108,6 +111,7 @@ impl Node {
         self.notice.borrow().is_pending.set(true);
         self.process().inspect(|process| {
             process.trace(format_args!("is given notice"));
+            self.world.checks.reach.strike(process);
             process.wake();
         })
     }

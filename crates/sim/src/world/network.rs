@@ -53,6 +53,10 @@ impl Network {
         }
     }
 
+    pub fn has_cut(&self, host: Host) -> bool {
+        self.cuts.borrow().iter().any(|(&(from, to), &count)| count > 0 && (from == host || to == host))
+    }
+
     fn is_cut(&self, from: Host, to: Host) -> bool {
         self.cuts.borrow().get(&(from, to)).is_some_and(|cuts| *cuts > 0)
     }

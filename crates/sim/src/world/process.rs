@@ -99,6 +99,7 @@ impl Process {
 
     pub fn pause(&self) {
         self.trace(format_args!("is paused"));
+        self.world.checks.reach.strike(self);
         if self.pauses.replace(self.pauses.get() + 1) == 0 {
             self.paused_at.set(self.world.now());
         }

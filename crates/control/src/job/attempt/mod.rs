@@ -416,12 +416,26 @@ impl LiveAttempt {
         self.reports().filter_map(|(_, work)| work.progress.peer_checkpoint).max()
     }
 
-    /// Gives the member that keeps a copy of each of this one's partitions, in their order.
-    pub(super) fn holders(&self, owner: Rank) -> Vec<Rank> {
-        self.routes().holders(owner, self.plan.owners.iter().filter(|it| **it == owner).count(), |_| true)
+    /// As [`Self::peer_checkpoint`], unless a member has let go of some of that, so that one loss may take it.
+    pub(super) fn whole_peer_checkpoint(&self) -> Option<u64> {
+        self.peer_checkpoint().filter(|_| !self.has_shed_copies())
     }
 
-    /// Whether it is certain that no partition has lost both its owner and its holder.
+    fn has_shed_copies(&self) -> bool {
+        let shed = self.reports().filter_map(|(_, work)| work.progress.shed_checkpoint).max();
+        shed.is_some() && shed >= self.peer_checkpoint()
+    }
+
+    /// Gives the member that keeps a copy of each of this one's partitions, in their order.
+    pub(super) fn holders(&self, owner: Rank) -> Vec<Rank> {
+        self.routes().holders(owner, self.partition_count(owner), |_| true)
+    }
+
+    fn partition_count(&self, owner: Rank) -> usize {
+        self.plan.owners.iter().filter(|it| **it == owner).count()
+    }
+
+    /// Whether it is certain that no partition's state has lost both its owner and its holder.
     pub(super) fn has_all_copies(&self, membership: &Membership) -> bool {
         self.has_all_copies_without(|rank| self.is_lost(rank, membership))
     }
@@ -443,7 +457,9 @@ impl LiveAttempt {
         let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
         // Until the members have made their copies again, any of them may have the only one of some partition.
         let logged = record.attempt.as_ref().map_or(0, |logged| logged.first_superstep());
-        let is_ahead = self.resumed_superstep().unwrap_or(logged) > stored;
+        // What the log expects is only what was certain. The members may find more.
+        let may_be_ahead = logged > stored || record.tally.has_peer_checkpoints;
+        let is_ahead = self.resumed_superstep().map_or(may_be_ahead, |resumed| resumed > stored);
         let is_unknown = self.is_inherited && self.reports().next().is_none() && record.tally.loaded;
         (is_ahead || is_unknown) && self.ranks().any(is_gone)
     }
@@ -451,8 +467,12 @@ impl LiveAttempt {
     fn has_all_copies_without(&self, is_gone: impl Fn(Rank) -> bool) -> bool {
         let is_lost = |rank: &Rank| is_gone(*rank);
         let mut lost = self.ranks().filter(is_lost);
+        if self.has_shed_copies() {
+            return lost.next().is_none();
+        }
         if self.peer_checkpoint() != self.resumed_superstep() {
-            return !lost.any(|owner| self.holders(owner).iter().any(is_lost));
+            let holders = |owner| self.routes().state_holders(owner, self.partition_count(owner));
+            return !lost.any(|owner| holders(owner).iter().any(is_lost));
         }
         // The copies of the checkpoint that the attempt resumed from may be where an earlier attempt put them, which
         // can be any member that does not fail together with the owner.

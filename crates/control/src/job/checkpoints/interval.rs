@@ -88,7 +88,8 @@ impl Pacer {
             None if self.newest.is_none() => is_graph_saved(record, attempt).then_some(Duration::ZERO),
             None => {
                 // The store's checkpoints are only for the rare losses that the members' own do not survive.
-                let failures = if attempt.peer_checkpoint().is_some() { 0 } else { attempt.shown().0 - 1 };
+                let failures =
+                    if attempt.whole_peer_checkpoint().is_some() { 0 } else { attempt.shown().0 - 1 };
                 let usual = default_interval(self.cost, job_age, failures);
                 Some(hurried.map_or(usual, |hurried| hurried.min(usual)))
             }

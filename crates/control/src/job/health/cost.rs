@@ -35,8 +35,11 @@ pub(super) struct Rollback {
 impl Rollback {
     pub fn of(record: &JobRecord, attempt: &LiveAttempt, pace: &Pace) -> Rollback {
         let furthest = attempt.furthest();
-        let saved =
-            record.newest_checkpoint().map(|id| id.superstep).max(attempt.peer_checkpoint()).unwrap_or(0);
+        let saved = record
+            .newest_checkpoint()
+            .map(|id| id.superstep)
+            .max(attempt.whole_peer_checkpoint())
+            .unwrap_or(0);
         // Only an attempt that began with a rollback shows what the next would take.
         let is_rollback = attempt.plan().expected_superstep > 0 && !attempt.is_inherited();
         Rollback {

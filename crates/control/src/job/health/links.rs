@@ -63,7 +63,12 @@ impl BrokenLinks {
         let risks_checkpoint = || {
             let verdicts = self.clone().blame(complaints, slow_machines, attempt, &mut Bars::default());
             let evicted = BTreeSet::from_iter(verdicts.iter().flat_map(|it| &it.evictions).map(|it| it.0));
-            attempt.risks_checkpoint_without(record, |rank| evicted.contains(&rank))
+            // Several evictions may spare the checkpoint, and still leave much of it with only one copy.
+            let (routes, first) = (attempt.routes(), evicted.first());
+            let are_apart = |&a: &Rank, &b: &Rank| routes.is_one_machine() || !routes.share_a_machine(a, b);
+            let are_several =
+                first.is_some_and(|first| evicted.iter().skip(1).any(|it| are_apart(first, it)));
+            attempt.risks_checkpoint_without(record, |rank| are_several || evicted.contains(&rank))
         };
         self.retries < MOST_RETRIES && (follow_an_outage || risks_checkpoint())
     }

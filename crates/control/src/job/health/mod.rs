@@ -36,7 +36,7 @@ mod vertex_cover;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, Incarnation, Rank, WorkerInfo};
+use lockstep_protocol::{Footprint, Incarnation, Rank, Trouble, Work, WorkerInfo};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
@@ -52,6 +52,7 @@ use super::staffing::{Bars, Prospects};
 use super::status::{Congestion, Meter};
 use super::{Context, LiveAttempt};
 use crate::Tick;
+use crate::coordinator::membership::Membership;
 use crate::io::Io;
 use crate::ledger::{JobRecord, Seat};
 use crate::output::Output;
@@ -120,6 +121,8 @@ pub(super) struct Monitor {
     stranded: Stranded,
     backoff: Backoff,
     bars: Bars,
+    /// The workers that have been kept for the sake of a checkpoint, although they were evicted.
+    reprieved: BTreeSet<Incarnation>,
 }
 
 impl Monitor {
@@ -135,6 +138,7 @@ impl Monitor {
             stranded: Stranded::default(),
             backoff: Backoff::default(),
             bars: Bars::default(),
+            reprieved: BTreeSet::new(),
         }
     }
 
@@ -162,6 +166,34 @@ impl Monitor {
         self.bars.lift(worker.incarnation, &worker.machine);
     }
 
+    /// Lets evicted members off if they may have the only copies of part of the checkpoint, and can still hand them on. The next
+    /// attempt first makes the copies again, and then evicts them anew. Each gets that chance once.
+    pub fn reprieve_holders(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
+        let is_lost = |rank| attempt.is_lost(rank, membership) || attempt.has_broken_down(rank);
+        for (rank, Work { progress, .. }) in attempt.reports() {
+            let worker = attempt.worker(rank);
+            let is_out = |rank| is_lost(rank) || self.bars.is_barred(attempt.worker(rank));
+            let is_kept_from_storage = match &progress.trouble {
+                Some(it) => {
+                    matches!(it, Trouble::Refused(_) | Trouble::Unreadable { .. } | Trouble::Overflow(_))
+                }
+                None => {
+                    !progress.store_silence.is_zero()
+                        || progress.waiting_for.is_some()
+                        || progress.cannot_save.is_some()
+                }
+            };
+            if is_kept_from_storage
+                && is_out(rank)
+                && !is_lost(rank)
+                && attempt.risks_checkpoint_without(record, is_out)
+                && self.reprieved.insert(worker.incarnation)
+            {
+                self.let_off(worker);
+            }
+        }
+    }
+
     pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
         self.silences.take_given_up()
     }
@@ -172,6 +204,11 @@ impl Monitor {
 
     pub fn wants_checkpoint(&self) -> bool {
         self.handover.wants_checkpoint()
+    }
+
+    /// Whether the attempt has waited for its leavers as long as it may.
+    pub fn has_given_leavers_up(&self) -> bool {
+        self.handover == Handover::Over
     }
 
     pub fn examine(

@@ -49,6 +49,10 @@ impl Bars {
         self.machines.remove(machine);
     }
 
+    pub fn is_barred(&self, worker: &WorkerInfo) -> bool {
+        self.on(worker).is_some()
+    }
+
     /// Whether the worker is under no bar, or has served its time.
     pub fn is_served(&self, worker: &WorkerInfo, now: Tick) -> bool {
         self.on(worker).is_none_or(|bar| now >= bar.until)

@@ -143,15 +143,15 @@ impl<'a> Prospects<'a> {
         self.team_from(self.context.free.clone(), false, is_eligible)
     }
 
-    /// Gives a team with the members that have notice, if a loss may have left them with the only copies of part of the
-    /// checkpoint. They leave once it has been copied again.
-    fn team_with_needed_leavers(&self) -> Option<Team<'a>> {
+    /// Gives a team with the members that have notice, if the attempt has ended before they could hand over and they may have
+    /// the only copies of part of the checkpoint. They leave once it has been copied again.
+    fn team_with_needed_leavers(&self, are_given_up: bool) -> Option<Team<'a>> {
         let Prospects { record, attempt, bars, context, .. } = *self;
         let leavers = Vec::from_iter(attempt.leavers(context.membership));
         let is_lost = |rank| attempt.is_lost(rank, context.membership) || attempt.has_broken_down(rank);
         let are_needed = !leavers.is_empty()
             && !attempt.is_halted()
-            && attempt.ranks().any(is_lost)
+            && (!are_given_up || attempt.ranks().any(is_lost))
             && attempt.risks_checkpoint_without(record, |rank| is_lost(rank) || leavers.contains(&rank));
         are_needed.then(|| self.team_from(context.free.clone(), true, |it| bars.on(it).is_none()).ok())?
     }

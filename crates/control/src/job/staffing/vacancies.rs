@@ -63,11 +63,14 @@ impl Vacancies {
         prospects: &Prospects,
         reserves: &Reserves,
         (meter, pace): (&Meter, &Pace),
+        has_given_leavers_up: bool,
     ) -> Staffing {
         let Prospects { record, attempt, bars, context, .. } = *prospects;
         self.note_fit(attempt);
         let (team, ready): (_, fn(Roster) -> Staffing) = match best_team(io, prospects, |_| true) {
-            Ok(team) => (prospects.team_with_needed_leavers().unwrap_or(team), Staffing::Ready),
+            Ok(team) => {
+                (prospects.team_with_needed_leavers(has_given_leavers_up).unwrap_or(team), Staffing::Ready)
+            }
             Err(shortage) => match self.fall_back(io, prospects, meter) {
                 Some(team) => (team, Staffing::FallBack),
                 None => {

@@ -54,9 +54,14 @@ pub fn prospect(
     Ok(pays.then_some(Grouping::Communities))
 }
 
-/// All members call this together. All get `None` if any has too little memory, unless that would cost a
-/// checkpoint. `earlier` is a survey of the same graph, under any ids.
-pub fn run<'a>(surveyor: &Surveyor<'a>, earlier: &Survey, grouping: Grouping) -> Result<Option<Outcome<'a>>> {
+/// All members call this together. All get `None` if any has too little memory, unless the renumbering
+/// `is_needed`. `earlier` is a survey of the same graph, under any ids.
+pub fn run<'a>(
+    surveyor: &Surveyor<'a>,
+    earlier: &Survey,
+    grouping: Grouping,
+    is_needed: bool,
+) -> Result<Option<Outcome<'a>>> {
     let Surveyor { assignment, budget, .. } = surveyor;
     assignment.begin(Activity::Regions);
     let [edges, vertices] = [earlier.cuts.edges(), earlier.cuts.vertices()].map(|it| it.iter().sum::<u64>());
@@ -77,10 +82,7 @@ pub fn run<'a>(surveyor: &Surveyor<'a>, earlier: &Survey, grouping: Grouping) ->
     match outcome {
         Ok(outcome) => Ok(Some(outcome)),
         Err(Stop::Failed(error)) => Err(error),
-        // The checkpoint is of no use under other ids.
-        Err(Stop::NoRoom) if earlier.renumbering.is_some() && assignment.resumes_midway() => {
-            Err(asker.give_up())
-        }
+        Err(Stop::NoRoom) if is_needed => Err(asker.give_up()),
         Err(Stop::NoRoom) => {
             if assignment.mesh.rank().index() == 0 {
                 tracing::warn!(

@@ -96,9 +96,13 @@ fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
     });
 }
 
-/// Runs a job until its graph is `saved`. Then one of the graph's three files is lost, and all workers come
+/// Runs a job until its graph is `saved`. Then some of the graph's three `files` are lost, and all workers come
 /// back with the memory to compute, but not to renumber.
-fn lose_a_file_and_memory(how: &str, saved: fn(&JobStatus) -> bool) -> (NetworkRig, Job, JobStatus) {
+fn lose_files_and_memory(
+    files: usize,
+    how: &str,
+    saved: fn(&JobStatus) -> bool,
+) -> (NetworkRig, Job, JobStatus) {
     // Loops at one vertex take far more memory to renumber than to compute on.
     let graph = graphs::grid(60, 1000).and(Graph(vec![(77, 77); 500_000])).renamed(scramble);
     let mut rig = start(&graph, 3);
@@ -106,7 +110,7 @@ fn lose_a_file_and_memory(how: &str, saved: fn(&JobStatus) -> bool) -> (NetworkR
     job.advance_until(|status| status.state == JobState::Running);
     let before = job.creep_until(|_| 64, saved);
     assert!(before.phases.regions > 0.0);
-    delete_saved_graph(&rig, 1);
+    delete_saved_graph(&rig, files);
     before.workers.iter().for_each(|member| rig.kill(&member.name, Target::Both));
     before.workers.iter().for_each(|member| rig.launch_with(&member.name, "--memory 100MiB"));
     job.until(|status| status.attempt > before.attempt);
@@ -115,17 +119,22 @@ fn lose_a_file_and_memory(how: &str, saved: fn(&JobStatus) -> bool) -> (NetworkR
 
 #[test]
 fn short_of_memory_a_job_drops_what_is_renumbered_and_goes_on_with_the_users_ids() {
-    let (rig, mut job, _) = lose_a_file_and_memory("--checkpoint-every 1000", |it| it.saving.graph_bytes > 0);
+    let (rig, mut job, _) =
+        lose_files_and_memory(1, "--checkpoint-every 1000", |it| it.saving.graph_bytes > 0);
     job.finish();
     assert!(rig.logs().values().any(|log| log.contains("too little memory to find regions")));
 }
 
 #[test]
 fn short_of_memory_a_job_moves_rather_than_give_up_a_renumbered_checkpoint() {
-    let (mut rig, mut job, before) =
-        lose_a_file_and_memory("--checkpoint-every 2", |status| status.checkpoint_superstep.is_some());
-    ["w3", "w4", "w5"].into_iter().for_each(|spare| rig.launch(spare));
-    rig.await_workers(6);
-    assert!(job.await_recovery(&before).checkpoint_superstep >= before.checkpoint_superstep);
-    assert!(job.finish().workers.iter().any(|member| member.name.as_str() >= "w3"));
+    // Without any of the graph, only the checkpoint says that it was renumbered.
+    side_by_side([1, usize::MAX], |files| {
+        let (mut rig, mut job, before) = lose_files_and_memory(files, "--checkpoint-every 2", |status| {
+            status.checkpoint_superstep.is_some()
+        });
+        ["w3", "w4", "w5"].into_iter().for_each(|spare| rig.launch(spare));
+        rig.await_workers(6);
+        assert!(job.await_recovery(&before).checkpoint_superstep >= before.checkpoint_superstep);
+        assert!(job.finish().workers.iter().any(|member| member.name.as_str() >= "w3"));
+    });
 }

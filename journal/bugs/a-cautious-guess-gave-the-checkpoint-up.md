@@ -1,0 +1,13 @@
+# After a second loss the coordinator took the checkpoint on the peers for lost, and so lost it
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** Found during the fixes. In the simulator a worker died just after a move, while another had notice. The coordinator let the second go before the members had agreed where to resume, and the job started over.
+
+**Cause.** The log expects an attempt to resume only from a checkpoint that is certain to be left. The coordinator read that as the most that could be left, so it saw nothing at stake and waited for neither leavers nor silent members.
+
+**Fix.** Until the members have agreed, a job that has ever had a checkpoint on its peers is taken to have one.
+
+**Test.** `a_silent_member_is_waited_for_while_nobody_knows_which_checkpoint_the_peers_still_have`.
+
+**Cost.** A member that falls silent at the very start of a recovery is waited for from two to twelve failure timeouts longer, even if the checkpoint is indeed gone.

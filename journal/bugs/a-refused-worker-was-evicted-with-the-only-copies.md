@@ -1,0 +1,13 @@
+# A worker that storage refused was evicted with the only copies, if its holder died at the same time
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** Found during the fixes. In the simulator one worker's mount turned read-only, and its holder was killed before the next attempt was logged. The job started over.
+
+**Cause.** An evicted worker was recalled only after a loss in a later attempt. When both came in one attempt, the next began without either.
+
+**Fix.** A member that is evicted for its trouble with storage is let off once, if the next team would otherwise risk the checkpoint. That attempt makes the copies again before it uses storage.
+
+**Test.** `a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_made_again`.
+
+**Cost.** One more attempt for each such worker.

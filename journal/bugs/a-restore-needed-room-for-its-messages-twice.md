@@ -1,0 +1,13 @@
+# A restore wrote the messages of a snapshot to scratch a second time
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** The guarantees admitted it. Without room for that, the member gave its snapshot up, and the job went back to the store's checkpoint.
+
+**Cause.** A member read its own snapshot as it would read the store's, and sorted the messages anew.
+
+**Fix.** The restored inbox shares the snapshot's runs. States that come from a peer are still sorted anew, and take no more than half of the free scratch space.
+
+**Test.** `a_restore_from_a_members_own_snapshot_spills_no_message_a_second_time`.
+
+**Cost.** None.
