@@ -36,7 +36,7 @@ fn a_write_that_does_not_finish_leaves_no_file() {
 /// A limit on file size fails a write part-way as a full disk does, and needs no privileges. It binds a
 /// whole process, so this test runs itself again in a child.
 #[test]
-fn a_write_that_runs_out_of_room_is_unavailable_and_leaves_no_file() {
+fn a_write_that_runs_out_of_room_fails_and_leaves_no_file() {
     if std::env::var_os("LOCKSTEP_FILE_SIZE_IS_LIMITED").is_none() {
         let limited = r#"trap '' XFSZ; ulimit -f 100; LOCKSTEP_FILE_SIZE_IS_LIMITED=1 exec "$0" "$1""#;
         let mut child = Command::new("sh");
@@ -45,11 +45,11 @@ fn a_write_that_runs_out_of_room_is_unavailable_and_leaves_no_file() {
         return assert!(report.contains("ok. 1 passed"), "{report}");
     }
     let (folder, store) = folder();
-    assert_fails!(store.put("object", pattern(MIB)), Unavailable, "object");
+    assert_fails!(store.put("object", pattern(MIB)), Refused, "object");
     let mut writer = store.writer("object").unwrap();
-    assert_fails!(writer.write(&pattern(MIB)), Unavailable);
+    assert_fails!(writer.write(&pattern(MIB)), Refused);
     assert!(names_in(folder.path()).is_empty());
-    assert_fails!(writer.finish(), Unavailable);
+    assert_fails!(writer.finish(), Refused);
 }
 
 #[test]
