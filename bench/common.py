@@ -95,11 +95,11 @@ class Cluster(contextlib.ExitStack):
         self.callback(os.killpg, process.pid, signal.SIGKILL)
         return process
 
-    def add_workers(self, cores_by_name):
-        """Returns once they have joined. The coordinator starts with the first workers, on all of their cores."""
+    def add_workers(self, cores_by_name, coordinator_cores=None):
+        """Returns once they have joined. The coordinator starts with the first workers, by default on their cores."""
         if not self.workers:
             words = [self.binary, "coordinator", "--store", self.store, *self.coordinator_options]
-            self.start(words, set().union(*cores_by_name.values()))
+            self.start(words, coordinator_cores or set().union(*cores_by_name.values()))
         for name, cores in cores_by_name.items():
             words = [self.binary, "worker", "--store", self.store, "--name", name, *self.worker_options]
             self.workers[name] = self.start(words, cores)
