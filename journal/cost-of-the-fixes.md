@@ -16,8 +16,10 @@ machine that ran nothing else, through `bench/main-job --pin`, and every answer 
 
 The ranges of the times overlap, so no cost shows here. Shortest paths, buckets and the run at full size have not been timed again.
 
-On 256 workers of one overloaded machine, with a slow store, the store's checkpoint was of superstep 1 when the job was at 483. After the fixes it was of
-141 when the job was at 159. A late loss of an owner with its holder showed no gain in that one pair of runs: it redid 85 of 862 supersteps before, and 31 of 251 after.
+On 256 workers with a slow store, a late loss of an owner with its holder [redid 154 supersteps](bugs/store-got-the-first-checkpoint.md) (117–208) at `fceaff3`, against 254 (200–260).
+
+On 800 workers of one machine, a freeze and a kill at the same moment, after a kill in loading, cost 20.9 s of recovery (20.0–20.9) at `fceaff3`, against 7.6 s (7.5–7.8).
+The job now waits for a silent worker that may hold the only copy of a partition.
 
 ## Formats and protocol
 

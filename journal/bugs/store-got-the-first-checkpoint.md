@@ -8,15 +8,16 @@
 
 **Fix.** The coordinator orders the first checkpoint once the log has the whole graph, and tells the members when that is. With `--checkpoint-every`, no upload begins before then, and each checkpoint replaces the one that waits. An interval counts from the last order, and the copy counts once.
 
-PageRank ran once on 256 workers of one overloaded machine before the fix, and once after it, with a store so limited that the graph took about 80 s. Two workers that share a partition were killed after 2.7 times that long.
+PageRank ran for 1,500 iterations on 67 million edges and 256 workers of one machine, with the store so limited that saving the graph took over a third of the job.
+An upload of a checkpoint then lasted about 95 supersteps. At superstep 1,050 an owner was killed together with its holder. The two commits took turns, and every answer was verified.
 
-| | Before | After |
+| Three runs each | `2fdcd74` | `fceaff3` |
 |---|---|---|
-| The store's checkpoint about 27 s after the graph was saved | Superstep 1, with the job at 331 | 112, with the job at 136 |
-| The same after about 54 s | 1, with the job at 483 | 141, with the job at 159 |
-| Supersteps redone for the two losses | 85 of 862 | 31 of 251 |
+| The superstep of the store's first checkpoint | 1, 1, 1 | 591, 615, 620 |
+| The job's superstep when that arrived | 564, 646, 610 | 681, 709, 716 |
+| Supersteps redone for the two losses | 254, 260, 200 | 154, 117, 208 |
 
-So at this size the fix closes the gap after the graph is saved. By the time of the kill, the old schedule had caught up too. The two runs had different builds and loads, so their speeds cannot be compared.
+So the store now lags by at most about two uploads. Its first checkpoint comes one upload later, and is worth 600 supersteps instead of one.
 
 **Test.** `a_checkpoint_that_waits_for_the_graph_gives_way_to_the_newest`, `the_first_checkpoint_is_due_once_the_graph_is_saved_and_the_next_when_it_is_affordable`, `a_checkpoint_that_took_longer_than_the_interval_is_soon_followed_by_the_next` and `the_copy_to_the_peers_counts_once_however_many_turns_the_upload_takes`. The simulator checks every checkpoint against the superstep at which the graph was saved.
 
