@@ -427,3 +427,43 @@ def test_sum_rounds_as_the_python_that_compiles_it_does(is_compensated, expected
     monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", is_compensated)
     call, _ = compiled(lambda case, _: Case(0, x=sum((case.x, case.y, -case.x))), tmp_path)
     assert call(Case(0, x=1e100, y=1.5)).x == expected
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda case, _: Case(0, x=sum((case.x, HALF, -case.x))),
+        lambda case, _: Case(0, x=sum((it * HALF for it in (case.x, case.y)), start=1)),
+    ],
+)
+def test_a_sum_that_numpys_float_would_make_less_exact_is_refused(function, tmp_path, monkeypatch):
+    monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", True)
+    with pytest.raises(CompileError, match="make HALF a plain float"):
+        compiled(function, tmp_path)
+
+
+def test_sums_of_messages_and_of_ints_serve_beside_numpys_float(tmp_path, monkeypatch):
+    monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", True)
+
+    @program()
+    def halving(vertex: Vertex[float, float], messages):
+        vertex.value = HALF * sum(messages) + sum(1 for edge in vertex.edges if edge.weight > HALF)
+        vertex.value += sum(2 * edge.weight for edge in vertex.edges)
+
+    @program()
+    def halving_each(vertex: Vertex[float, float], messages):
+        vertex.value = sum(HALF * message for message in messages)
+
+    halving.compile(tmp_path / "halving.so")
+    with pytest.raises(CompileError, match="make HALF a plain float"):
+        halving_each.compile(tmp_path / "halving_each.so")
+
+
+@pytest.mark.parametrize("compensates_ints", [False, True])
+def test_ints_in_a_sum_of_floats_are_rounded_as_in_python_or_fail(compensates_ints, tmp_path, monkeypatch):
+    assert (sum([1e100, 3, -1e100]) == 3) == functions.SUM_COMPENSATES_INTS
+    monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", True)
+    monkeypatch.setattr(functions, "SUM_COMPENSATES_INTS", compensates_ints)
+    call, _ = compiled(lambda case, _: Case(0, x=sum((case.x, case.id, case.y, -case.x))), tmp_path)
+    assert call(Case(0, 3, x=1e100, y=1.5)).x == 1.5 + 3 * compensates_ints
+    assert str(call(Case(0, 2**63, x=1e100, y=1.5))).startswith("OverflowError") != compensates_ints

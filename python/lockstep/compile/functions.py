@@ -25,8 +25,23 @@ from .arithmetic import (
     truth,
     unary,
 )
-from .containers import length
-from .emitter import BOOL, F64, FLOAT, I32, I64, I128, INT, NUMBER, RANGE, TEXT, Emitter, Operation, Value
+from .containers import is_a, length
+from .emitter import (
+    BOOL,
+    F64,
+    FLOAT,
+    I32,
+    I64,
+    I128,
+    INT,
+    NUMBER,
+    RANGE,
+    TEXT,
+    Emitter,
+    Operation,
+    Refusal,
+    Value,
+)
 
 
 def extreme(symbol: str, emitter: Emitter, best: Value, second: Value, /, *others: Value) -> Value:
@@ -109,15 +124,32 @@ def beside_infinity(relation: str, emitter: Emitter, number: Value, /) -> Value:
 
 
 def rounding_error(emitter: Emitter, total: Value, item: Value) -> Value:
-    """What is lost in adding two floats, if this Python's `sum` keeps it by Neumaier's method."""
-    builder, sides = emitter.builder, [emitter.present(total), emitter.present(item)]
-    if not SUM_IS_COMPENSATED or any(side.type not in (FLOAT, NUMBER) for side in sides):
+    """What is lost in adding to a float, if this Python's `sum` keeps it by Neumaier's method."""
+    builder, sides = emitter.builder, [plain(emitter, total), plain(emitter, item)]
+    if not SUM_IS_COMPENSATED or all(side.type not in (FLOAT, NUMBER) for side in sides):
         return emitter.constant(0.0)
-    (is_int, _, one), (is_int_too, _, other) = (parts_of(emitter, side) for side in sides)
+    (is_int, whole, one), (is_int_too, whole_too, other) = (parts_of(emitter, side) for side in sides)
+    # An int beyond a word ends the compensation, unless it is an item and ints are compensated too.
+    for number in [whole] if SUM_COMPENSATES_INTS else [whole, whole_too]:
+        emitter.fail_if(
+            builder.not_(emitter.fits_in_word(number)),
+            "OverflowError: `sum` rounds in another way after an int beyond 64 bits; use float() on it",
+        )
     is_larger = builder.fcmp_ordered(">=", magnitude(emitter, one), magnitude(emitter, other))
     larger, smaller = builder.select(is_larger, one, other), builder.select(is_larger, other, one)
     lost = builder.fadd(builder.fsub(larger, builder.fadd(one, other)), smaller)
-    return Value(FLOAT, builder.select(builder.or_(is_int, is_int_too), F64(0), lost))
+    is_dropped = is_int if SUM_COMPENSATES_INTS else builder.or_(is_int, is_int_too)
+    return Value(FLOAT, builder.select(is_dropped, F64(0), lost))
+
+
+def checked_sum(emitter: Emitter, total: Value, items: Value | None = None) -> Value:
+    """`items` are given if nothing else took part in the total. Messages and edges hold plain numbers."""
+    is_plain = (
+        total.type not in (FLOAT, NUMBER) or items and (is_a(items, "messages") or is_a(items, "edges"))
+    )
+    if SUM_IS_COMPENSATED and emitter.numpy_float and not is_plain:
+        raise Refusal(f"`sum` rounds NumPy's floats in another way; make {emitter.numpy_float} a plain float")
+    return total
 
 
 def compensated(emitter: Emitter, total: Value, lost: Value) -> Value:
@@ -128,6 +160,7 @@ def compensated(emitter: Emitter, total: Value, lost: Value) -> Value:
 
 
 SUM_IS_COMPENSATED = sys.version_info >= (3, 12)
+SUM_COMPENSATES_INTS = sys.version_info >= (3, 14)
 OF_A_SUM = rounding_error, compensated
 """The loop that stands for `sum` calls these by name."""
 OF_ONE = "cbrt erf erfc exp exp2 expm1 fabs log10 log1p log2 sqrt"

@@ -16,7 +16,7 @@ from ..folds import Fold
 from ..source import CompileError, Place
 from . import arithmetic, containers, syntax
 from .emitter import BOOL, INT, Emitter, Operation, Refusal, Site, Value
-from .functions import FUNCTIONS, OF_A_SUM, raise_exception
+from .functions import FUNCTIONS, OF_A_SUM, checked_sum, raise_exception
 
 SYMBOLS: dict[type, str] = {
     **{
@@ -402,14 +402,20 @@ class Translation:
                 node, f"assign `{ast.unparse(given[0])}` to a variable first, before or after the list"
             )
         body = syntax.spell_out((syntax.OF_A_LIST if is_list else syntax.REDUCTIONS)[kind], over, node)
-        read = []
+        read, is_of_items_alone = [], not given
         if isinstance(over, syntax.Comprehension):
             own = [name for clause in over.generators for name in syntax.variables_of(clause)]
             read = [name for name in syntax.names_read_by(over) if name not in own]
+            is_of_items_alone &= len(over.generators) == 1 and set(syntax.names_read_by(over.elt)) <= set(own)
             over = over.generators[0].iter
         names = map(syntax.hidden, ("items", "given"))
         operands = {name: self.value(operand) for name, operand in zip(names, (over, *given), strict=False)}
-        return self.call_inner(node, body, operands, read)
+        result = self.call_inner(node, body, operands, read)
+        if kind[0] is not sum:
+            return result
+        # The items are evaluated a second time, for their type, so there must be no call among them.
+        is_of_items_alone &= all(isinstance(it, ast.Name | ast.Attribute | ast.Load) for it in ast.walk(over))
+        return self.apply(node, checked_sum, result, *([self.value(over)] if is_of_items_alone else []))
 
     def call_inner(
         self, node: ast.expr, body: list[ast.stmt], operands: dict[str, ast.expr], read: list[str]

@@ -1,0 +1,16 @@
+# A compiled `sum` was rounded differently from that of Python 3.12 and later
+
+**Harm:** wrong answer. **Status:** fixed.
+
+**How it showed.** Found during the fixes, by reading. From 3.12 on, Python's `sum` keeps what each addition of floats loses, but stops doing so at one
+of NumPy's floats or an int beyond 64 bits. From 3.14 on it keeps that for ints among floats too. Compiled code did neither, so the last bits could differ.
+
+**Cause.** Compiled code followed only the usual case of 3.12.
+
+**Fix.** Ints are compensated if the compiling Python does so. Where that Python compensates, a program with one of NumPy's floats is refused if it sums
+floats other than those of its messages or edges, and an int that would end the compensation fails the job.
+
+**Test.** `test_a_sum_that_numpys_float_would_make_less_exact_is_refused`, `test_sums_of_messages_and_of_ints_serve_beside_numpys_float` and
+`test_ints_in_a_sum_of_floats_are_rounded_as_in_python_or_fail`. They set the compiler's switches for those versions. They were run on 3.11 only.
+
+**Cost.** Such a program needs `float()` around its constant, where that is defined.
