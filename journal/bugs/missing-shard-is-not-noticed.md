@@ -6,8 +6,10 @@
 
 **Cause.** Nothing looked at such names.
 
-**Fix.** The input is refused if fewer of the files exist than their names say. A glob may still select some of a complete set.
+**Fix.** The input is refused if fewer of the files exist than their names say. A glob may still select some, if no missing one would match it.
+The first fix refused complete sets whose names end in a hash of each shard, as Hugging Face's have, or that are spread over folders, and took
+`top-100-of-500.csv` for a shard.
 
-**Test.** `shards_that_are_fewer_than_their_names_say_are_refused`.
+**Test.** `shards_that_are_fewer_than_their_names_say_are_refused` and `shards_are_refused_only_if_one_that_the_input_stands_for_is_missing`.
 
-**Cost.** To read an incomplete set, its files must be renamed.
+**Cost.** To read an incomplete set, a glob must match only the numbers that are there.

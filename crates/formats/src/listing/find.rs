@@ -103,6 +103,13 @@ impl FileSet {
         self.files.iter().filter_map(look).collect()
     }
 
+    /// Gives a test of whether a visible file would be in the set if it were at some path under the root.
+    pub(super) fn would_read(&self) -> Result<impl Fn(&str) -> bool> {
+        let glob = if self.url == self.root { None } else { split_glob(&self.url)? };
+        let is_match = glob.map(|(root, pattern)| matcher(root, pattern)).transpose()?;
+        Ok(move |path: &str| is_match.as_ref().is_none_or(|is_match| is_match(path)))
+    }
+
     pub(crate) fn url_of(&self, file: &Object) -> String {
         self.url_at(&file.path)
     }

@@ -86,19 +86,34 @@ pub(super) fn check_no_mark(comment: &[u8], is_undirected: bool) -> Result<(), P
 }
 
 /// Whether a comment is a list of columns in another order than that of the `header`, or else than the usual one.
-pub(super) fn reorders_columns(comment: &[u8], header: Option<&[String]>, table: Table) -> bool {
+/// The list may follow a colon. The rows above it have `width` columns.
+pub(super) fn reorders_columns(
+    comment: &[u8],
+    header: Option<&[String]>,
+    table: Table,
+    width: usize,
+) -> bool {
     let (text, header) =
         (String::from_utf8_lossy(comment).to_lowercase(), header.map(|it| it.join(" ").to_lowercase()));
-    let (words, header) = (words_of(&text), words_of(header.as_deref().unwrap_or_default()));
-    let are_known = |words: &[&str]| words.iter().all(|word| names::is_well_known(word));
-    if header.is_empty() {
-        return are_known(&words) && puts_ids_elsewhere(comment, table, words.len());
-    }
-    let ends =
-        |words: &[&str]| [names::is_source, names::is_target].map(|is| words.iter().position(|it| is(it)));
-    let has_other_ends = are_known(&words) && !ends(&words).contains(&None) && ends(&words) != ends(&header);
-    has_other_ends
-        || words != header && words.len() == header.len() && header.iter().all(|it| words.contains(it))
+    let header = words_of(header.as_deref().unwrap_or_default());
+    let ends = |words: &[&str]| {
+        Some((
+            words.iter().position(|it| names::is_source(it))?,
+            words.iter().position(|it| names::is_target(it))?,
+        ))
+    };
+    [&*text, text.rsplit(':').next().unwrap_or_default()].map(words_of).iter().any(|words| {
+        let has_ids_elsewhere = match table {
+            Table::Edges => ends(words).is_some_and(|now| {
+                let above = ends(&header).unwrap_or((0, 1));
+                // In `source node, target node` a column has two words.
+                if words.len() == width { now != above } else { (now.0 < now.1) != (above.0 < above.1) }
+            }),
+            _ => header.is_empty() && puts_ids_elsewhere(comment, table, width),
+        };
+        has_ids_elsewhere && words.iter().all(|word| names::is_well_known(word))
+            || *words != header && words.len() == header.len() && header.iter().all(|it| words.contains(it))
+    })
 }
 
 fn words_of(text: &str) -> Vec<&str> {

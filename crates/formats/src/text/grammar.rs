@@ -213,7 +213,9 @@ impl Grammar {
     /// Fails if a comment says that the rows below it are not like those above.
     #[cold]
     fn check_late_comment(&self, comment: &[u8]) -> Result<(), Problem> {
-        if !self.has_given_positions && reorders_columns(comment, self.header.as_deref(), self.table) {
+        if !self.has_given_positions
+            && reorders_columns(comment, self.header.as_deref(), self.table, self.first_width)
+        {
             return Err(Problem::LateOrder(excerpt(comment), self.table.option()));
         }
         check_no_mark(comment, self.is_undirected)

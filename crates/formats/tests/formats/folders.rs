@@ -204,3 +204,33 @@ fn shards_that_are_fewer_than_their_names_say_are_refused() {
     assert_eq!(edges(&folder.input("links")).len(), 3);
     assert_eq!(edges(&folder.input("links/edges-00001-*")).len(), 1);
 }
+
+#[test]
+fn shards_are_refused_only_if_one_that_the_input_stands_for_is_missing() {
+    let folder = Folder::new();
+    for (at, name) in [
+        "hashed/train-00000-of-00002-2a1df75c6bce91ab.csv",
+        "hashed/train-00001-of-00002-0b7e11c40d95f3e2.csv",
+        "spread/east/edges-00001-of-00002.csv",
+        "spread/west/edges-00002-of-00002.csv",
+        "samples/top-100-of-500.csv",
+        "samples/run-001-of-2024.csv",
+        "some/edges-00000-of-00016.csv",
+        "some/edges-00001-of-00016.csv",
+        "days/1/edges-00000-of-00002.csv",
+        "days/2/edges-00000-of-00002.csv",
+        "days/3/edges-00000-of-00002.csv",
+        "days/3/edges-00001-of-00002.csv",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        folder.write(name, format!("5,{at}\n"));
+    }
+    for url in ["hashed", "spread", "samples", "some/edges-0000[01]-*", "days/[3]/*"] {
+        assert_eq!(edges(&folder.input(url)).len(), 2, "{url}");
+    }
+    for url in ["some/edges-*-of-00016.csv", "some/edges-0000[0-2]-*", "days", "days/[12]/*"] {
+        assert_bad_input(Listing::list(&folder.input(url)), &["files by its name"]);
+    }
+}

@@ -136,6 +136,7 @@ fn a_comment_that_shows_another_kind_of_file_to_be_joined_on_is_refused() {
         ("% asym unweighted\n", "% sym unweighted", "--undirected"),
         ("# Some links\n% bip unweighted\n", "", "bipartite"),
         ("", "# dst src", "another order"),
+        ("", "# columns: dst src", "another order"),
         ("# src dst\n", "# ToNodeId\tFromNodeId", "another order"),
         ("# dst src\n", "# src dst", "another order"),
     ] {
@@ -149,6 +150,22 @@ fn a_comment_that_shows_another_kind_of_file_to_be_joined_on_is_refused() {
     assert_eq!(edges(&with_columns(joined("", "# dst src"), &["1", "2"])).len(), 5_001);
     let symmetric = joined("% sym unweighted\n", "% sym unweighted");
     assert_eq!(edges(&InputSpec { undirected: true, ..symmetric }).len(), 5_001);
+}
+
+#[test]
+fn a_late_comment_that_lists_no_columns_in_another_order_is_only_a_comment() {
+    let folder = Folder::new();
+    for (top, comment) in [
+        ("", "# target node"),
+        ("", "# destination"),
+        ("", "# from node, to node"),
+        ("node1 node2\n", "# from to"),
+    ] {
+        assert_eq!(edges(&folder.write("links", format!("{top}5 6\n{comment}\n7 8\n"))).len(), 2);
+    }
+    let vertices = Some(folder.write("pages", "5\n# source node\n6\n").edges);
+    let input = InputSpec { vertices, ..folder.input("links") };
+    assert_eq!(read(&input, Weights::Ignored, 1).unwrap().vertices, [5, 6]);
 }
 
 #[test]
