@@ -6,7 +6,7 @@
 
 **Cause.** The log expects an attempt to resume only from a checkpoint that is certain to be left. The coordinator read that as the most that could be left, so it saw nothing at stake and waited for neither leavers nor silent members.
 
-**Fix.** Until the members have agreed, a job that has ever had a checkpoint on its peers is taken to have one.
+**Fix.** Until the members have agreed, a job that has ever had a checkpoint on its peers is taken to have one. Leavers are waited for until then in any job that has loaded, since its first checkpoint may not have been reported. The simulator showed that case in two of 12,000 runs.
 
 **Test.** `a_silent_member_is_waited_for_while_nobody_knows_which_checkpoint_the_peers_still_have`.
 

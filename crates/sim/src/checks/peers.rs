@@ -261,6 +261,10 @@ fn check_loss(
 pub(super) fn within_reach(world: &World, job: &JobFacts) -> BTreeMap<u32, (Host, Duration)> {
     let mut within_reach = BTreeMap::new();
     for attempt in &job.attempts {
+        if attempt.has_run {
+            // Former members are let go once the job computes without them.
+            within_reach.clear();
+        }
         for (rank, member) in &attempt.participants {
             let worker = attempt.roster.seats[rank.index()].worker.incarnation;
             if attempt.roster.seats.len() == 1 {

@@ -55,7 +55,12 @@ impl Handover {
         let Handover::Waiting { since, supersteps, .. } = *self else { return };
         // An attempt that a move has begun is about to compute, whereas any other may load for long. That is still
         // worth waiting for if the leavers may have the only copies of a checkpoint.
+        // Until the members have agreed where to resume, that may be one which they never reported.
+        let may_resume = record.tally.loaded
+            && record.spec.checkpoint_every != Some(0)
+            && attempt.resumed_superstep().is_none();
         let is_under_way = attempt.furthest().is_some()
+            || may_resume
             || record.moved_at().is_some()
             || attempt.risks_checkpoint_without(record, |rank| leavers.contains(&rank));
         let has_barrier_ahead = is_under_way && attempt.furthest_phase() <= Phase::Running;
