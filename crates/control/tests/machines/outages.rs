@@ -237,6 +237,17 @@ fn a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_m
 }
 
 #[test]
+fn a_worker_that_storage_refuses_as_its_holder_has_notice_is_not_left_out_together_with_it() {
+    let mut world = with_copies(6, 4);
+    world.ignores_stops = true;
+    world.give_notice(2);
+    world.run(MOMENT);
+    world.complain(1, Trouble::Refused("read-only file system".into()));
+    world.run(SECOND);
+    assert_eq!(world.executor(1).progress.attempt.0, 2);
+}
+
+#[test]
 fn a_silent_worker_is_waited_for_if_the_executor_of_its_holder_has_died() {
     let mut world = with_copies(6, 4);
     set_silent(&mut world, [1], true);

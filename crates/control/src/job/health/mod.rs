@@ -170,9 +170,11 @@ impl Monitor {
     /// attempt first makes the copies again, and then evicts them anew. Each gets that chance once.
     pub fn reprieve_holders(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
         let is_lost = |rank| attempt.is_lost(rank, membership) || attempt.has_broken_down(rank);
+        let leavers = Vec::from_iter(attempt.leavers(membership));
         for (rank, Work { progress, .. }) in attempt.reports() {
             let worker = attempt.worker(rank);
-            let is_out = |rank| is_lost(rank) || self.bars.is_barred(attempt.worker(rank));
+            let is_out =
+                |rank| is_lost(rank) || leavers.contains(&rank) || self.bars.is_barred(attempt.worker(rank));
             let is_kept_from_storage = match &progress.trouble {
                 Some(it) => {
                     matches!(it, Trouble::Refused(_) | Trouble::Unreadable { .. } | Trouble::Overflow(_))
@@ -184,7 +186,7 @@ impl Monitor {
                 }
             };
             if is_kept_from_storage
-                && is_out(rank)
+                && self.bars.is_barred(worker)
                 && !is_lost(rank)
                 && attempt.risks_checkpoint_without(record, is_out)
                 && self.reprieved.insert(worker.incarnation)
