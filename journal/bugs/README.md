@@ -6,19 +6,13 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A standby that every worker can reach does not replace a leader that half of them have lost](a-leader-that-reaches-half-keeps-the-lead.md)
-- [Compiled `/` rounds an int beyond 2^53 before it divides](compiled-division-rounds-large-ints.md)
-- [A job that was done is shown as failed once the log has lost the entries of its end](done-job-fails-when-the-log-loses-its-end.md)
-- [A Parquet page with a forged header can take more than a worker's memory before it is refused](forged-parquet-page-passes-the-memory-limit.md)
-- [A staged part that is lost between the commit and its publication fails the job](part-lost-after-the-commit-fails-the-job.md)
-- [After the store is put back to a copy from the same attempt, the leader logs files that the restore has wiped](restored-store-logs-wiped-files.md)
-- [Two tests of relays failed on an overloaded host](tests-of-relays-starve.md)
-- [Fault tests starved each other when the host gave CI only part of its cores](tests-starve-each-other.md)
-- [`doctor` cannot check the workers of a paused job](the-doctor-cannot-check-a-paused-jobs-workers.md)
+- [On S3, another program's upload is aborted if it lies in a job's output and is named exactly like a part](upload-named-like-a-part-is-aborted.md)
 
 ## Lost data
 
 - [A staged part that was altered but kept its size was published, and the job was done](altered-part-is-published.md)
+- [A leader that was replaced while awake could confirm a submission in the place of its successor's deleted entry](awake-leader-fills-a-hole.md)
+- [A coordinator that started while its mount was gone founded a new store in the bare mount point](coordinator-founds-a-store-in-a-bare-mount-point.md)
 - [Ctrl-C during a submission cancelled another job that had the same name](ctrl-c-cancels-another-job-of-the-same-name.md)
 - [On S3, a job was done without `_SUCCESS` if the server gave its copy up after saying 200](done-without-success.md)
 - [A Python that exited while a thread's job ran deleted that job's input](exiting-driver-deletes-a-running-jobs-table.md)
@@ -43,6 +37,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [On S3, one lost reply to a slow completion of an upload failed a committed job](slow-completion-fails-a-committed-job.md)
 - [A job whose claim was removed added a part of another format to a later job's finished output](stray-part-lands-after-success.md)
 - [A user's file in a job's folder was deleted if the job could have chosen its name](users-file-in-a-jobs-folder-is-deleted.md)
+- [A user's file was deleted if it came after the cluster and had a hexadecimal name like a client's](users-later-file-is-swept.md)
 - [A committed job failed if its output's mount vanished for a moment](vanished-mount-fails-a-committed-job.md)
 - [When the store's mount vanished on one machine, what that machine wrote was confirmed and then lost](vanished-mount-loses-confirmed-writes.md)
 
@@ -53,29 +48,40 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A folder whose source was only in a partition's name was read as another graph](column-only-in-the-path-is-not-refused.md)
 - [`--columns 1,2` read the second and third columns of a table that pandas had numbered from 0](columns-1-2-takes-the-second-and-third-column.md)
 - [After its file was edited, a Python function could be compiled from another version's source](compiled-code-is-not-the-functions-code.md)
+- [Compiled `/` rounds an int beyond 2^53 before it divides](compiled-division-rounds-large-ints.md)
 - [Some expressions compiled and then did something other than Python does](compiled-expressions-differ-from-python.md)
 - [An empty `.gr` or `.mtx` file beside a whole one was skipped](empty-matrix-file-is-skipped.md)
 - [An empty string in a Parquet column of ids became a vertex](empty-string-in-parquet-becomes-a-vertex.md)
 - [A Python that ignored SIGCHLD got a result for a job that had failed](failed-job-is-returned-when-sigchld-is-ignored.md)
 - [A first row was dropped if one of its cells looked like a column's name](first-row-is-dropped-as-a-header.md)
 - [In a bucket, an empty object with the name of a folder hid that folder](folder-marker-hides-the-folder.md)
+- [What showed only after a text file's first 8 KiB was read as edges](format-is-judged-by-its-first-8-kib.md)
 - [A glob or a folder stood for other files than it named](glob-or-folder-stands-for-other-files.md)
 - [With string ids, some headers became an edge](header-above-string-ids-becomes-an-edge.md)
 - [`--header` dropped the first edge below a header that starts with `#`](header-option-drops-the-edge-below-a-commented-header.md)
+- [A compiled variable that was sometimes a float computed with its ints as floats](int-beside-a-float-became-a-float.md)
 - [What an interrupted `generate` had left was taken for a whole graph](interrupted-generate-passes-for-a-whole-graph.md)
 - [A first line with the numbers of vertices and edges became an edge](line-of-counts-becomes-an-edge.md)
 - [Rows and headers that start with `#` or `%` were passed over as comments](line-that-starts-with-a-hash-is-taken-for-a-comment.md)
 - [With string ids, a list of ids was written as the engine's own numbers](list-of-string-ids-is-written-as-numbers.md)
+- [After a restore of the store, a frozen executor of a lost attempt could overwrite a file of the attempt that took its number](lost-attempt-overwrites-a-checkpoint.md)
 - [A record's own comparisons, truth and constructor were left out of the compiled program](methods-of-a-record-are-ignored.md)
+- [A folder that lacked one of the files that their names count was read as the whole graph](missing-shard-is-not-noticed.md)
+- [A message that was NaN was lost to `min` or `max` as the combiner](nan-is-lost-to-min-and-max.md)
+- [Compiled code counted with NumPy's bools as with Python's](numpys-bools-were-counted-as-pythons.md)
 - [The header and the index that pandas writes by default were read as edges and vertices](pandas-header-and-index-are-read-as-the-graph.md)
 - [`--undirected` doubled the edges of a prepared symmetric matrix](prepared-symmetric-matrix-is-doubled-by-undirected.md)
 - [A parameter's value could change on its way from the caller to the program](program-gets-another-parameter-than-was-given.md)
 - [Submitting a done job again succeeded if its input had changed into one that a new job would refuse](resubmission-passes-a-changed-input.md)
 - [Submitting a done job again succeeded if its input had been replaced with the same sizes and times](resubmission-passes-a-disguised-input.md)
+- [A Python result in a bucket could give the rows of a later job](result-in-a-bucket-is-known-by-size-and-time.md)
 - [An input that was replaced with the same size and time gave the answer for a mixture of two graphs](rewritten-input-mixes-two-graphs.md)
 - [A row with more cells than the first was cut short](row-with-more-cells-than-the-first-is-cut-short.md)
+- [A file of a prepared graph, or a part in a bucket, could be changed before `_SUCCESS` if it kept its size](same-size-change-passes-the-commit.md)
 - [Preparing an undirected graph from NetworkX doubled its self-loops, and so changed its ranks](self-loops-of-a-prepared-networkx-graph-count-twice.md)
 - [`verify-shares` accepted an output whose parts held the ranks of different updates](shares-accept-ranks-of-two-updates.md)
+- [A compiled `sum` was rounded differently from that of Python 3.12 and later](sum-rounded-unlike-python.md)
+- [pandas' header became an edge if its numbered columns had been swapped](swapped-header-of-pandas-becomes-an-edge.md)
 - [Some tables and graphs in Python were read as another graph than they hold](table-in-memory-is-read-as-another-graph.md)
 - [With a tight tolerance, the last update depended on the number of workers](tight-tolerance-stops-by-the-number-of-workers.md)
 - [A transactional Hive table was read with its replaced and aborted rows](transactional-hive-table-is-read.md)
@@ -89,18 +95,31 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [After a second loss the coordinator took the checkpoint on the peers for lost, and so lost it](a-cautious-guess-gave-the-checkpoint-up.md)
+- [A job that had lost its workers and its saved graph could renumber otherwise, and start over](a-checkpoint-did-not-say-how-it-was-renumbered.md)
 - [After a worker with many threads had left, the job paused for good on workers that had held all of it](a-large-worker-that-left-pauses-the-job-for-good.md)
+- [A new leader let go of evicted workers that still held part of the newest checkpoint](a-new-leader-lets-the-reserves-go.md)
+- [A worker that storage refused was evicted with the only copies, if its holder died at the same time](a-refused-worker-was-evicted-with-the-only-copies.md)
+- [A restore wrote the messages of a snapshot to scratch a second time](a-restore-needed-room-for-its-messages-twice.md)
 - [An outage of the network for a few seconds started the job over](a-short-outage-of-the-network-starts-the-job-over.md)
+- [After an outage the store first got the checkpoint from before it](an-outage-of-the-store-ended-with-an-old-checkpoint.md)
 - [A Python job failed for good after a loss, because the engine's own memory was blamed on the program](engines-memory-failed-a-python-job.md)
+- [A complete checkpoint was dropped for a newer one that had never had its copies](fallback-was-dropped-after-one-loss.md)
 - [Copies of the graph could take the room of every later checkpoint on the peers](graph-copies-crowded-out-checkpoints.md)
+- [A job failed when another user of the group took over, if its output lay directly in a folder such as `/tmp`](group-member-cannot-take-over-in-a-sticky-folder.md)
 - [After a restart, a job for the whole cluster took only the first workers back, and failed for memory](job-takes-the-first-workers-back-and-fails.md)
+- [Workers that had notice were dropped with the only copies when an attempt ended without a loss](leavers-were-dropped-with-the-only-copies.md)
 - [With ordinary memory limits, one loss during a checkpoint lost the checkpoint before it](loss-during-a-checkpoint-started-over.md)
 - [One loss just after another worker's SIGTERM started the job over](loss-during-a-hand-over-starts-over.md)
 - [Losses that came faster than a file of the graph was saved kept every checkpoint from the store](losses-kept-the-graph-from-the-store.md)
+- [Up to 17 workers, nearly any two losses together took both copies of some state](most-pairs-of-losses-took-both-copies.md)
 - [After the secret had been replaced, one closed connection cost a worker and a rollback](new-secret-breaks-reconnection.md)
 - [One worker whose links broke a moment apart started the job over](one-cut-off-worker-starts-the-job-over.md)
 - [One worker whose mount turned read-only failed the job](one-read-only-mount-fails-the-job.md)
 - [One worker whose executors kept dying failed the job, although a spare stood by](one-unfit-worker-fails-the-job.md)
+- [One worker's word, or a want of memory in superstep 0, still failed some jobs that could have gone on](one-workers-word-still-fails-some-jobs.md)
+- [A part that was lost between the commit and `_SUCCESS` failed the job](part-lost-after-the-commit-fails-the-job.md)
+- [A job failed after its last superstep if only the leader's mount of its output turned read-only](read-only-leader-fails-a-finished-job.md)
 - [A job that had run within its memory was failed as too large when lost partitions were built again](rebuild-beside-the-graph-failed-the-job.md)
 - [Without scratch space, a survivor threw away the copies that it was about to resume from](recovery-dropped-the-copies-that-it-needed.md)
 - [An attempt that resumed from a checkpoint without copies dropped the complete one before it](resuming-dropped-the-complete-checkpoint.md)
@@ -130,34 +149,46 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [One worker whose scratch disk hung held its job up for ever](a-hung-scratch-disk-hangs-the-job.md)
 - [In a cluster that had shrunk for good, a job with the old `--workers` blocked the queue for ever](a-job-too-large-for-a-shrunken-cluster-blocks-the-queue.md)
+- [A standby that every worker can reach does not replace a leader that half of them have lost](a-leader-that-reaches-half-keeps-the-lead.md)
+- [A leader whose own mount of the output or the input was bad held a job up beside sound standbys](a-leaders-bad-mount-holds-a-job-up.md)
 - [A panic in an operation's thread was never answered](a-panic-in-an-operation-is-never-answered.md)
+- [A job that waited for room on scratch kept its workers from the queue](a-stalled-job-blocks-the-queue.md)
 - [An input file that was replaced by a named pipe held its reader for ever](an-input-that-becomes-a-pipe-hangs-its-reader.md)
+- [A user's binary that left a child process behind kept its job loading](binarys-child-holds-up-its-job.md)
 - [A broken link in the place of a log entry or of a published part was taken for an outage](broken-link-in-the-log-is-waited-for.md)
 - [With a full store, `cancel` and `submit` said nothing for 90 s and then blamed the coordinator](cancel-is-silent-when-the-store-is-full.md)
 - [A job that fitted its scratch disk without checkpoints lost sound workers again and again with them](checkpoints-take-the-scratch-of-messages.md)
 - [A job whose output had no hard links, or could not be written, could neither end nor be cancelled](committed-job-can-never-end.md)
 - [Workers behind long queues called each other unreachable](congested-network-unreachable.md)
 - [Each record whose length was damaged stalled its link eight times as long as the one before](damaged-lengths-stall-a-link-ever-longer.md)
+- [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
 - [A short DIMACS or Matrix Market file that declared huge sizes hung its job](file-that-declares-too-much-hangs-the-load.md)
 - [A link that could not be made was waited for without end while another one flapped](flapping-link-hides-missing-link.md)
 - [A job waited for ever if its workers might not enter the folders above its staging](forbidden-staging-is-waited-for.md)
 - [A job whose messages outgrew the scratch disks was tried again for ever, and blocked the queue](full-scratch-is-retried-for-ever.md)
 - [On Google's storage, an input that was stored with `Content-Encoding: gzip` made its job wait for ever](gzip-encoded-object-on-google-hangs-the-job.md)
+- [A job or a command waited for a mount that hung, and did not say so](hung-mount-is-waited-for-in-silence.md)
 - [`lockstep run` did not notice that a child had died if its parent ignored SIGCHLD](ignored-sigchld-hides-deaths.md)
 - [A job whose input was a loop of symbolic links waited for ever](input-that-is-a-loop-of-links-waits-for-ever.md)
+- [The listing of one job's input waited for the whole of another job's](inspector-waits-behind-a-long-listing.md)
 - [A job waited for ever at its last step if the store had been restored, or its claim had been removed](job-without-its-claim-waits-for-ever.md)
 - [A wrong endpoint or key for a bucket was taken for an outage, and waited for without end](lasting-error-of-a-bucket-is-waited-for.md)
+- [A server that gave the same page of uploads for ever kept a claim from ending](listing-of-uploads-never-ends.md)
 - [An output whose name held one of S3's error codes made its job hang after the commit](name-of-an-output-is-read-as-an-s3-error.md)
 - [On SeaweedFS, a job whose output was named `a\b`, `.uploads` or `a.versions` never ended](odd-output-name-hangs-the-commit.md)
 - [A job waited for ever for a worker whose own mount hung, although spares stood by](one-workers-bad-mount-hangs-the-job.md)
 - [A job whose bucket denied deletions published its answer, and then never ended](output-without-deletion-never-ends.md)
+- [A user's Rust program that hung in a destructor held its job for ever](program-hangs-in-a-destructor.md)
 - [A user's program that hung anywhere but in a vertex's call or the master step could hold its job for ever](program-hangs-outside-a-vertex.md)
+- [Some refusals that no waiting mends paused a job for ever](refusals-that-are-retried-for-ever.md)
 - [`lockstep run` never exited if a `tee` read its output](run-waits-for-inherited-child.md)
 - [A failure timeout of 100 ms or less was accepted, and then no job ended](senseless-failure-timeout.md)
 - [Clusters that lasted under two minutes left their beacons, until no client found a leader in time](short-lived-clusters-make-a-store-unusable.md)
 - [A link that was slow but alive was replaced again and again, so its job never ended](slow-link-redialled.md)
 - [A Slurm batch job held its nodes for ever when the node of its script died](slurm-first-node-lost.md)
+- [A job waited for ever for a worker that hung in one of the calls that nobody timed](some-calls-to-a-dead-mount-were-not-timed.md)
 - [`wait` on a mistyped store never ended, and printed nothing](wait-hangs-silently-on-a-wrong-store.md)
+- [`wait` never ended if the store kept refusing it, or if the coordinator's look at the output hung](wait-outlasts-what-it-cannot-mend.md)
 - [Without credentials for a bucket, `run` and `wait` never ended and did not say what was missing](waits-for-ever-without-credentials.md)
 - [Workers never followed a coordinator again once their store had been restored or emptied](workers-ignore-a-restored-or-new-store.md)
 - [Workers that returned for a paused job went to the jobs queued behind it](younger-jobs-starve-a-paused-job.md)
@@ -166,44 +197,62 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [A small Parquet file could take far more than a worker's memory](a-small-parquet-file-unpacks-beyond-the-memory-limit.md)
 - [Workers took several times their memory while they decoded ordinary inputs](decoders-pass-the-memory-limit.md)
+- [A Parquet page with a forged header can take more than a worker's memory before it is refused](forged-parquet-page-passes-the-memory-limit.md)
 - [Tens of thousands of jobs took the leader and waiting clients past their pods' memory](many-jobs-outgrow-the-pods-memory.md)
 - [A recovery took a lost worker's spilled messages into memory](recovery-took-spilled-messages-into-memory.md)
 - [The owner of many hubs took more than its memory in `wcc`, because all requests for them waited there at once](requests-for-hubs-pass-the-limit.md)
 - [A worker of a job that settles took far more than its memory when its peers had several threads](settling-inbox-passes-the-limit.md)
+- [A worker without scratch space passed its memory limit by the states that it held](states-that-scratch-refused-passed-the-limit.md)
 
 ## Other broken promises
 
 - [A change of leader made a paused or queued job lose the time that it had waited](a-new-leader-forgets-a-jobs-age.md)
 - [Members that had lost their leader computed on while the job showed as paused](a-paused-job-advances-without-its-leader.md)
 - [A rollout on Kubernetes could stop the leader while its only standby was still reading a long log](a-rollout-outruns-a-long-log.md)
+- [A worker on a busy machine took longer than 20 s to exit after SIGTERM](a-worker-outlasts-its-grace.md)
 - [`az://` did not work with the variables of Azure's own tools](azures-usual-variables-are-not-read.md)
 - [A job that was cancelled while its commit was stuck could have parts in its output](cancelled-commit-leaves-parts.md)
 - [Ctrl-C just as the submission started left the job running](ctrl-c-as-submit-starts-leaves-the-job-running.md)
 - [Under Google's limit on changes to one object, `doctor` called a sound store broken and no coordinator started](doctor-fails-under-googles-limit-on-one-object.md)
+- [A job that was done was shown as failed once the log had lost the entries of its end](done-job-fails-when-the-log-loses-its-end.md)
 - [An exception in a combiner or in `along_edge` aborted the executor while a vertex was sending](exception-in-a-combiner-aborts-the-executor.md)
+- [A store that was full was now and then said to be slow](full-store-is-called-slow.md)
 - [On a busy machine the guard could charge a call with what its thread did afterwards](guard-charged-a-call-with-later-work.md)
 - [150,000 sources raised a bare `OSError` in Python](many-sources-raise-a-bare-error.md)
 - [In a bucket, the marker of a subfolder was read as an empty file](marker-of-a-subfolder-is-read-as-a-file.md)
 - [The Python client ignored bucket settings that the command follows](python-client-ignores-the-buckets-settings.md)
+- [After the store was put back to a copy from the same attempt, the leader logged files that the restore had wiped](restored-store-logs-wiped-files.md)
 - [On a wide cluster, resumable uploads passed the bounds on a report's size and on the store's requests](resumable-uploads-flooded-a-wide-cluster.md)
 - [On S3, the right to read and list exactly the input folder was not enough](right-to-read-a-folder-is-not-enough.md)
 - [The history and the count of redone supersteps disagreed about where a rollback began](rollback-history-disagrees.md)
 - [On S3 Express, the listing of uploads was signed with one key and carried the token of another](s3-express-listing-is-missigned.md)
 - [A short file was refused for a zstd window that it would never have filled](short-file-is-refused-for-its-zstd-window.md)
+- [SIGTERM just after its start killed a coordinator or a worker, and one that came blocked was never heard](sigterm-at-the-start-kills-the-process.md)
 - [A worker that got SIGTERM near the end was not let finish its parts](sigterm-near-the-end-costs-a-rollback.md)
 - [A job outlived the cancellation of a batch job that was waiting after a requeue](slurm-cancelled-while-pending.md)
+- [A batch job whose coordinators started late left an abandoned job running](slurm-late-coordinator-cancels-nothing.md)
 - [A sound worker was evicted in place of a machine that lost many packets](sound-worker-is-evicted-beside-a-lossy-machine.md)
+- [The status named a checkpoint on the peers whose copies had given way to messages](status-named-a-checkpoint-that-had-been-shed.md)
+- [A member that only waited for a core was accused of silence](tests-of-relays-starve.md)
+- [`doctor` cannot check the workers of a paused job](the-doctor-cannot-check-a-paused-jobs-workers.md)
 - [Members that were cut off from the leader could leave an upload behind after their job had ended](upload-left-by-a-cut-off-worker.md)
 - [On Azure, one worker whose clock was over 15 minutes off failed the job](wrong-clock-fails-a-job-on-azure.md)
 
 ## Tests
 
+- [The audit excused rollbacks, moves and freezes that it should have reported, and never dealt several kinds of fault](audit-excused-too-much.md)
+- [The test of a lost Slurm node sometimes ended the watcher too](test-of-a-lost-slurm-node-races.md)
+- [The test of copies on scratch could lose its worker when the store was ahead](test-of-copies-on-scratch-races-an-upload.md)
 - [The test of interrupted uploads often made a worker look faulty](test-of-interrupted-uploads-convicts-a-worker.md)
 - [The test of a loss in the middle of a copy sometimes found its job already writing](test-of-loss-in-a-copy-races.md)
+- [The tests of replaced connections counted them at the wrong end](test-of-replaced-connections-counts-at-the-wrong-end.md)
 - [The test of a whole attempt that wakes sometimes let its later job end first](test-of-sleepers-races-a-later-job.md)
 - [The test of a slow link failed when the slow machine left by a move](test-of-slow-link-expects-rollback.md)
+- [Two tests of joiners took a slow job for a hang](tests-of-joiners-outlast-one-wait.md)
 - [The tests of outages sometimes counted an attempt that came before the outage](tests-of-outages-count-two-deaths-as-one.md)
 - [The tests of relief did not slow their worker down on an overloaded host](tests-of-relief-miss-their-fault.md)
 - [Two tests of small scratch disks passed where no such disk could be made](tests-of-small-scratch-disks-pass-without-one.md)
+- [Fault tests starved each other when the host gave CI only part of its cores](tests-starve-each-other.md)
 - [Several tests had lost cases or bounds](tests-that-were-loosened.md)
+- [The simulator excused any rollback after two losses or any damage](the-simulator-excused-any-two-losses.md)
 - [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)
