@@ -316,3 +316,17 @@ fn a_new_leader_keeps_and_recalls_a_worker_that_the_old_one_evicted() {
         assert_eq!((world.executor(3).id, world.executor(3).progress.attempt.0), (executor, 3));
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: a job from the queue has taken the reserve")]
+fn a_job_in_the_queue_does_not_take_an_evicted_worker_before_the_copies_are_made_again() {
+    let mut world = with_copies(4, 4);
+    let executor = world.executor(3).id;
+    world.submit("second", spec("second", 1));
+    world.run(SECOND);
+    world.begins_by_loading = true;
+    world.complain(3, Trouble::Refused("read-only file system".into()));
+    world.run(SECOND);
+    assert!(!world.member_names().contains(&"w3".to_owned()));
+    assert!(world.executor(3).id == executor, "known bug: a job from the queue has taken the reserve");
+}
