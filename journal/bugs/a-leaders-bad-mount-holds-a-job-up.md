@@ -12,4 +12,5 @@ outage, so each coordinator waits twice as long for each further turn at the sam
 **Test.** `a_standby_finishes_a_job_whose_output_only_the_leader_cannot_reach`, `an_output_that_no_coordinator_reaches_costs_ever_fewer_elections`.
 
 **Cost.** An outage of an output for all coordinators costs elections, whose number grows with the logarithm of its length. Each new
-leader begins the waits of the commit anew. Beacons have one more field.
+leader begins the waits of the commit anew, so a refusal that lasts fails a committed job after 56 minutes with one standby and 77 with two, instead of 15. A standby cannot know
+beforehand which workers it reaches, so the turn of one that is cut off from a member may cost another job a rollback. Beacons have one more field.

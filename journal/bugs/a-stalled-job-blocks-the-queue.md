@@ -8,9 +8,11 @@ behind it that need no scratch never start.
 **Cause.** A paused job gave its workers up only to an older paused job.
 
 **Fix.** Once three attempts have ended for the members' own troubles without progress, and there is no untried team, the job lets its workers go if a job is queued. It
-has first call on them again when they are free. It keeps them while they alone have its newest checkpoint, since letting go would then redo supersteps.
+has first call on them again when they are free. It keeps them while they alone have its newest checkpoint, since letting go would then redo supersteps. The first fix judged that by the
+superstep that the log expected, which is only the one that was certain. A job whose attempts ended before they had resumed could thus give a newer checkpoint away.
 
 **Test.** `a_job_that_waits_for_room_on_scratch_lets_the_queue_pass_and_then_has_its_turn_again`, and for the exception
-`a_job_that_has_stalled_keeps_its_workers_while_they_alone_have_its_newest_checkpoint`.
+`a_job_that_has_stalled_keeps_its_workers_while_they_alone_have_its_newest_checkpoint` and
+`a_job_that_stalls_before_it_has_resumed_keeps_workers_that_may_have_a_newer_checkpoint_than_the_log_expects`.
 
 **Cost.** After giving way, the job waits for the younger job's end, and reads its graph and checkpoint from the store.

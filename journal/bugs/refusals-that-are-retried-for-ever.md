@@ -13,5 +13,5 @@ to a folder that is forbidden or read-only. One refused worker beside sound ones
 **Test.** `a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_as_long_as_it_has_worked`,
 `a_file_that_is_too_large_is_refused_and_a_full_disk_may_pass`, `a_scratch_folder_that_refuses_a_spill_is_not_taken_for_a_full_one`.
 
-**Cost.** A refusal of the only worker that lasts for longer than that wait now costs the job. A job whose saved graph is "too large" for the store on every worker now fails
-with that reason, as for any refusal there, where it used to compute on without checkpoints.
+**Cost.** A refusal of the only worker that lasts for longer than that wait now costs the job. At first it also failed a job whose saved graph was "too large" for the store, which
+[has been mended](a-passing-refusal-of-all-workers-fails-the-job.md).

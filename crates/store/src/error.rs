@@ -26,7 +26,18 @@ pub enum Error {
 /// The result of a call to a store.
 pub type Result<T> = std::result::Result<T, Error>;
 
+const TOO_LARGE: &str = "raise `ulimit -f`, or choose a file system that takes larger files";
+
 impl Error {
+    /// Whether only the size of the object was refused.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self, Error::Refused(why) if why.contains(TOO_LARGE))
+    }
+
+    pub(crate) fn too_large(message: &str) -> Error {
+        Error::Refused(format!("{message}; {TOO_LARGE}"))
+    }
+
     pub(crate) fn not_found(url: &str) -> Error {
         Error::NotFound(format!("{url} does not exist"))
     }

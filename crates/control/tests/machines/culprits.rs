@@ -103,6 +103,52 @@ fn a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_a
 }
 
 #[test]
+fn a_job_that_has_a_checkpoint_outlasts_a_refusal_of_all_workers_but_not_for_ever() {
+    for (machines, workers, min_workers) in [(1, 2, 1), (1, 4, 4), (2, 6, 3), (30, 30, 15)] {
+        for (worked_seconds, is_stored, refused_seconds) in
+            [(0, true, 80), (300, true, 280), (300, false, 280)]
+        {
+            for is_mended in [true, false] {
+                let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", workers as u32) };
+                let mut world = World::on_machines(machines, workers, spec);
+                world.run(worked_seconds * SECOND);
+                if is_stored {
+                    world.checkpoint(7)
+                } else {
+                    world.checkpoint_on_peers(7)
+                }
+                let all = Vec::from_iter(0..workers);
+                keep_complaining(&mut world, &all, refusal(), refused_seconds);
+                assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
+                if is_mended {
+                    world.run(9 * TIMEOUT);
+                    assert_eq!(world.status().state, Running);
+                    assert_eq!(world.plan().restore.is_some(), is_stored);
+                } else {
+                    keep_complaining(&mut world, &all, refusal(), 100);
+                    let status = world.status();
+                    assert!(
+                        status.state == Failed && status.reason.unwrap().contains("read-only file system")
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_refusal_that_finds_the_workers_one_by_one_is_waited_out_too() {
+    let mut world = World::running(30, JobSpec { min_workers: Some(15), ..spec("out", 30) });
+    world.checkpoint(7);
+    for _ in 0..60 {
+        let uploader = world.owner_of_last_partition();
+        keep_complaining(&mut world, &[uploader], refusal(), 1);
+    }
+    world.run(9 * TIMEOUT);
+    assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+}
+
+#[test]
 fn a_refusal_of_one_worker_that_a_job_cannot_spare_never_fails_it_once_it_has_loaded_and_at_first_not_soon() {
     for has_loaded in [true, false] {
         let mut world = World::with_workers(3);
@@ -158,6 +204,20 @@ fn a_job_that_has_stalled_keeps_its_workers_while_they_alone_have_its_newest_che
         world.checkpoint_on_peers(50);
         keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 1);
     }
+    assert_eq!((world.executor(0).id, world.status_of("next").state), (survivor, Queued));
+}
+
+#[test]
+fn a_job_that_stalls_before_it_has_resumed_keeps_workers_that_may_have_a_newer_checkpoint_than_the_log_expects()
+ {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.checkpoint(7);
+    world.submit("next", spec("next", 1));
+    world.executor(0).progress.shed_checkpoint = Some(50);
+    world.checkpoint_on_peers(50);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    let survivor = world.executor(0).id;
+    keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 100);
     assert_eq!((world.executor(0).id, world.status_of("next").state), (survivor, Queued));
 }
 

@@ -101,18 +101,18 @@ impl Uploads {
         let mut write = |pace: Pace| {
             // A store that is down may refuse even to begin a file.
             check()?;
-            let mut bundle = BundleWriter::create(&self.store, &path, pace).map_err(failure::of_store)?;
+            let mut bundle = BundleWriter::create(&self.store, &path, pace).map_err(failure::of_upload)?;
             for &(key, header) in headers {
-                bundle.append(key, header).map_err(failure::of_store)?;
+                bundle.append(key, header).map_err(failure::of_upload)?;
             }
             for (nth, partition) in partitions.iter().enumerate() {
                 check()?;
                 pieces(nth, &mut |piece| {
                     self.assignment.check()?;
-                    bundle.append(partition.0.into(), piece).map_err(failure::of_store)
+                    bundle.append(partition.0.into(), piece).map_err(failure::of_upload)
                 })?;
             }
-            bundle.finish().map_err(failure::of_store)
+            bundle.finish().map_err(failure::of_upload)
         };
         let bytes = self.assignment.retry(Need::Background, || self.assignment.with_permit(&mut write))?;
         Ok(SavedFile { path, partitions, bytes })

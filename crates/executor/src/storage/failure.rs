@@ -10,6 +10,11 @@ pub fn of_store(error: lockstep_store::Error) -> Error {
     }
 }
 
+/// A job can compute on without its saved files, so one that is too large holds only the saving up, as a full store does.
+pub fn of_upload(error: lockstep_store::Error) -> Error {
+    if error.is_too_large() { Error::Unavailable(error.to_string()) } else { of_store(error) }
+}
+
 /// For reading what was saved: if it is gone or spoilt, asking again will not help.
 pub fn of_saved(error: lockstep_store::Error) -> Error {
     match error {

@@ -322,9 +322,7 @@ fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
         ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
             Error::Refused(format!("{message}; check the rights of the user that runs Lockstep there"))
         }
-        ErrorKind::FileTooLarge => Error::Refused(format!(
-            "{message}; raise `ulimit -f`, or choose a file system that takes larger files"
-        )),
+        ErrorKind::FileTooLarge => Error::too_large(&message),
         ErrorKind::NotADirectory
         | ErrorKind::IsADirectory
         | ErrorKind::InvalidFilename

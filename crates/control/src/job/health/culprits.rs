@@ -6,6 +6,8 @@
 //!
 //! If the cluster has no other site, the job waits for one. That wait has an end if the job has little to lose, or if
 //! storage has refused every worker that there is.
+//!
+//! A refusal that all share may still pass, as when a file server fails over. A job that has a checkpoint gives it time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,11 +15,15 @@ use lockstep_protocol::{Rank, WorkerInfo};
 
 use super::Eviction;
 use crate::job::staffing::Prospects;
+use crate::ledger::{JobRecord, Tally};
 
 const MOST_BREAKDOWNS: u32 = 5;
 
 /// Several machines may lose a mount together, and are then found one in each attempt.
 const MOST_REFUSALS: u32 = 8;
+
+/// However little it has worked, a job with a checkpoint in the store waits this long for a general refusal to pass.
+const LEAST_REFUSAL_SECONDS: f64 = 90.0;
 
 /// Whatever else was on the disks may be gone by the next attempt.
 const LEAST_OVERFLOWS: u32 = 3;
@@ -48,6 +54,8 @@ pub(super) struct Culprits {
     attempts: u32,
     /// The same, with every refusal.
     tries: u32,
+    /// The job's seconds of recovery at which a general refusal is taken to last.
+    gives_up_at: Option<f64>,
     /// Whether any of those had all the workers that the job can expect.
     has_had_all_workers: bool,
     /// The workers that were convicted before the job last advanced. The job cannot expect their help.
@@ -75,7 +83,7 @@ impl Culprits {
         kind: Kind,
         troubled: &[Eviction],
         prospects: &Prospects,
-        has_loaded: bool,
+        (has_loaded, tally): (bool, &Tally),
     ) -> Ruling {
         if troubled.is_empty() {
             return Ruling::Evict(Vec::new());
@@ -130,10 +138,15 @@ impl Culprits {
                 let has_followed = convicted.len() >= 2 && (is_general || self.attempts >= MOST_REFUSALS);
                 let are_all_refused = partners.is_empty() && !is_short_handed && !has_other_site();
                 // A job waits at least for as long as it has worked.
-                let seconds = record.tally.status.seconds;
+                let seconds = tally.status.seconds;
                 let has_waited = are_all_refused && seconds.recovery >= seconds.load + seconds.compute;
                 let is_futile = self.tries >= MOST_REFUSALS && !can_spare && (has_waited || !has_loaded);
-                has_followed || !can_try_elsewhere || is_futile
+                if has_followed || !can_try_elsewhere {
+                    seconds.recovery
+                        >= *self.gives_up_at.get_or_insert(seconds.recovery + patience(record, tally))
+                } else {
+                    is_futile
+                }
             }
             Kind::Overflow => {
                 let has_followed = convicted.len() >= 2 && self.attempts >= MOST_REFUSALS && !awaits_workers;
@@ -149,7 +162,7 @@ impl Culprits {
                 return Ruling::Swap(swaps);
             }
         }
-        Ruling::Evict(if can_try_elsewhere { convicts } else { Vec::new() })
+        Ruling::Evict(if can_try_elsewhere || kind == Kind::Refusal { convicts } else { Vec::new() })
     }
 
     /// Returns those of the troubled members whose trouble is no chance.
@@ -175,5 +188,15 @@ impl Culprits {
             record.is_some_and(|it| !std::mem::replace(&mut it.has_swapped, true))
         };
         partners.iter().zip(convicts.iter().copied().filter(is_first_time)).map(|(&a, b)| [a, b]).collect()
+    }
+}
+
+/// Gives the seconds for which a job waits for a general refusal to pass: as long as it has worked, if it has any of that to keep.
+fn patience(record: &JobRecord, tally: &Tally) -> f64 {
+    let worked = tally.status.seconds.load + tally.status.seconds.compute;
+    match (record.newest_checkpoint(), tally.has_peer_checkpoints) {
+        (Some(_), _) => worked.max(LEAST_REFUSAL_SECONDS),
+        (None, true) => worked,
+        (None, false) => 0.0,
     }
 }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, Trouble};
+use lockstep_protocol::Trouble;
 
 use super::backoff::Backoff;
 use super::culprits::{Culprits, Kind, Ruling};
@@ -21,6 +21,7 @@ use super::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::staffing::{Bars, Prospects};
+use crate::job::status::Meter;
 use crate::job::{Context, LiveAttempt, input};
 use crate::ledger::JobRecord;
 
@@ -72,7 +73,7 @@ impl Diagnosis {
         attempt: &LiveAttempt,
         (handover, slow_links, silences): (Handover, &SlowLinks, &Silences),
         (bars, backoff): (&mut Bars, &mut Backoff),
-        (context, footprint): (&Context, Option<Footprint>),
+        (context, meter): (&Context, &Meter),
     ) -> Health {
         self.note_progress(record, attempt);
         if let Some((rank, Trouble::Fatal(reason))) =
@@ -125,8 +126,8 @@ impl Diagnosis {
             (Kind::Breakdown, &mut self.breakdowns, &evidence.breakdowns),
             (Kind::Overflow, &mut self.overflows, &evidence.overflows),
         ] {
-            let prospects = Prospects { record, attempt, bars, footprint, context };
-            match culprits.judge(kind, troubled, &prospects, has_loaded) {
+            let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
+            match culprits.judge(kind, troubled, &prospects, (has_loaded, meter.tally())) {
                 Ruling::Evict(evictions) => {
                     Verdict { evictions, ..Verdict::default() }.impose(bars, attempt, io.now(), timeout)
                 }

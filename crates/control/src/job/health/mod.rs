@@ -234,14 +234,7 @@ impl Monitor {
                 self.silences.examine(&self.io, &Prospects { record, attempt, bars, footprint, context });
                 let sanctions = (&mut self.bars, &mut self.backoff);
                 let observations = (self.handover, &self.slow_links, &self.silences);
-                self.diagnosis.examine(
-                    &self.io,
-                    record,
-                    attempt,
-                    observations,
-                    sanctions,
-                    (context, footprint),
-                )
+                self.diagnosis.examine(&self.io, record, attempt, observations, sanctions, (context, meter))
             }
         }
     }

@@ -90,6 +90,11 @@ impl Meter {
         self.superstep_at_rollback
     }
 
+    /// The log's is only as new as the job's last entry.
+    pub fn tally(&self) -> &Tally {
+        &self.tally
+    }
+
     pub fn span(&self) -> tracing::Span {
         narrator::span(&self.tally.status)
     }

@@ -39,6 +39,8 @@ pub struct World {
     pub parked: BTreeMap<usize, Executor>,
     /// Unless this is set, members compute as soon as their attempt begins.
     pub begins_by_loading: bool,
+    /// If this is set, members never get as far as agreeing on where to resume.
+    pub never_resumes: bool,
     /// Unless this is set, members stop as soon as they are ordered to.
     pub ignores_stops: bool,
     /// Where members last stopped. The attempt after that one resumes from there.
@@ -319,6 +321,9 @@ impl World {
                 let first_phase = if self.begins_by_loading { Phase::Loading } else { Phase::Running };
                 let last_stop = self.last_stop;
                 self.executor(index).hear(message, first_phase, last_stop);
+                if self.never_resumes {
+                    self.executor(index).progress.resumed_superstep = None;
+                }
             }
             worker::Action::KillExecutor(id) => {
                 self.parked.retain(|_, parked| parked.id != id);

@@ -6,11 +6,11 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{JobState, JobStatus};
 
 use super::admission::least_memory;
 use crate::support::storage_rig::*;
-use crate::support::{Process, eventually, graphs};
+use crate::support::{Process, Site, eventually, graphs};
 
 const NO_SPACE: &str = "No space left on device";
 
@@ -242,4 +242,17 @@ fn short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_c
         rig.worker_tap.hold_reads(if is_full { "/nothing/" } else { CHECKPOINTS });
         assert_eq!(rig.finish(&job).attempt.0, 2);
     });
+}
+
+#[test]
+fn a_graph_that_is_too_large_to_be_saved_does_not_fail_its_job() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::random(2_000, 200_000).tsv());
+    let mut command = site.program("bash");
+    let job = "run checksum --input edges.tsv --output out --workers 2 --iterations 200 --checkpoint-every 5";
+    let line = format!("trap '' XFSZ; ulimit -f 100; exec \"$0\" {job} --report report.json");
+    command.args(["-c", &line]).arg(env!("CARGO_BIN_EXE_lockstep"));
+    Process::spawn(command).finish().succeeded();
+    let report: JobStatus = serde_json::from_slice(&fs::read(site.path("report.json")).unwrap()).unwrap();
+    assert_eq!((report.attempt.0, report.checkpoint_superstep), (1, None));
 }
