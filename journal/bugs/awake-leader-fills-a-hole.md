@@ -6,8 +6,8 @@
 
 **Cause.** Only a coordinator that was bidding, or had been out of touch for a failure timeout, looked for a hole before it appended.
 
-**Fix.** It now also looks before each submission, commit, cancellation and failure. Looking before every append was tried, and let members compute further ahead of a rollback. A hole further back is still found only by the next scrub. No check could rule that out, since an entry can go just after it, and what is appended meanwhile counts once the entry has been put back.
+**Fix.** It now also looks before each submission, commit, retraction, cancellation and failure. Looking before every append was tried, and let members compute further ahead of a rollback. A hole further back is still found only by the next scrub. No check could rule that out, since an entry can go just after it, and what is appended meanwhile counts once the entry has been put back.
 
-**Test.** `a_leader_that_is_replaced_while_awake_does_not_write_where_its_successors_entry_was`.
+**Test.** `a_leader_that_is_replaced_while_awake_does_not_write_where_its_successors_entry_was` and `a_leader_that_is_replaced_while_awake_retracts_nothing_where_its_successors_entry_was`.
 
 **Cost.** Each such append lists and reads the beacons, and reads one more position, which adds two round trips to the store.

@@ -216,7 +216,9 @@ impl Log {
 /// log may have been replaced since. Only recoveries and checkpoints are spared the time that it takes to look.
 fn is_irrevocable(entry: &Entry) -> bool {
     let Entry::Job { events, .. } = entry else { return true };
-    events.iter().any(|event| matches!(event, JobEvent::Committed(_) | JobEvent::Stopping { .. }))
+    events.iter().any(|event| {
+        matches!(event, JobEvent::Committed(_) | JobEvent::Retracting(_) | JobEvent::Stopping { .. })
+    })
 }
 
 /// Tries again after any error but a fault in the log. Even a refusal may pass, since credentials are renewed

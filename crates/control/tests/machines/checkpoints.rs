@@ -1,5 +1,6 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
+use lockstep_control::io::StoreCall;
 use lockstep_protocol::{JobSpec, Reply, Request, Trouble};
 
 use crate::world::*;
@@ -296,4 +297,16 @@ fn a_checkpoint_that_has_lost_a_file_before_it_is_logged_gives_way_to_the_next_u
     world.run(2 * SECOND);
     world.checkpoint(6);
     assert_eq!(world.status().checkpoint_superstep, Some(6));
+}
+
+#[test]
+fn a_store_that_cannot_list_a_jobs_files_holds_up_no_checkpoint() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler = Some(|url, call| {
+        (matches!(call, StoreCall::List) && url.starts_with("/store/jobs/"))
+            .then(|| Err(lockstep_store::Error::Unavailable("the listing has timed out".into())))
+    });
+    world.checkpoint(2);
+    world.run(SECOND);
+    assert_eq!(world.status().checkpoint_superstep, Some(2));
 }

@@ -116,6 +116,22 @@ fn a_staged_part_that_vanishes_leaves_no_marker() {
 }
 
 #[test]
+fn a_leader_that_is_replaced_while_awake_retracts_nothing_where_its_successors_entry_was() {
+    let mut world = committed();
+    let hole =
+        format!("/store/{}", lockstep_control::log::path(world.storage.under("/store/log").len() as u64));
+    // A coordinator that starts at the leader's address bids at once.
+    world.add_coordinator_with(|config| config.address = "0".into());
+    world.kill_coordinator(1);
+    world.storage.objects.remove(&hole).expect("the successor's bid");
+    world.storage.objects.retain(|url, _| !url.ends_with("part-00001.tsv"));
+    world.storage.meddler = None;
+    world.run(2 * SECOND);
+    assert!(!world.storage.objects.contains_key(&hole));
+    assert!(world.exits[&0].contains(&format!("{hole} is missing")), "{:?}", world.exits);
+}
+
+#[test]
 fn a_staged_part_whose_upload_is_aborted_leaves_no_marker() {
     let mut world = World::running(2, spec("out", 2));
     (0..2).for_each(|worker| world.write_part(worker));

@@ -17,6 +17,7 @@ use crate::io::{Io, Task};
 
 /// A look that takes longer than this is worth telling users about.
 const SLOW_LOOK: Duration = Duration::from_secs(2);
+const LISTING_PATIENCE: Duration = Duration::from_secs(10);
 const MOST_READS_AT_ONCE: usize = 32;
 
 /// Each path, and whether it is in the store.
@@ -72,12 +73,14 @@ impl RollCall {
     }
 }
 
-/// A listing may be out of date, so a file is missing only if a later request for it says so too.
+/// A listing may be out of date, so a file is missing only if a later request for it says so too. It only saves such
+/// requests, so one that fails or hangs holds up no recovery.
 async fn look(io: Io, store_url: String, paths: Vec<String>) -> Findings {
     let store = io.store(&store_url);
     let mut listed = FxHashSet::default();
     for folder in BTreeSet::from_iter(paths.iter().filter_map(|path| Some(path.rsplit_once('/')?.0))) {
-        listed.extend(io.persist(|| store.list(folder)).await.into_iter().flatten().map(|it| it.path));
+        let listing = io.within(LISTING_PATIENCE, store.list(folder)).await;
+        listed.extend(listing.and_then(Result::ok).into_iter().flatten().map(|it| it.path));
     }
     let (listed, unlisted): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| listed.contains(path));
     let mut findings = Findings::from_iter(listed.into_iter().map(|path| (path, true)));
