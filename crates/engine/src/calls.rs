@@ -83,11 +83,17 @@ impl Chore {
 }
 
 /// Holds a program or some of its data, so that dropping that is a chore wherever it happens.
+#[derive(Default)]
 pub struct Watched<T>(ManuallyDrop<T>);
 
 impl<T> Watched<T> {
     pub fn new(inner: T) -> Watched<T> {
         Watched(ManuallyDrop::new(inner))
+    }
+
+    pub(crate) fn into_inner(self) -> T {
+        // SAFETY: the wrapper is never dropped, so nothing uses the value in it after this.
+        unsafe { ManuallyDrop::take(&mut ManuallyDrop::new(self).0) }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::{Chore, Error, Result};
+use crate::{Chore, Error, Result, Watched};
 
 /// Maps `items` on all threads, taking them in order, with one working memory for each thread.
 /// After an error no more items are begun.
@@ -21,7 +21,8 @@ pub(crate) fn parallel_chores<T: Send, U: Send, W: Default>(
     items: impl IntoIterator<Item = T, IntoIter: Send>,
     map: impl Fn(&mut W, T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {
-    parallel_map(items, |memory, item| Chore::Data.run(|| map(memory, item)))
+    let chore = |memory: &mut Watched<W>, item| Chore::Data.run(|| map(memory, item)).map(Watched::new);
+    Ok(parallel_map(items, chore)?.into_iter().map(Watched::into_inner).collect())
 }
 
 /// As [`parallel_map`], on no more than so many threads.
@@ -70,4 +71,29 @@ fn gather<U>(results: Vec<Option<U>>, failure: OnceLock<Error>) -> Result<Vec<U>
 /// Not generic, or rayon would be compiled again for each caller in each program: hundreds of times.
 fn on_threads(threads: usize, work: &(dyn Fn() + Sync)) {
     (0..threads.min(rayon::current_num_threads())).into_par_iter().for_each(|_| work());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Caller;
+
+    #[derive(Default)]
+    struct Message;
+
+    impl Drop for Message {
+        fn drop(&mut self) {
+            let thread = rustix::thread::gettid().as_raw_pid();
+            assert!(
+                Caller::all().iter().any(|it| it.thread == thread && it.call().is_some()),
+                "it is not timed"
+            );
+        }
+    }
+
+    #[test]
+    fn working_memory_and_the_results_before_an_error_are_dropped_within_a_chore() {
+        let map = |_: &mut Message, nth| if nth < 99 { Ok(Message) } else { Err(Error::Interrupted) };
+        assert!(parallel_chores(0..100, map).is_err());
+    }
 }

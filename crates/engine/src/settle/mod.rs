@@ -31,7 +31,7 @@ use crate::slots::rows::Piece;
 use crate::snapshot::Snapshotter;
 use crate::supersteps::Engine;
 use crate::{
-    Chore, Error, InitialValues, Plan, ReadPieces, Result, Snapshot, Step, frames, parallel_chores,
+    Chore, Error, InitialValues, Plan, ReadPieces, Result, Snapshot, Step, Watched, frames, parallel_chores,
     parallel_map, snapshot,
 };
 
@@ -66,7 +66,8 @@ impl<P: Program> Engine<P> for Settling<P> {
         let initial = std::mem::take(&mut self.initial);
         let scene =
             Scene { program, plan: &self.plan, superstep: tally.superstep(), initial, limit: self.limit.key };
-        let outcomes = parallel_chores(&mut self.districts, |(), district| district.settle(&scene))?;
+        let outcomes =
+            Watched::new(parallel_chores(&mut self.districts, |(), district| district.settle(&scene))?);
         let departures = self.districts.iter_mut().flat_map(|it| it.mail.depart(plan, &it.adjacency));
         let lowest_sent = mail::send(program, plan, departures.collect(), &round)?;
         self.districts.iter_mut().for_each(|district| district.mail.reopen_exits());
@@ -74,7 +75,7 @@ impl<P: Program> Engine<P> for Settling<P> {
         let settled: u64 = outcomes.iter().map(|outcome| outcome.awake_work + outcome.front.work).sum();
         let work = (opened + settled) * WORK;
         let start = tally.note(vote());
-        let (note, front) = Chore::Aggregating.run(|| Self::note(outcomes, received, start));
+        let (note, front) = Chore::Aggregating.run(|| Self::note(outcomes.into_inner(), received, start));
         let (crossing, row) = round.turn((note, Front { lowest: front.lowest.min(lowest_sent), ..front }))?;
         let (row, front) = split(row);
         let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;

@@ -21,7 +21,7 @@ use super::inflow::{Inflows, Parcels, SlotLists};
 use crate::bits::Set;
 use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{self, BY_SLOT, Parcel, put_parcel};
-use crate::{Caller, Error, Result, parallel_chores, parallel_map_on};
+use crate::{Caller, Error, Result, Watched, parallel_chores, parallel_map_on};
 
 /// A frame leaves once it has this much, so that the network works while the rest is folded.
 const FRAME_BYTES: usize = 256 << 10;
@@ -83,7 +83,7 @@ pub(crate) struct Relay<'a, M> {
     encoder: Encoder<'a>,
     /// By junction.
     waiting: Mutex<Vec<Parcels>>,
-    trays: Mutex<Vec<Tray<M>>>,
+    trays: Mutex<Vec<Watched<Tray<M>>>>,
 }
 
 /// A junction with the parcels to fold.

@@ -14,6 +14,8 @@ use crate::Caller;
 /// The calls to scratch files that this process has under way.
 pub static SCRATCH_CALLS: Calls = Calls::new();
 
+const FREED_AT_ONCE_BYTES: u64 = 256 << 20;
+
 pub struct Scratch {
     file: Arc<OpenFile>,
     bytes: u64,
@@ -41,10 +43,18 @@ impl OpenFile {
 }
 
 impl Drop for OpenFile {
-    /// Closing a file that has no name frees its blocks, which waits for the disk as a write does.
+    /// Closing a file that has no name frees its blocks, which waits for the disk as a write does. A large file is cut down
+    /// in steps first, or a sound disk would seem to hang.
     fn drop(&mut self) {
-        let _call = SCRATCH_CALLS.begin(&self.folder);
-        Caller::waiting(|| drop(self.file.take()));
+        Caller::waiting(|| {
+            let mut bytes = self.call(File::metadata).map_or(0, |it| it.len());
+            while bytes > FREED_AT_ONCE_BYTES {
+                bytes -= FREED_AT_ONCE_BYTES;
+                self.call(|file| file.set_len(bytes)).ok();
+            }
+            let _call = SCRATCH_CALLS.begin(&self.folder);
+            drop(self.file.take());
+        });
     }
 }
 
@@ -95,6 +105,14 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn a_large_file_is_freed_in_steps_before_it_is_closed() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(3 * FREED_AT_ONCE_BYTES + 5).unwrap();
+        drop(OpenFile { folder: "/slow".into(), file: Some(file.try_clone().unwrap()) });
+        assert_eq!(file.metadata().unwrap().len(), 5);
+    }
 
     /// A socket that lingers over bytes which nobody reads stands in for a file on a frozen disk.
     #[test]

@@ -48,7 +48,8 @@ use crate::snapshot::{Snapshotter, Writer};
 use crate::spill::sorter::Run;
 use crate::supersteps::Engine;
 use crate::{
-    Chore, Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_chores,
+    Chore, Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, Watched,
+    parallel_chores,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -212,20 +213,20 @@ impl<P: Program> Strict<P> {
         let drops_unknown_ids = Chore::Building.run(|| self.program.drops_unknown_ids());
         let unknown_ids = if drops_unknown_ids { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
         let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep);
-        let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder);
+        let arrivals = Watched::new(Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder));
         let receive = |from, messages, frame, forward: Forward| {
             Chore::Data.run(|| arrivals.receive::<P>(from, messages, frame, forward))
         };
         let round = mesh.relaying_round(&receive);
 
-        let mut shards = compute(self, &round)?;
+        let mut shards = Watched::new(compute(self, &round)?);
         self.only_broadcast = shards.iter().all(|it| it.sent.addressed == 0 && it.sent.from_hubs.is_empty());
         self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
         self.send_by_slot(&shards, &round, encoder)?;
         let work = self.work(&shards);
         let start = note();
-        let (crossing, row) = round.turn(Chore::Aggregating.run(|| self.note(shards, start)))?;
+        let (crossing, row) = round.turn(Chore::Aggregating.run(|| self.note(shards.into_inner(), start)))?;
         arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
         let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
         if rows.iter().any(|row| row.any_requests) {
@@ -233,7 +234,7 @@ impl<P: Program> Strict<P> {
                 requests::respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
             cost = cost + more;
         }
-        for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
+        for (state, arrived) in self.states.iter_mut().zip(arrivals.into_inner().into_shards()?) {
             state.inbox.unopened = Some(arrived);
         }
         Ok((rows, cost, work))
