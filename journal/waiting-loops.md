@@ -27,4 +27,4 @@ retried for ever, except an outage whose reason is shown. A command that waits s
 | `checkup` | Its trials | The watchdog's allowance for each step, and the checkup's time limit |
 | `load`, `post`, `strings`, `replicas` | Rounds of the mesh | The attempt's end; a silent peer is reported after *T* |
 
-A call that a dead mount never answers keeps its thread, even if the folder is mounted anew. If that strikes all members at once, the job waits and says so until they are started again.
+A call that a dead mount never answers keeps its thread. It is [abandoned](bugs/call-to-a-dead-mount-outlives-the-remount.md) once the folder has been mounted anew.

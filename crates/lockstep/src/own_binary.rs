@@ -66,7 +66,7 @@ pub fn main<P: Program>() -> ExitCode {
     own_program::keep_exit_statuses();
     let command: Command<P> = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
-    lockstep_node::warn_of_hung_calls();
+    lockstep_node::watch_hung_calls();
     exit_code(match command {
         Command::Run(args) => run::run(args),
         Command::Submit(args) => job::submit(args),

@@ -10,7 +10,7 @@
 //! | `event_loop` | The loop between a machine and its driver |
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
-//! | `mounts`, `hung_calls` | Telling a missing mount from a new store, and naming one that does not answer |
+//! | `mounts`, `hung_calls` | Telling a missing mount from a new store, and naming and giving up one that does not answer |
 //! | `inspector` | The child process that looks at a job's input for a coordinator |
 //! | `own_program` | Starting children that run the same code as their parent |
 
@@ -34,7 +34,7 @@ pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
 pub use host::machine_memory_bytes;
 pub use http::read_token;
-pub use hung_calls::warn_of_hung_calls;
+pub use hung_calls::watch_hung_calls;
 pub use inspector::inspect;
 pub use lockstep_control::describe;
 pub use notice::expect_notice;

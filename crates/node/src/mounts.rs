@@ -21,8 +21,10 @@ pub(crate) struct Mounts {
 impl Mounts {
     pub fn of_this_machine() -> Mounts {
         let read = |path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
-        let folder = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
-        let state = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")));
+        // A service may have no `HOME`, and its user's home is then looked up.
+        let at_home = || Some(env::home_dir()?.join(".local/state")).filter(|path| path.is_absolute());
+        let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+        let state = state.or_else(at_home);
         Mounts {
             present: mount_points(&read("/proc/self/mounts")),
             expected: mount_points(&read("/etc/fstab")),
@@ -32,11 +34,12 @@ impl Mounts {
 
     /// Gives an outage if the store has no log, and lies where something should be mounted and is not.
     pub fn check(&self, store: &Store) -> Result<()> {
-        if !store.is_local() || self.present.is_empty() {
+        // A store that has a log must not wait for a home that hangs.
+        let is_new = || matches!(store.head(&log::path(0)), Err(Error::NotFound(_)));
+        if !store.is_local() || self.present.is_empty() || !is_new() {
             return Ok(());
         }
         let (url, real) = (store.url(), PathBuf::from(real_url(store.url())?));
-        let _call = calls::begin_if_folder(&url.into());
         let is_missing = |point: &Path| !self.present.iter().any(|it| it == point);
         let by_note = self.note_of(url).and_then(|note| {
             let (point, _) = read_note(&note).filter(|(point, _)| is_missing(point))?;
@@ -45,17 +48,18 @@ impl Mounts {
         // A container may have another machine's table, so only a mount point that is still bare counts.
         let is_bare = |point: &Path| fs::read_dir(point).is_ok_and(|mut names| names.next().is_none());
         let by_table = || {
+            let _call = calls::begin_if_folder(&url.into());
             let point =
                 self.expected.iter().find(|it| real.starts_with(it) && is_missing(it) && is_bare(it))?;
             Some((point.clone(), "take it out of /etc/fstab".to_owned()))
         };
-        match (by_note.or_else(by_table), store.head(&log::path(0))) {
-            (Some((point, remedy)), Err(Error::NotFound(_))) => Err(Error::Unavailable(format!(
+        match by_note.or_else(by_table) {
+            Some((point, remedy)) => Err(Error::Unavailable(format!(
                 "{url} belongs on a file system at {}, and nothing is mounted there; mount it, or to begin a new store \
                  without it, {remedy}",
                 point.display()
             ))),
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 
@@ -86,6 +90,7 @@ impl Mounts {
 }
 
 fn read_note(note: &Path) -> Option<(PathBuf, String)> {
+    let _call = calls::begin_if_folder(&note.to_string_lossy().into());
     let content = fs::read_to_string(note).ok()?;
     content.split_once('\n').map(|(point, url)| (point.into(), url.to_owned()))
 }
@@ -96,14 +101,17 @@ fn mount_points(table: &str) -> Vec<PathBuf> {
         [device, point, _, options, ..]
             if !device.starts_with('#') && !options.split(',').any(|it| it == "noauto") =>
         {
-            let escapes = [(r"\040", " "), (r"\011", "\t"), (r"\012", "\n"), (r"\134", r"\")];
-            let point =
-                escapes.iter().fold(point.to_owned(), |point, (code, sign)| point.replace(code, sign));
-            Some(PathBuf::from(point)).filter(|point| point.is_absolute())
+            Some(unescape(point)).filter(|point| point.is_absolute())
         }
         _ => None,
     };
     table.lines().filter_map(point).collect()
+}
+
+/// Reads a path as tables of mounts write it.
+pub(crate) fn unescape(point: &str) -> PathBuf {
+    let escapes = [(r"\040", " "), (r"\011", "\t"), (r"\012", "\n"), (r"\134", r"\")];
+    escapes.iter().fold(point.to_owned(), |point, (code, sign)| point.replace(code, sign)).into()
 }
 
 #[cfg(test)]
@@ -147,6 +155,20 @@ mod tests {
         fs::remove_dir_all(store.url()).unwrap();
         mounted.note(&other).unwrap();
         assert!(!note.exists());
+    }
+
+    /// A pipe that nobody writes to stands in for a note in a home that hangs.
+    #[test]
+    fn a_store_that_has_a_log_does_not_wait_for_its_note() {
+        let site = tempfile::tempdir().unwrap();
+        let store = Store::open(site.path().join("store").to_str().unwrap()).unwrap();
+        store.put(&log::path(0), "first".into()).unwrap();
+        let mounts = Mounts { present: table(&[]), expected: Vec::new(), notes: Some(site.path().into()) };
+        let note = mounts.note_of(store.url()).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(note).status().unwrap().success());
+        let (sender, outcome) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(mounts.check(&store)));
+        outcome.recv_timeout(std::time::Duration::from_secs(60)).unwrap().unwrap();
     }
 
     #[test]

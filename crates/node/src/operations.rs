@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_security::Secret;
-use lockstep_store::{Error, Store, cluster, outputs};
+use lockstep_store::{Error, Store, calls, cluster, outputs};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
@@ -57,7 +57,12 @@ impl Operations {
 
     pub fn start(&self, operation: Operation, answer: impl Fn(Outcome) + Clone + Send + 'static) {
         let (operations, deliver) = (self.clone(), answer.clone());
-        let perform = move || deliver(answering_panics(|| operations.perform(operation)));
+        let perform = move || {
+            // As after a request to a bucket that has timed out, a write may yet happen. Its answer is then ignored.
+            let give_up = deliver.clone();
+            calls::if_abandoned(move |why| give_up(Err(Error::Unavailable(why))));
+            deliver(answering_panics(|| operations.perform(operation)));
+        };
         if let Err(error) = thread::Builder::new().name("operation".to_owned()).spawn(perform) {
             answer(Err(Error::Unavailable(format!("cannot start a thread: {error}"))));
         }

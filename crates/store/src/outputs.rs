@@ -6,7 +6,7 @@ use std::iter::successors;
 use std::path::Path;
 
 use crate::folder::output;
-use crate::{Bytes, Error, Result, Store, real_url, split_url};
+use crate::{Bytes, Error, Result, Store, calls, real_url, split_url};
 
 /// The empty file that is published last.
 pub const SUCCESS: &str = "_SUCCESS";
@@ -45,22 +45,26 @@ pub fn open(url: &str) -> Result<Store> {
 /// Refuses an output on a disk that is a file, a link or a mount point, holds a directory, cannot be written, or
 /// that a stranger has prepared.
 pub fn check_folder(output: &Store) -> Result<()> {
+    let _call = calls::begin_if_folder(&output.url().into());
     if output.is_local() { output::check(Path::new(output.url())) } else { Ok(()) }
 }
 
 /// Gives what [`is_out_of_sight`] needs to know of a folder.
 pub fn identify(folder: &Store) -> Result<String> {
+    let _call = calls::begin_if_folder(&folder.url().into());
     if folder.is_local() { output::identify(Path::new(folder.url())) } else { Ok(String::new()) }
 }
 
 /// Whether the folder that had this identity may be elsewhere, as it is when its mount has vanished. If not, whatever
 /// is missing at its path has been deleted. Nothing takes a bucket's place.
 pub fn is_out_of_sight(folder: &Store, identity: &str) -> Result<bool> {
+    let _call = calls::begin_if_folder(&folder.url().into());
     Ok(folder.is_local() && output::is_out_of_sight(Path::new(folder.url()), identity)?)
 }
 
 /// Makes a job's staging folder beside its claim, unless it is there. On a disk it is no more open than the output.
 pub fn make_staging(staging: &Store, output_url: &str) -> Result<()> {
+    let _call = calls::begin_if_folder(&staging.url().into());
     if staging.is_local() {
         return output::make_staging(Path::new(staging.url()), Path::new(output_url));
     }

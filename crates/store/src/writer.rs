@@ -81,7 +81,7 @@ mod tests {
 
     impl Drop for Witness {
         fn drop(&mut self) {
-            self.0.send(calls::FOLDER_CALLS.places()).unwrap();
+            self.0.send(calls::FOLDER_CALLS.places().into_values().collect()).unwrap();
         }
     }
 

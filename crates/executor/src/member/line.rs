@@ -299,6 +299,8 @@ impl Line {
             progress.unanswered = folders.look(Instant::now()).map(|url| format!("{url} does not answer"));
             let unfit = |folder| Trouble::Unfit(format!("its scratch folder {folder} does not answer"));
             let last_words = last_words.or(scratch.look(Instant::now()).map(unfit));
+            // Breakdowns would count against the job, once for each machine that is mended.
+            let last_words = last_words.or_else(|| FOLDER_CALLS.loss().map(Trouble::Unfit));
             progress.trouble = last_words.clone().or(progress.trouble);
             [progress.own.memory_bytes, progress.own.peak_memory_bytes] = memory::resident_and_peak_bytes();
             let _writing = self.writing.lock();

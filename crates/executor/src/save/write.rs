@@ -10,7 +10,7 @@ use lockstep_engine::{Error, Result};
 use lockstep_graph::Partition;
 use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleWriter;
-use lockstep_store::{Pace, Store};
+use lockstep_store::{Pace, Store, calls};
 
 use super::{GROUPING_KEY, HEADER_KEY};
 use crate::load::Survey;
@@ -28,6 +28,13 @@ struct Uploads {
 pub fn start_uploads(assignment: Arc<Assignment>, store: Store, survey: Arc<Survey>) -> Result<()> {
     let uploads = Uploads { assignment, store, survey };
     let spawned = thread::Builder::new().name("save".into()).spawn(move || {
+        // The next attempt has another thread, and resumes from the copies on the peers.
+        let assignment = Arc::downgrade(&uploads.assignment);
+        calls::if_abandoned(move |why| {
+            if let Some(assignment) = assignment.upgrade() {
+                assignment.tell(Event::GaveUp(Trouble::Unfit(why)));
+            }
+        });
         if let Err(Error::Trouble(trouble)) = uploads.run() {
             uploads.assignment.tell(Event::GaveUp(trouble));
         }

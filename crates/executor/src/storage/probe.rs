@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 
 use lockstep_protocol::JobSetup;
-use lockstep_store::{Error, Store};
+use lockstep_store::{Error, Store, calls};
 
 use crate::member::Line;
 
@@ -28,7 +28,9 @@ pub fn start(line: Arc<Line>, store: Store, job: &JobSetup) -> io::Result<()> {
             if should_probe && Arc::strong_count(&absent) <= MOST_PROBES_AT_ONCE {
                 let (line, store, absent) = (line.clone(), store.clone(), absent.clone());
                 let _goes_unanswered = thread::Builder::new().spawn(move || {
-                    if let Ok(_) | Err(Error::NotFound(_)) = store.get(&absent) {
+                    let path = absent.to_string();
+                    calls::if_abandoned(move |_| drop(absent));
+                    if let Ok(_) | Err(Error::NotFound(_)) = store.get(&path) {
                         line.state.lock().member.handle_store_answer();
                     }
                 });

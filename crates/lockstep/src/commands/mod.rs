@@ -28,7 +28,7 @@ pub fn command() -> ExitCode {
     let command = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
     driven::watch(&command);
-    lockstep_node::warn_of_hung_calls();
+    lockstep_node::watch_hung_calls();
     let outcome = match command {
         Command::Demo => demo::demo(),
         Command::Run(args) => run::run(args),

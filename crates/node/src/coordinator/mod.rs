@@ -65,7 +65,9 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     })?;
     let secret = set_up_store(&store)?;
     if !options.ephemeral {
-        Mounts::of_this_machine().note(&store);
+        // The home may lie on a mount that hangs.
+        let store = store.clone();
+        let _goes_without = event_loop::spawn("note", move || _ = Mounts::of_this_machine().note(&store));
     }
     let operations = Operations::at_home_in(&cluster::in_use(&store));
     await_store(|| store.check_atomic_create())?;

@@ -142,3 +142,24 @@ fn a_link_in_place_of_the_folder_of_claims_is_refused() {
         "is a link"
     );
 }
+
+#[test]
+fn each_look_at_an_outputs_folder_counts_as_a_call() {
+    let looks: [fn(&Store) -> bool; 4] = [
+        |folder| outputs::check_folder(folder).is_ok(),
+        |folder| outputs::identify(folder).is_ok(),
+        |folder| outputs::is_out_of_sight(folder, "").is_ok(),
+        |folder| outputs::make_staging(folder, folder.url()).is_ok(),
+    ];
+    for (nth, look) in looks.into_iter().enumerate() {
+        let (_site, store) = folder();
+        let (url, began) = (store.url().to_owned(), std::time::Instant::now());
+        let is_under_way =
+            move || lockstep_store::calls::FOLDER_CALLS.places().values().any(|it| **it == url);
+        let watcher = thread::spawn(move || while !is_under_way() {});
+        while !watcher.is_finished() {
+            look(&store);
+            assert!(began.elapsed().as_secs() < 60, "look {nth} is not timed");
+        }
+    }
+}
