@@ -34,6 +34,11 @@ impl Error {
         matches!(self, Error::Refused(why) if why.contains(TOO_LARGE))
     }
 
+    /// Whether a write was refused for the way in which this machine has a disk mounted.
+    pub fn is_read_only(&self) -> bool {
+        matches!(self, Error::Refused(why) if why.contains("Read-only file system"))
+    }
+
     pub(crate) fn too_large(message: &str) -> Error {
         Error::Refused(format!("{message}; {TOO_LARGE}"))
     }

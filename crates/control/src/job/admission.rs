@@ -55,7 +55,9 @@ impl Preparation {
         Preparation {
             io: io.clone(),
             since: io.now(),
-            claim: Task::start(io, |io| claim::acquire(io, output.clone(), record.key, claim)),
+            claim: Task::start(io, |io| {
+                claim::acquire(io, output.clone(), record.key, claim, config.failure_timeout)
+            }),
             listing: Task::start(io, |io| {
                 input::list(io, store, record.folder(), record.key, record.spec.clone())
             }),

@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobId, JobKey, OutputFormat};
+use lockstep_protocol::{Beacon, JobId, JobKey, OutputFormat};
 use lockstep_store::Error;
 use lockstep_store::outputs::{CLAIM_PREFIX, STAGING_PREFIX, SUCCESS, if_readable, inside_finished};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,9 @@ const CLAIMANT_PATIENCE: Duration = Duration::from_secs(75);
 
 /// An operator writes this in place of a claim whose cluster is gone, and the next job then releases it.
 const ABANDONED: &str = "abandoned";
+
+/// A standby takes its turn within this many failure timeouts.
+const STANDBY_TIMEOUTS: u32 = 12;
 
 const STAGING_RECHECK: Duration = Duration::from_secs(2);
 
@@ -146,11 +149,29 @@ pub(crate) async fn vet(io: Io, output: Output) -> Result<(), Error> {
 
 /// A loser leaves its claim in place until its failure is in the log. It may be a deposed coordinator,
 /// whose successor has won with the same claim. A winner gives the identity of the folder above the output.
-pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -> Result<String, Error> {
+pub(crate) async fn acquire(
+    io: Io,
+    output: Output,
+    key: JobKey,
+    claim: Claim,
+    failure_timeout: Duration,
+) -> Result<String, Error> {
     // The claim itself would be a change to a finished output that it lay in.
     check_not_nested(&io, &output).await?;
     output.check_folder(&io).await?;
-    io.persist(|| claim.write(&io, &output, key)).await?;
+    let turn_ends = io.now() + failure_timeout * STANDBY_TIMEOUTS;
+    io.persist(|| async {
+        match claim.write(&io, &output, key).await {
+            // The mount may be read-only on this machine alone, and an obstacle makes a standby try.
+            Err(error) if error.is_read_only() => {
+                let why = format!("on the leading coordinator's machine, {error}");
+                let may_pass = io.now() < turn_ends && has_standby(&io, &claim.store).await;
+                Err(if may_pass { Error::Unavailable(why) } else { Error::Refused(why) })
+            }
+            result => result,
+        }
+    })
+    .await?;
     check_unrivalled(&io, &output, key).await?;
     check_not_nested(&io, &output).await?;
     delete_unclaimed_staging(&io, &output, key).await?;
@@ -166,6 +187,17 @@ pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -
         }
     };
     Err(Error::Refused(format!("the output {} cannot be published: {trouble}", output.url)))
+}
+
+async fn has_standby(io: &Io, store_url: &str) -> bool {
+    let store = io.store(store_url);
+    for object in store.list(Beacon::FOLDER).await.unwrap_or_default() {
+        let beacon = store.get(&object.path).await.ok().and_then(|bytes| Beacon::decode(&bytes));
+        if beacon.is_some_and(|it| it.term.is_none() && !it.has_left) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Tries in the staging folder what the commit will need, so that no work is done for an output that cannot take it.

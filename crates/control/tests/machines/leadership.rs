@@ -2,7 +2,7 @@
 
 use lockstep_control::coordinator::Event;
 use lockstep_control::{ConnectionId, log};
-use lockstep_protocol::JobState::{Done, Paused, Running};
+use lockstep_protocol::JobState::{Done, Failed, Paused, Running};
 use lockstep_protocol::{JobSpec, Reply, Request, Term};
 
 use crate::world::*;
@@ -315,6 +315,26 @@ fn a_standby_finishes_a_job_whose_output_only_the_leader_cannot_reach() {
     world.assert_job(Paused, 1, "stale file handle");
     world.run(4 * TIMEOUT);
     world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_new_job_fails_for_a_read_only_output_only_if_no_standby_can_write_there() {
+    for (standbys, read_only_mounts, timeouts, state) in [
+        (1, vec![0], 12, Running),
+        (0, vec![0], 0, Failed),
+        (1, vec![0, 1], 25, Failed),
+        (2, vec![0, 1, 2], 35, Failed),
+    ] {
+        let mut world = World::with_workers(2);
+        for _ in 0..standbys {
+            world.add_coordinator();
+        }
+        world.run(TIMEOUT);
+        world.read_only_mounts = read_only_mounts;
+        world.submit("job", spec("out", 2));
+        world.run(timeouts * TIMEOUT + SECOND);
+        world.assert_job(state, 1, if state == Failed { "Read-only file system" } else { "" });
+    }
 }
 
 #[test]

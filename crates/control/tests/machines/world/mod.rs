@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_control::coordinator::{self, Coordinator};
-use lockstep_control::io::{Answer, Operation, OperationId};
+use lockstep_control::io::{Answer, Operation, OperationId, StoreCall};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
 use lockstep_protocol::{
@@ -54,6 +54,8 @@ pub struct World {
     pub cut_pairs: Vec<(usize, usize)>,
     /// Coordinators whose mount of `/data` is stale.
     pub stale_mounts: Vec<usize>,
+    /// Those on which it is read-only.
+    pub read_only_mounts: Vec<usize>,
     /// A worker that gets the short messages of standbys, but no directive.
     pub loses_directives: Option<usize>,
     /// Operations on paths that start with this are not answered, unless [`World::answer_late`] is called.
@@ -269,6 +271,11 @@ impl World {
                 if url.starts_with("/data") && self.stale_mounts.contains(&index) =>
             {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
+            }
+            Operation::Store { url, call: StoreCall::Put { .. }, .. }
+                if url.starts_with("/data") && self.read_only_mounts.contains(&index) =>
+            {
+                Err(lockstep_store::Error::Refused("Read-only file system".into()))
             }
             _ if self.cut_from_stores.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("cut off".into()))
