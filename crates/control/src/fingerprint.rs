@@ -81,8 +81,11 @@ pub(crate) async fn output_files(io: &Io, output: &Output) -> Result<Vec<Object>
     Ok(files)
 }
 
+pub(crate) fn of_file(file: &Object) -> u64 {
+    xxh3_64(format!("{}\0{}\0{}", file.path, file.bytes, file.version).as_bytes())
+}
+
 /// The order of the files does not matter.
 pub(crate) fn of(files: &[Object]) -> Fingerprint {
-    let hash = |file: &Object| xxh3_64(format!("{}\0{}\0{}", file.path, file.bytes, file.version).as_bytes());
-    Fingerprint { files: files.len() as u64, digest: files.iter().map(hash).fold(0, u64::wrapping_add) }
+    Fingerprint { files: files.len() as u64, digest: files.iter().map(of_file).fold(0, u64::wrapping_add) }
 }

@@ -74,10 +74,10 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     // A job yields in about one run of 4,000, too seldom to count on. The control crate tests it directly.
     // No job may lose its output after its commit here. The races for outputs have those that do.
-    // Restores have runs of their own too.
-    let usual = Seen::ALL
-        .iter()
-        .filter(|event| ![Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored].contains(event));
+    // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
+    let usual = Seen::ALL.iter().filter(|event| {
+        ![Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored, Seen::OrphanAborted].contains(event)
+    });
     let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event) && !LOST_PARTS.contains(event));
     let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
     assert!(unseen.is_empty(), "no run had {unseen:?}");
@@ -125,6 +125,7 @@ fn a_job_has_the_whole_answer_although_a_file_is_lost_after_its_commit() {
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(LOST_PARTS.iter().all(|&event| summary.coverage.count(event) > 50), "{}", summary.coverage);
+    assert!(summary.coverage.count(Seen::OrphanAborted) > 0, "{}", summary.coverage);
 }
 
 #[test]

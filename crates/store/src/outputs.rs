@@ -17,6 +17,10 @@ pub const CLAIM_PREFIX: &str = "claim-";
 /// The start of a staging folder's name. The job's key follows it.
 pub const STAGING_PREFIX: &str = "staging-";
 
+/// The start of a witness's name, which the [tag](crate::IncompleteUpload::tag) of an upload follows. A witness is an
+/// empty upload in the same folder, which shows that a job may be completing that one.
+pub const WITNESS_PREFIX: &str = ".lockstep-witness-";
+
 /// A bucket has no directories, so this empty object stands for a staging folder.
 const SENTINEL: &str = "open";
 

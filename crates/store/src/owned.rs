@@ -78,8 +78,8 @@ impl Owned {
                 ".result.lockstep/staging-%/trial-%/result/copy",
                 ".result.lockstep/staging-%/open",
                 ".result.lockstep/staging-%/#-#-#/part-*",
-                ".result.lockstep/staging-%/#-#-#/lockstep-uploads/begun-%%",
-                ".result.lockstep/staging-%/#-#-#/lockstep-uploads/part-*",
+                ".result.lockstep/staging-%/#-#-#/%/lockstep-uploads/begun-%%",
+                ".result.lockstep/staging-%/#-#-#/%/lockstep-uploads/part-*",
             ],
             Owned::Beacons => &["%"],
         }

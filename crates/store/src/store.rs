@@ -36,6 +36,8 @@ pub struct IncompleteUpload {
     pub path: String,
     /// The server gives no other upload this id.
     pub id: String,
+    /// Stands for the id in names. If [`Store::stage`] began the upload, this is in the path that it gave.
+    pub tag: String,
 }
 
 /// A folder, or a prefix in a bucket. Paths are `/`-separated and relative to it. Clones are cheap.

@@ -90,6 +90,8 @@ pub enum Answer {
         reading: Box<Reading>,
     },
     Gone(bool),
+    /// This machine may not look at the input, which says nothing of a change.
+    Denied(String),
 }
 
 /// Tells one process from all others, past and future.

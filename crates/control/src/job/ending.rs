@@ -14,18 +14,19 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use lockstep_protocol::{JobKey, JobState, abridged};
+use lockstep_protocol::{JobKey, JobState};
 use lockstep_store::Error;
 
 use super::status::Meter;
 use super::{Context, LiveAttempt, failure, input};
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
-use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Retraction, Stage};
+use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Stage};
 use crate::output::claim::Tenure;
 use crate::output::commit::{Escape, Flaw, Setback};
 use crate::output::receipt::{self, Receipt};
-use crate::output::{Output, claim, commit, retraction};
+use crate::output::retraction::{self, Cause};
+use crate::output::{Output, claim, commit};
 use crate::{Tick, fingerprint};
 
 /// How long a job that has nothing to publish waits for its output's store. Its claim then stays behind,
@@ -210,14 +211,9 @@ impl Ending {
                 return (is_in_the_way && io.has_reached(since + YIELD_PATIENCE))
                     .then_some(JobEvent::Yielded);
             };
-            let event = result.unwrap_or_else(|error| failure(error.to_string()));
-            if !matches!(event, JobEvent::Retracting(_) | JobEvent::Retracted) {
-                meter.stop();
-            }
-            return Some(event);
+            return Some(result.unwrap_or_else(|error| failure(error.to_string())));
         }
         self.publication = None;
-        meter.stop();
 
         let was_committed = record.commit.is_some();
         if was_committed && matches!(record.stage, Stage::Stopping { state: JobState::Cancelled, .. }) {
@@ -254,12 +250,12 @@ fn start_publishing(
     let (commit, stage) = (record.commit.clone().expect("the job is committed"), record.stage.clone());
     let is_last_commit = record.retractions + 1 >= MOST_COMMITS;
     Task::start(io, |io| async move {
-        let reason = match stage {
+        let cause = match stage {
             Stage::Retracting(retraction) => {
-                if retraction::carry_out(&io, &tenure, &commit, &retraction.eraser).await? {
+                if retraction::carry_out(&io, &tenure, &commit, &retraction).await? {
                     return Ok(JobEvent::Retracted);
                 }
-                retraction.reason
+                Cause::Unfinished(retraction)
             }
             _ => match commit::publish(&io, &tenure, &commit, escape).await {
                 Ok(files) => return Ok(JobEvent::Published(fingerprint::of(&files))),
@@ -267,14 +263,10 @@ fn start_publishing(
                 Err(Setback::Loss(loss)) if is_last_commit => {
                     return Err(commit::incomplete(&tenure.output, &loss));
                 }
-                Err(Setback::Loss(loss)) => {
-                    retraction::check_own(&io, &tenure, &commit, &loss).await?;
-                    abridged(format!("{loss}, so the output is written again"))
-                }
+                Err(Setback::Loss(loss)) => Cause::Loss(loss),
             },
         };
-        let eraser = retraction::stage_eraser(&io, &tenure).await?;
-        Ok(JobEvent::Retracting(Retraction { reason, eraser }))
+        retraction::plan(&io, &tenure, &commit, cause).await.map(JobEvent::Retracting)
     })
 }
 

@@ -6,6 +6,7 @@ use lockstep_store::Error;
 use crate::fingerprint;
 use crate::io::{Answer, Io, Operation};
 use crate::ledger::Fingerprint;
+use crate::output::commit::PATIENCE;
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
 
@@ -78,7 +79,17 @@ pub(super) async fn list(
 pub(super) async fn check_unchanged(io: Io, store_url: String, listing_path: String) -> Result<(), Error> {
     let store = io.store(&store_url);
     let listing = io.persist(|| store.get(&listing_path)).await?;
-    io.persist(|| io.start(Operation::CheckInput(listing.clone()))).await.map(drop)
+    let (mut retries, mut deadline) = (io.retries(), None);
+    // The right may be restored, and a standby may have it.
+    while let Answer::Denied(why) = io.persist(|| io.start(Operation::CheckInput(listing.clone()))).await? {
+        let refusal =
+            Error::Refused(format!("{why}; the coordinator must see that the input has not changed"));
+        if io.now() > *deadline.get_or_insert(io.now() + PATIENCE) {
+            return Err(refusal);
+        }
+        retries.after(&refusal).await;
+    }
+    Ok(())
 }
 
 /// Whether this coordinator finds the file or folder missing, or may not read it.

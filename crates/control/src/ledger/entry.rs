@@ -153,6 +153,9 @@ pub struct Retraction {
     pub reason: String,
     /// The folder in the staging without which nothing can be removed from the output.
     pub eraser: String,
+    /// A hash of the name and the version of each file in the output that has been found to be the commit's.
+    #[serde(default)]
+    pub files: Vec<u64>,
 }
 
 /// What a leader has measured of a job. It rides along with each decision, for the next leader.

@@ -10,6 +10,7 @@
 //! somebody deleted their records. The winner does away with those before it finds the folder empty, so that no
 //! sleeper can publish one afterwards.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_protocol::{Beacon, JobId, JobKey, OutputFormat};
@@ -18,7 +19,8 @@ use lockstep_store::outputs::{CLAIM_PREFIX, STAGING_PREFIX, SUCCESS, if_readable
 use serde::{Deserialize, Serialize};
 
 use super::commit::outlast;
-use super::{Output, keys};
+use super::retraction::each;
+use super::{Output, keys, witnesses};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Answer, Io, Operation, ProcessName};
@@ -41,7 +43,6 @@ const STANDBY_TIMEOUTS: u32 = 12;
 const STAGING_RECHECK: Duration = Duration::from_secs(2);
 
 const MOST_CLAIM_BYTES: u64 = 16 << 10;
-const MOST_ABORTS_AT_ONCE: usize = 64;
 
 /// Stored as JSON, for whoever finds one and wonders.
 #[derive(Clone, Serialize, Deserialize)]
@@ -176,6 +177,7 @@ pub(crate) async fn acquire(
     check_not_nested(&io, &output).await?;
     delete_unclaimed_staging(&io, &output, key).await?;
     abort_orphans(&io, &output, key, &claim).await?;
+    witnesses::dismiss(&io, &output).await;
     // Only now is it certain that no earlier holder is still publishing.
     output.check_empty(&io).await?;
     output.make_staging(&io, key).await?;
@@ -285,7 +287,8 @@ fn is_part(name: &str) -> bool {
         && formats.iter().any(|it| it.extension() == extension)
 }
 
-/// Aborts the uploads of parts that earlier jobs have left in the folder. Any other upload means that it is in use.
+/// Aborts the uploads of parts that a sleeper of an earlier job could complete. Any other upload that is named like a part
+/// may be an earlier job's or another program's, and stays. One of another name means that the folder is in use.
 ///
 /// The caller may sleep at any point, so it lists first, and then proves that no job needs what it has listed. An id
 /// is never used again, so the proof holds however late an abort arrives.
@@ -294,6 +297,8 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
     let mut uploads = io.persist(|| store.list_uploads(&output.name)).await.map_err(|error| {
         Error::Refused(format!("{error}; an output on S3 needs s3:ListBucketMultipartUploads"))
     })?;
+    let subjects = uploads.iter().filter_map(|upload| witnesses::subject(output, upload));
+    let witnessed = BTreeSet::from_iter(subjects.map(str::to_owned));
     // Readers skip hidden names, such as the staging of an earlier job inside this folder.
     uploads.retain(|upload| !upload.path[output.name.len()..].contains("/."));
     if uploads.is_empty() {
@@ -311,6 +316,16 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
             upload.id
         )));
     }
+    let (uploads, others): (Vec<_>, Vec<_>) = uploads.iter().partition(|it| witnessed.contains(&it.tag));
+    if let Some(upload) = others.first() {
+        let (count, url) = (others.len(), output.url_of(&upload.path));
+        tracing::warn!(
+            "leaving {count} incomplete uploads alone that may be another program's, such as {url}"
+        );
+    }
+    if uploads.is_empty() {
+        return Ok(());
+    }
     // This job has no uploads until its start is in the log. The listing makes an NFS client forget that it
     // once found that entry absent.
     io.persist(|| io.store(&claim.store).list(log::FOLDER)).await?;
@@ -319,16 +334,7 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
         return Err(Error::Refused(format!("another coordinator has started job {}", claim.job)));
     }
     tracing::info!("aborting {} uploads that an earlier job left in {}", uploads.len(), output.url);
-    for batch in uploads.chunks(MOST_ABORTS_AT_ONCE) {
-        let abort_all = || async {
-            for abort in Vec::from_iter(batch.iter().map(|upload| store.abort_upload(upload))) {
-                abort.await?;
-            }
-            Ok(())
-        };
-        io.persist(abort_all).await?;
-    }
-    Ok(())
+    io.persist(|| each(&uploads, |upload| store.abort_upload(upload))).await
 }
 
 /// Staging goes first, so that whoever gets the folder next finds no sleeper with anything to publish.
@@ -337,6 +343,7 @@ pub(crate) async fn release(io: &Io, output: &Output, key: JobKey) -> Result<(),
     io.await_puts(&output.parent_url, &output.claims()).await;
     io.await_puts(&output.staging_url(key), "").await;
     io.persist(|| store.delete_folder(&output.staging(key))).await?;
+    witnesses::dismiss(io, output).await;
     io.persist(|| store.delete(&output.claim(key))).await?;
     // An empty directory that stays behind is untidy but harmless.
     store.remove_folder_if_empty(&output.claims()).await.ok();

@@ -35,7 +35,7 @@ const LISTING_LAG: Duration = Duration::from_secs(2);
 
 /// How long a committed job outlasts errors that should be final. Rights may be restored, and S3 denies knowing an
 /// upload for as long as it is completing it, which can take minutes.
-const PATIENCE: Duration = Duration::from_secs(15 * 60);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(15 * 60);
 
 /// How long it waits for a copy that has failed, and for an upload that is gone.
 const LOSS_PATIENCE: Duration = Duration::from_secs(20);

@@ -19,6 +19,7 @@ pub(crate) mod claim;
 pub(crate) mod commit;
 pub(crate) mod receipt;
 pub(crate) mod retraction;
+mod witnesses;
 
 use std::iter::successors;
 

@@ -4,27 +4,96 @@
 //! which fences whoever is still publishing them, and then its published ones.
 //!
 //! Invariant: a file is removed from the output only [by way of](lockstep_store::Store::unpublish) an eraser that the log
-//! names, and that is deleted before the job goes on. So a sleeper removes nothing that is published later.
+//! names, and that is deleted before the job goes on. So a sleeper removes nothing that is published later. The log also
+//! names the versions that have been found to be the commit's, and no other is removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::Part;
+use lockstep_protocol::{Part, abridged};
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 
 use super::claim::Tenure;
 use super::commit::{MOST_COPIES_AT_ONCE, incomplete, intrusion, is_altered, out_of_sight, outlast};
-use super::{published_name, receipt};
+use super::{Output, published_name, receipt};
+use crate::fingerprint;
 use crate::io::{Io, Pending};
-use crate::ledger::Commit;
+use crate::ledger::{Commit, Retraction};
 
 const ERASER: &str = "eraser";
+const NOTICE: &str = "Lockstep is removing this file";
 
-/// Fails unless each file in the output came from this commit. A marker whose source is gone may have been there for long.
-pub(crate) async fn check_own(io: &Io, tenure: &Tenure, commit: &Commit, loss: &Error) -> Result<(), Error> {
+pub(crate) enum Cause {
+    Loss(Error),
+    /// This try has not left the output empty.
+    Unfinished(Retraction),
+}
+
+/// Gives the retraction to log, with a new eraser. Fails unless each file in the output came from this commit.
+pub(crate) async fn plan(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    cause: Cause,
+) -> Result<Retraction, Error> {
+    let output = &tenure.output;
+    let files = outlast(io, output, || output.visible_files(io)).await?;
+    let reason = match cause {
+        Cause::Loss(loss) => {
+            check_own(io, tenure, commit, &files, Some(&loss)).await?;
+            abridged(format!("{loss}, so the output is written again"))
+        }
+        Cause::Unfinished(earlier) => {
+            let mut unknown = Vec::new();
+            for file in &files {
+                if !outlast(io, output, || is_left_by(io, output, commit, &earlier, file)).await? {
+                    unknown.push(file.clone());
+                }
+            }
+            check_own(io, tenure, commit, &unknown, None).await?;
+            earlier.reason
+        }
+    };
+    let files = files.iter().map(fingerprint::of_file).collect();
+    Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files })
+}
+
+/// Whether an earlier try has found the file to be the commit's, has put its eraser there, or was too late to fence it.
+async fn is_left_by(
+    io: &Io,
+    output: &Output,
+    commit: &Commit,
+    earlier: &Retraction,
+    file: &Object,
+) -> Result<bool, Error> {
+    let look = async {
+        if earlier.files.contains(&fingerprint::of_file(file)) {
+            Ok(true)
+        } else if file.path == SUCCESS && file.bytes == 0 {
+            Ok(receipt::read(io, output).await?.is_some_and(|(name, _)| name == commit.marker))
+        } else {
+            let path = format!("{}/{}", output.name, file.path);
+            let is_short = (1..4 * NOTICE.len() as u64).contains(&file.bytes);
+            let store = io.store(&output.parent_url);
+            Ok(is_short && store.peek(&path, NOTICE.len() as u64).await?.starts_with(NOTICE.as_bytes()))
+        }
+    };
+    match look.await {
+        Err(Error::NotFound(_)) => Ok(true),
+        outcome => outcome,
+    }
+}
+
+/// Fails unless each of these files came from this commit. A marker whose source is gone may have been there for long.
+async fn check_own(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    files: &[Object],
+    loss: Option<&Error>,
+) -> Result<(), Error> {
     let (output, parts) = (&tenure.output, by_name(commit));
     let (store, staging) = (io.store(&output.parent_url), output.staging(tenure.key));
-    let files = outlast(io, output, || output.visible_files(io)).await?;
     for files in files.chunks(MOST_COPIES_AT_ONCE) {
         let mut checks = Vec::new();
         for file in files {
@@ -55,11 +124,8 @@ pub(crate) async fn check_own(io: &Io, tenure: &Tenure, commit: &Commit, loss: &
                 }
             };
             if !outlast(io, output, is_own).await? {
-                return Err(if part.is_some() {
-                    intrusion(output, &file.path)
-                } else {
-                    incomplete(output, loss)
-                });
+                let loss = loss.filter(|_| part.is_none());
+                return Err(loss.map_or_else(|| intrusion(output, &file.path), |it| incomplete(output, it)));
             }
         }
     }
@@ -67,11 +133,11 @@ pub(crate) async fn check_own(io: &Io, tenure: &Tenure, commit: &Commit, loss: &
 }
 
 /// Gives the folder of a new eraser. Like a marker, it has a name of its own in each try.
-pub(crate) async fn stage_eraser(io: &Io, tenure: &Tenure) -> Result<String, Error> {
+async fn stage_eraser(io: &Io, tenure: &Tenure) -> Result<String, Error> {
     let staging = io.store(&tenure.output.staging_url(tenure.key));
     in_staging(io, tenure, || async {
         let folder = format!("{ERASER}-{:016x}", io.nonce());
-        let content = format!("Lockstep is removing this file, by way of {folder}.\n");
+        let content = format!("{NOTICE}, by way of {folder}.\n");
         staging.put(&format!("{folder}/{ERASER}"), content).await?;
         Ok(Ok(folder))
     })
@@ -83,53 +149,48 @@ pub(crate) async fn carry_out(
     io: &Io,
     tenure: &Tenure,
     commit: &Commit,
-    folder: &str,
+    retraction: &Retraction,
 ) -> Result<bool, Error> {
     let (output, staging) = (&tenure.output, io.store(&tenure.output.staging_url(tenure.key)));
     in_staging(io, tenure, || async {
         staging.delete(&commit.marker).await?;
         let sources = commit.parts.iter().filter_map(|part| Some(part.path.split_once('/')?.0));
         each(BTreeSet::from_iter(sources), |source| staging.delete_folder(source)).await?;
-        match erase(io, tenure, commit, folder).await {
+        match erase(io, tenure, commit, retraction).await {
             // An earlier leader has come further, or somebody has deleted the eraser.
-            Ok(None) | Err(Error::NotFound(_)) => {}
-            Ok(Some(foreign)) => return Ok(Err(intrusion(output, &foreign))),
+            Ok(()) | Err(Error::NotFound(_)) => {}
             Err(error @ Error::Corrupt(_)) => return Ok(Err(incomplete(output, &error))),
             Err(error) => return Err(error),
         }
-        staging.delete_folder(folder).await?;
+        staging.delete_folder(&retraction.eraser).await?;
         Ok(Ok(output.visible_files(io).await?.is_empty()))
     })
     .await
 }
 
-/// Removes the commit's files from the output, unless it finds another's. It then gives that path.
-async fn erase(io: &Io, tenure: &Tenure, commit: &Commit, folder: &str) -> Result<Option<String>, Error> {
-    let (output, parts) = (&tenure.output, by_name(commit));
-    let (store, eraser) =
-        (io.store(&output.parent_url), format!("{}/{folder}/{ERASER}", output.staging(tenure.key)));
+/// Removes the files from the output, unless one of them has not been found to be the commit's.
+async fn erase(io: &Io, tenure: &Tenure, commit: &Commit, retraction: &Retraction) -> Result<(), Error> {
+    let (output, store) = (&tenure.output, io.store(&tenure.output.parent_url));
+    let eraser = format!("{}/{}/{ERASER}", output.staging(tenure.key), retraction.eraser);
     let within_output = |name: &str| format!("{}/{name}", output.name);
-    // Their records may be what was lost. While the eraser exists, no later attempt has begun any.
+    // Their records may be what was lost.
     let mut uploads = store.list_uploads(&output.name).await?;
-    uploads.retain(|upload| parts.contains_key(&upload.path[output.name.len() + 1..]));
-    store.head(&eraser).await?;
+    let parts = by_name(commit);
+    uploads.retain(|it| parts.get(published_name(&it.path)).is_some_and(|part| part.path.contains(&it.tag)));
     each(&uploads, |upload| store.abort_upload(upload)).await?;
 
-    let files = output.visible_files(io).await?;
+    let (files, own) = (output.visible_files(io).await?, BTreeSet::from_iter(&retraction.files));
+    if !files.iter().all(|file| own.contains(&fingerprint::of_file(file))) {
+        return Ok(());
+    }
     let (marker, names): (Vec<_>, Vec<_>) =
         files.iter().map(|it| it.path.as_str()).partition(|it| *it == SUCCESS);
-    if let Some(name) = names.iter().find(|name| !parts.contains_key(*name)) {
-        return Ok(Some(within_output(name)));
-    }
-    if !marker.is_empty() && receipt::read(io, output).await?.is_some_and(|(name, _)| name != commit.marker) {
-        return Ok(Some(within_output(SUCCESS)));
-    }
     // The first part keeps other jobs from publishing, so it goes last.
     let (first, others) = names.split_at(names.len().min(1));
     for names in [&marker[..], others, first] {
         each(names, |name| store.unpublish(&eraser, &within_output(name))).await?;
     }
-    Ok(None)
+    Ok(())
 }
 
 /// Tries a step until it has an outcome. The job's claim and staging folder may be among what was lost, so before each
@@ -165,7 +226,10 @@ fn by_name(commit: &Commit) -> BTreeMap<&str, &Part> {
 }
 
 /// Runs many operations, some at once, until one fails.
-async fn each<T>(items: impl IntoIterator<Item = T>, start: impl Fn(T) -> Pending) -> Result<(), Error> {
+pub(super) async fn each<T>(
+    items: impl IntoIterator<Item = T>,
+    start: impl Fn(T) -> Pending,
+) -> Result<(), Error> {
     let mut waiting = items.into_iter().map(|item| (start(item), ()));
     let mut in_flight = Vec::from_iter(waiting.by_ref().take(MOST_COPIES_AT_ONCE));
     while let Some((outcome, ())) = Pending::first_of(&mut in_flight).await {

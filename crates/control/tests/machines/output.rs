@@ -4,6 +4,7 @@ use lockstep_control::io::{Answer, Operation, Outcome, ProcessName, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Running};
 use lockstep_protocol::{Phase, Reply, Request};
 use lockstep_store::Error;
+use lockstep_store::outputs::WITNESS_PREFIX;
 
 use crate::world::*;
 
@@ -186,6 +187,13 @@ fn upload_part(world: &mut World, worker: usize) -> String {
     staged
 }
 
+/// Adds an upload that a sleeper of an earlier job is about to complete.
+fn add_orphan(world: &mut World, id: &str, target: &str) {
+    let folder = target.split_once('/').unwrap().0;
+    world.storage.uploads.insert(id.into(), format!("/data/{target}"));
+    world.storage.uploads.insert(format!("witness of {id}"), format!("/data/{folder}/{WITNESS_PREFIX}{id}"));
+}
+
 #[test]
 fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_later_job() {
     // A job that asks for three workers never starts, so only the later job's claim can stop its sleeper.
@@ -193,7 +201,7 @@ fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_la
         for operations in 0.. {
             let mut world = World::with_workers(2);
             world.add_coordinator();
-            world.storage.uploads.insert("orphan".into(), "/data/out/part-00007.tsv".into());
+            add_orphan(&mut world, "orphan", "out/part-00007.tsv");
             world.freeze_after = Some(operations);
             world.send(0, Request::Submit(id("job"), spec("out", workers).into(), SUBMISSION));
             world.run(MOMENT);
@@ -223,10 +231,11 @@ fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_la
 fn a_job_aborts_only_the_uploads_of_parts_in_its_own_folder_and_fails_if_it_may_not_list_them() {
     let mut world = World::with_workers(2);
     for target in ["out/part-00001.csv", "out2/part-00001.tsv"] {
-        world.storage.uploads.insert(target.into(), format!("/data/{target}"));
+        add_orphan(&mut world, target, target);
     }
     world.submit("job", spec("out", 1));
-    assert_eq!(Vec::from_iter(world.storage.uploads.keys()), ["out2/part-00001.tsv"]);
+    let left = Vec::from_iter(world.storage.uploads.keys());
+    assert_eq!(left, ["out2/part-00001.tsv", "witness of out2/part-00001.tsv"]);
 
     world.storage.refuses_to_list_uploads = true;
     world.submit("blind", spec("out2", 1));
@@ -415,15 +424,41 @@ fn an_output_in_which_another_program_is_uploading_is_refused_and_nothing_is_abo
 }
 
 #[test]
-#[should_panic(expected = "known bug: another program's upload is aborted because of its name")]
 fn another_programs_upload_is_not_aborted_although_it_is_named_exactly_like_a_part() {
-    let mut world = World::with_workers(1);
+    let mut world = World::with_workers(2);
     world.storage.uploads.insert("theirs".into(), "/data/out/part-00001.tsv".into());
-    world.submit("job", spec("out", 1));
-    assert!(
-        world.storage.uploads.contains_key("theirs"),
-        "known bug: another program's upload is aborted because of its name"
-    );
+    world.submit("job", spec("out", 2));
+    assert!(world.storage.uploads.contains_key("theirs"));
+    // Nor by a retraction, which aborts the job's own upload of that name although its record is lost.
+    world.storage.meddler =
+        Some(|url, call| is_copy_to(url, call, "/out/").then(|| Err(Error::Unavailable("held".into()))));
+    let own = upload_part(&mut world, 1);
+    world.finish();
+    world.storage.objects.remove(&own);
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    assert_written_again(&mut world);
+    assert_eq!(Vec::from_iter(world.storage.uploads.keys()), ["theirs"]);
+}
+
+#[test]
+fn a_job_ends_by_aborting_the_witnesses_that_a_dead_leader_has_left() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.uploads.insert("witness".into(), format!("/data/out/{WITNESS_PREFIX}completed"));
+    world.finish();
+    world.assert_job(Done, 1, "");
+    assert!(world.storage.uploads.is_empty());
+}
+
+#[test]
+fn a_job_whose_input_no_coordinator_may_look_at_any_more_waits_and_fails_in_the_end() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.denies_input = true;
+    world.finish();
+    world.run(60 * SECOND);
+    world.assert_job(Paused, 1, "denied");
+    world.run(LONG_TIME);
+    world.assert_job(Failed, 1, "denied");
 }
 
 #[test]
@@ -682,6 +717,50 @@ fn a_retraction_removes_no_file_of_another_program() {
 }
 
 #[test]
+fn a_retraction_that_is_held_up_removes_no_file_that_has_come_since_it_began() {
+    for names in
+        [&["part-00000.tsv"][..], &["part-00001.tsv"], &["part-00000.tsv", "part-00001.tsv", "_SUCCESS"]]
+    {
+        let mut world = half_published();
+        world.storage.objects.remove(&staged(&world, "part-00001"));
+        world.storage.meddler = Some(|_, call| {
+            matches!(call, StoreCall::Unpublish { .. }).then(|| Err(Error::Unavailable("held".into())))
+        });
+        world.run(3 * SECOND);
+        world.assert_job(Paused, 1, "held");
+        // Somebody puts yesterday's result in its place.
+        world.storage.delete_under("/data/out");
+        world.storage.objects.extend(names.iter().map(|name| (format!("/data/out/{name}"), "own".into())));
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        assert_eq!(world.storage.under("/data/out").len(), names.len(), "{names:?}");
+        world.assert_job(Failed, 1, "was written by another job or program");
+    }
+}
+
+#[test]
+fn a_retraction_removes_what_a_sleeper_has_published_since_it_began() {
+    for (source, name) in [("part-00001", "part-00001.tsv"), ("success-", "_SUCCESS")] {
+        let mut world = half_published();
+        let path = staged(&world, source)[6..].to_owned();
+        let second = staged(&world, "part-00001");
+        let content = world.storage.objects.remove(&second).unwrap();
+        world.storage.meddler = Some(|_, call| {
+            (*call == StoreCall::Delete).then(|| Err(Error::Unavailable("the deletion is held".into())))
+        });
+        world.run(3 * SECOND);
+        world.assert_job(Paused, 1, "the deletion is held");
+        world.storage.objects.insert(second, content);
+        let call = StoreCall::Publish { to: format!("out/{name}") };
+        world.storage.perform(Operation::Store { url: "/data".into(), path, call }).unwrap();
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        world.storage.published.clear();
+        assert_written_again(&mut world);
+    }
+}
+
+#[test]
 fn a_job_whose_storage_loses_a_part_of_every_output_fails_in_the_end() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.meddler = Some(|url, call| {
@@ -822,6 +901,21 @@ fn a_committed_job_whose_output_refuses_it_can_be_cancelled_and_otherwise_fails_
         }
         assert_eq!(world.storage.under("/data"), [""; 0]);
     }
+}
+
+#[test]
+fn a_jobs_age_includes_the_time_for_which_its_cleaning_up_is_held() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler = Some(|url, call| {
+        (*call == StoreCall::DeleteFolder && url.starts_with("/data"))
+            .then(|| Err(Error::Unavailable("held".into())))
+    });
+    world.finish();
+    world.run(20 * SECOND);
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    world.assert_job(Done, 1, "");
+    assert!(world.status().seconds.total > 20.0, "{:?}", world.status().seconds);
 }
 
 #[test]

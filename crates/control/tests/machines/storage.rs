@@ -25,6 +25,7 @@ pub struct Storage {
     /// Objects that a get does not find until their folder is listed, as when an NFS client has cached a miss.
     pub cached_misses: BTreeSet<String>,
     pub input_has_changed: bool,
+    pub denies_input: bool,
     pub dead_pids: Vec<u32>,
     /// The targets of all copies into outputs that took effect, in order.
     pub published: Vec<String>,
@@ -80,6 +81,7 @@ impl Storage {
                 reading: Box::default(),
             }),
             Operation::FindInput(_) => Ok(Answer::Objects(Vec::new())),
+            Operation::CheckInput(_) if self.denies_input => Ok(Answer::Denied("denied".into())),
             Operation::CheckInput(_) if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))
             }
@@ -161,7 +163,9 @@ impl Storage {
             StoreCall::ListUploads => {
                 let uploads = self.uploads.iter().filter_map(|(staged, target)| {
                     let name = target.strip_prefix(&format!("{url}/"))?;
-                    Some(IncompleteUpload { path: format!("{path}/{name}"), id: staged.clone() })
+                    let within_staging = staged.split_once("/staging-").and_then(|it| it.1.split_once('/'));
+                    let tag = within_staging.map_or(staged.as_str(), |it| it.1).to_owned();
+                    Some(IncompleteUpload { path: format!("{path}/{name}"), id: staged.clone(), tag })
                 });
                 return Ok(Answer::Uploads(uploads.collect()));
             }

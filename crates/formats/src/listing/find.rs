@@ -96,9 +96,7 @@ impl FileSet {
         let store = open(&self.root)?;
         let look = |file: &Object| match store.head(&file.path) {
             Err(lockstep_store::Error::NotFound(_)) => None,
-            // That says nothing of a change, and another coordinator may have the right.
-            Err(lockstep_store::Error::Refused(why)) => Some(Err(Error::Unavailable(why))),
-            found => Some(found.map_err(|error| Error::from_store(&self.url_of(file), error))),
+            found => Some(found.map_err(|error| Error::from_read(&self.url_of(file), error))),
         };
         self.files.iter().filter_map(look).collect()
     }

@@ -62,6 +62,7 @@ enum Finding {
     },
     Found(Vec<Object>),
     Unchanged,
+    Denied(String),
     Bad(String),
     Unavailable(String),
 }
@@ -89,7 +90,8 @@ pub(crate) fn ask(question: Question) -> Outcome {
         }
         (Ok(Finding::Found(files)), _) => Ok(Answer::Objects(files)),
         (Ok(Finding::Unchanged), _) => Ok(Answer::Done),
-        (Ok(Finding::Bad(why)), _) => Err(Error::Refused(why)),
+        (Ok(Finding::Denied(why)), Question::Check(_)) => Ok(Answer::Denied(why)),
+        (Ok(Finding::Bad(why) | Finding::Denied(why)), _) => Err(Error::Refused(why)),
         (Ok(Finding::Unavailable(why)), _) => Err(Error::Unavailable(why)),
         (Err(Fault::Lasting(deed)), Question::List(input)) => Err(Error::Refused(format!(
             "the process that lists the input {} and reads its first rows {deed}; a file there is damaged or was \
@@ -124,9 +126,10 @@ pub fn inspect() -> io::Result<()> {
         outcome = answer(&question);
     }
     tell(Report::Done(outcome.unwrap_or_else(|error| match error {
-        lockstep_formats::Error::BadInput(why)
-        | lockstep_formats::Error::Inaccessible { why, .. }
-        | lockstep_formats::Error::NoRoom { why, .. } => Finding::Bad(abridged(why)),
+        lockstep_formats::Error::Inaccessible { why, .. } => Finding::Denied(abridged(why)),
+        lockstep_formats::Error::BadInput(why) | lockstep_formats::Error::NoRoom { why, .. } => {
+            Finding::Bad(abridged(why))
+        }
         lockstep_formats::Error::Unavailable(why) => Finding::Unavailable(abridged(why)),
     })))
 }

@@ -80,18 +80,28 @@ impl Saboteur {
     }
 
     /// The links of several outcasts may happen to meet at one machine. Three or more of them, at several of its workers,
-    /// cannot be told from a fault of that machine. Each link is an outcast and a peer.
+    /// cannot be told from a fault of that machine. Nor can two that are at all of its members, which costs the job that
+    /// machine's spares. Each link is an outcast and a peer.
     fn size_of_faulty_machine(&self, links: &[[usize; 2]]) -> usize {
         let machines = &self.world().scenario.clusters[0].worker_machines;
-        let seems_faulty = |&&machine: &&usize| {
+        let members = self.world().checks.members();
+        let cost = |&machine: &usize| {
             let is_on_it = |worker: &&usize| machines[**worker] == machine;
             let crossing =
                 Vec::from_iter(links.iter().filter(|link| link.iter().filter(is_on_it).count() == 1));
             let ends = BTreeSet::from_iter(crossing.iter().copied().flatten().filter(is_on_it));
-            crossing.len() >= 3 && ends.len() > 1 && crossing.iter().any(|link| link[0] != crossing[0][0])
+            let others = Vec::from_iter((0..machines.len()).filter(|it| is_on_it(&it) && !ends.contains(it)));
+            if ends.len() < 2 || crossing.iter().all(|link| link[0] == crossing[0][0]) {
+                0
+            } else if crossing.len() >= 3 {
+                ends.len() + others.len()
+            } else if others.iter().any(|&other| members.contains(&self.workers()[other].name)) {
+                0
+            } else {
+                others.len()
+            }
         };
-        let size = |machine: &usize| machines.iter().filter(|it| *it == machine).count();
-        machines.iter().filter(seems_faulty).map(size).max().unwrap_or(0)
+        machines.iter().map(cost).max().unwrap_or(0)
     }
 
     /// A standby has all that the leader lacks.

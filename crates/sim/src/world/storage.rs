@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_store::outputs::WITNESS_PREFIX;
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -55,6 +56,8 @@ pub struct Storage {
     begun_uploads: RefCell<BTreeSet<String>>,
     /// The staged files whose upload, if they stand for one, has been completed or aborted.
     spent_uploads: RefCell<BTreeSet<String>>,
+    /// The staged files whose upload has a witness. A witness's id is that path after [`WITNESS_PREFIX`].
+    witnessed: RefCell<BTreeSet<String>>,
     /// By the path that each was written to.
     labels: RefCell<BTreeMap<String, String>>,
     pub ailments: RefCell<Vec<Ailment>>,
@@ -301,7 +304,8 @@ impl Request {
         let existing = || storage.get(path).ok_or_else(absence);
         let through_link = || storage.objects.borrow().get(&real_path(path)).cloned().ok_or_else(absence);
         match call {
-            StoreCall::Get | StoreCall::Peek { .. } => return existing().map(Answer::Bytes),
+            StoreCall::Get => return existing().map(Answer::Bytes),
+            StoreCall::Peek { .. } => return through_link().map(|it| Answer::Bytes(it.bytes)),
             StoreCall::Head => {
                 let bytes = existing()?.len() as u64;
                 let written_at = storage.objects.borrow()[path].written_at;
@@ -354,14 +358,24 @@ impl Request {
             }
             StoreCall::ListUploads => {
                 let (begun, spent) = (storage.begun_uploads.borrow(), storage.spent_uploads.borrow());
-                let uploads = begun.difference(&spent).filter_map(|staged| {
+                let describe = |staged: &String| {
                     let key = destination(staged).filter(|key| key.starts_with(&format!("{path}/")))?;
-                    Some(IncompleteUpload { path: key[url.len() + 1..].to_owned(), id: staged.clone() })
-                });
-                return Ok(Answer::Uploads(uploads.collect()));
+                    let tag = staged.rsplit_once("/staging-")?.1.split_once('/')?.1.to_owned();
+                    Some(IncompleteUpload { path: key[url.len() + 1..].to_owned(), id: staged.clone(), tag })
+                };
+                let witness = |IncompleteUpload { path, id, tag }| IncompleteUpload {
+                    path: format!("{}/{WITNESS_PREFIX}{tag}", path.rsplit_once('/').unwrap_or_default().0),
+                    tag: format!("{WITNESS_PREFIX}{id}"),
+                    id: format!("{WITNESS_PREFIX}{id}"),
+                };
+                let mut uploads = Vec::from_iter(begun.difference(&spent).filter_map(describe));
+                uploads.extend(storage.witnessed.borrow().iter().filter_map(describe).map(witness));
+                return Ok(Answer::Uploads(uploads));
             }
             StoreCall::AbortUpload { id } => {
-                if storage.spent_uploads.borrow_mut().insert(id.clone()) {
+                if let Some(staged) = id.strip_prefix(WITNESS_PREFIX) {
+                    storage.witnessed.borrow_mut().remove(staged);
+                } else if storage.spent_uploads.borrow_mut().insert(id.clone()) {
                     crate::checks::upload_aborted(&self.caller.world, id);
                 }
             }
@@ -403,9 +417,11 @@ impl Request {
             return Err(Error::AlreadyExists(format!("{to} already exists")));
         }
         world.see(Seen::UploadRecordRead);
+        storage.witnessed.borrow_mut().insert(path.to_owned());
         self.runner.sleep(self.delay()).await;
         if storage.spent_uploads.borrow_mut().insert(path.to_owned()) {
             self.change(to, Some(bytes), Some(path));
+            storage.witnessed.borrow_mut().remove(path);
         } else if storage.objects.borrow().get(to).is_none_or(|it| it.source.as_deref() != Some(path)) {
             world.see(Seen::UploadWasSpent);
             return Err(Error::Corrupt(format!("the upload of {path} is gone")));

@@ -256,7 +256,7 @@ impl Backend for Bucket {
         let listed = RUNTIME.block_on(upload_listing::list(s3, &remote, &key_prefix))?;
         let uploads = listed.into_iter().filter_map(|upload| {
             let path = join(folder, upload.key.strip_prefix(&key_prefix)?);
-            Some(IncompleteUpload { path, id: upload.upload_id })
+            Some(IncompleteUpload { path, tag: pending::tag(&upload.upload_id), id: upload.upload_id })
         });
         Ok(uploads.collect())
     }

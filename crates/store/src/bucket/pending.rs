@@ -5,12 +5,16 @@
 //! only a small [`Record`], in a folder named [`RECORDS`]:
 //!
 //! ```text
-//! staging/1-1/lockstep-uploads/begun-<write id>      written before any data, so that the upload can be aborted
-//! staging/1-1/lockstep-uploads/part-00007.parquet    takes its place once all the data is durable
+//! staging/1-1/<tag>/lockstep-uploads/begun-<write id>      written before any data, so that the upload can be aborted
+//! staging/1-1/<tag>/lockstep-uploads/part-00007.parquet    takes its place once all the data is durable
 //! ```
 //!
 //! Invariant: a record is deleted with its folder only after its upload has been completed or aborted. A server
 //! accepts neither kind again, so a process that read the record and then slept has nothing left to publish.
+//!
+//! Somebody may delete a record by hand, though, and a listing does not show who began an upload. So an upload is
+//! completed only beside a *witness*: an empty upload that has its tag in a hidden name, and that was begun while the
+//! record still existed. Whoever comes later aborts the uploads that have a witness, and can leave all others alone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,11 +27,13 @@ use object_store::path::Path;
 use object_store::{MultipartUpload, ObjectStoreExt, PutPayload, PutResult, UploadPart};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::manners::completing_only_if_absent;
 use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
 use super::{Bucket, RUNTIME, ignore_absence, upload_listing};
 use crate::backend::Existing;
+use crate::outputs::WITNESS_PREFIX;
 use crate::url::join;
 use crate::{Error, Result};
 
@@ -40,6 +46,9 @@ const PAUSES_BEFORE_LOSS: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(3)];
 /// After these replies, S3 requires the object to be uploaded again.
 const UNUSABLE: [&str; 2] = ["InvalidPart", "ConditionalRequestConflict"];
+
+/// The ids of the witnesses that this process has begun, by those of their uploads, so that all tries share one.
+static WITNESSES: Mutex<BTreeMap<String, String>> = Mutex::new(BTreeMap::new());
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -77,6 +86,10 @@ impl Record {
     }
 }
 
+pub(super) fn tag(upload_id: &str) -> String {
+    format!("{:016x}", xxh3_64(upload_id.as_bytes()))
+}
+
 pub(crate) fn is_record(path: &str) -> bool {
     path.rsplit('/').nth(1) == Some(RECORDS)
 }
@@ -101,12 +114,12 @@ impl PendingUpload {
         target: &Remote,
     ) -> Result<Option<(String, PendingUpload)>> {
         let Some(s3) = target.client.s3.clone() else { return Ok(None) };
-        let (id, records) = (new_write_id(), join(folder, RECORDS));
-        let path = join(&records, name);
-        let (begun, finished) = (bucket.remote(&format!("{records}/begun-{id}"))?, bucket.remote(&path)?);
-        let key = target.key.clone();
+        let (id, key) = (new_write_id(), target.key.clone());
         let upload_id =
             target.ask("write", s3.create_multipart_opts(&key, with_write_id(&id).into())).await?;
+        let records = join(folder, &format!("{}/{RECORDS}", tag(&upload_id)));
+        let path = join(&records, name);
+        let (begun, finished) = (bucket.remote(&format!("{records}/begun-{id}"))?, bucket.remote(&path)?);
         let record = Record { key: key.to_string(), upload_id, write_id: id, bytes: 0, parts: Vec::new() };
         let mut upload =
             PendingUpload { s3, key, record, parts_sent: 0, receipts: Arc::default(), begun, finished };
@@ -162,17 +175,69 @@ impl std::fmt::Debug for PendingUpload {
 
 /// Completes the upload whose record is at `source`, unless there is an object at `target`.
 pub(super) async fn publish(s3: &AmazonS3, source: &Remote, target: &Remote) -> Result<()> {
-    let mut pauses = PAUSES_BEFORE_LOSS.into_iter();
     let record = Record::read(source).await?;
     if record.key != target.key.as_ref() {
         return Err(Error::Corrupt(format!("{} was not staged to become {}", source.url, target.url)));
     }
+    let witness = Witness::of(s3, &record, target);
+    let outcome = complete(&witness, source).await;
+    if !matches!(outcome, Ok(()) | Err(Error::AlreadyExists(_))) {
+        return outcome;
+    }
+    let id = WITNESSES.lock().remove(&record.upload_id);
+    // An upload whose place is taken is of no more use.
+    if let Some(id) = id
+        && (outcome.is_ok()
+            || target.ask("abort", s3.abort_multipart(&target.key, &record.upload_id)).await.is_ok())
+    {
+        witness.dismiss(&id).await;
+    }
+    outcome
+}
+
+struct Witness<'a> {
+    s3: &'a AmazonS3,
+    record: &'a Record,
+    target: &'a Remote,
+    key: Path,
+}
+
+impl<'a> Witness<'a> {
+    fn of(s3: &'a AmazonS3, record: &'a Record, target: &'a Remote) -> Witness<'a> {
+        let (mut key, name) = (Vec::from_iter(target.key.parts()), tag(&record.upload_id));
+        key.pop();
+        key.push(format!("{WITNESS_PREFIX}{name}").into());
+        Witness { s3, record, target, key: Path::from_iter(key) }
+    }
+
+    /// It stays after a try that has failed, since that completion may still reach the server.
+    async fn summon(&self, source: &Remote) -> Result<()> {
+        if WITNESSES.lock().contains_key(&self.record.upload_id) {
+            return Ok(());
+        }
+        let id = self.target.ask("publish", self.s3.create_multipart(&self.key)).await?;
+        if let Err(error) = source.head().await {
+            self.dismiss(&id).await;
+            return Err(error);
+        }
+        WITNESSES.lock().insert(self.record.upload_id.clone(), id);
+        Ok(())
+    }
+
+    async fn dismiss(&self, id: &String) {
+        let _the_jobs_end_tries_again =
+            self.target.ask("abort", self.s3.abort_multipart(&self.key, id)).await;
+    }
+}
+
+async fn complete(witness: &Witness<'_>, source: &Remote) -> Result<()> {
+    let (Witness { s3, record, target, .. }, mut pauses) = (witness, PAUSES_BEFORE_LOSS.into_iter());
     loop {
         // Looking first guards the target on a server that ignores the condition.
         match record.is_published(target).await? {
             Some(true) => return Ok(()),
             Some(false) => return Err(Error::already_exists(&target.url)),
-            None => {}
+            None => witness.summon(source).await?,
         }
         let parts = record.parts.iter().map(|receipt| PartId { content_id: receipt.clone() }).collect();
         let complete =

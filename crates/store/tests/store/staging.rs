@@ -117,6 +117,19 @@ fn a_completion_that_arrives_after_its_target_was_written_replaces_nothing() {
 }
 
 #[test]
+fn an_upload_has_a_witness_while_its_completion_is_on_its_way_and_none_afterwards() {
+    let (outcome, store) = publish_with_a_pause(|store, staged| {
+        let mut uploads = store.list_uploads("out").unwrap();
+        uploads.sort_by(|a, b| a.path.cmp(&b.path));
+        let [witness, upload] = &uploads[..] else { panic!("{uploads:?}") };
+        assert_eq!(witness.path, format!("out/{}{}", lockstep_store::outputs::WITNESS_PREFIX, upload.tag));
+        assert!(staged.contains(&upload.tag));
+    });
+    outcome.unwrap();
+    assert_eq!(incomplete_uploads(&store), 0);
+}
+
+#[test]
 fn a_completion_that_another_leader_overtakes_succeeds_too() {
     let (outcome, store) = publish_with_a_pause(|store, staged| store.publish(staged, "out/part").unwrap());
     outcome.unwrap();

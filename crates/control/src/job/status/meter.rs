@@ -22,8 +22,8 @@ use crate::output::receipt::Receipt;
 pub(crate) struct Meter {
     io: Io,
     tally: Tally,
-    /// The real time up to which the job's age is counted; `None` once it has stopped.
-    counted_to: Option<Tick>,
+    /// The real time up to which the job's age is counted.
+    counted_to: Tick,
     /// What holds the job up for now. It shows as a pause, whatever the job is doing.
     obstacle: Option<String>,
     /// Whether any obstacle is in the coordinator's way, rather than in a member's.
@@ -49,7 +49,7 @@ impl Meter {
         Meter {
             io: io.clone(),
             tally: record.tally.clone(),
-            counted_to: Some(io.clock().real),
+            counted_to: io.clock().real,
             obstacle: None,
             is_held_up_here: false,
             halted_superstep: record.tally.halted_superstep,
@@ -106,14 +106,9 @@ impl Meter {
     /// Begins a step: the time since the last goes to the state that it left the job in.
     pub fn advance(&mut self) {
         let now = self.io.clock().real;
-        if let Some(before) = self.counted_to.as_mut().map(|counted_to| std::mem::replace(counted_to, now)) {
-            self.spend(now - before);
-        }
+        let before = std::mem::replace(&mut self.counted_to, now);
+        self.spend(now - before);
         (self.obstacle, self.is_held_up_here) = (None, false);
-    }
-
-    pub fn stop(&mut self) {
-        self.counted_to = None;
     }
 
     /// An attempt is inherited if another leader began it, and may then be far past its start.
@@ -314,7 +309,7 @@ impl Meter {
 
     /// For a job that needs its workers no more.
     pub fn show_ending(&mut self, record: &JobRecord) {
-        self.is_publishing = record.commit.is_some();
+        self.is_publishing = record.commit.is_some() && record.may_compute();
         if let Some(superstep) = self.halted_superstep.filter(|_| record.commit.is_none()) {
             self.tally.status.superstep = superstep;
         }
