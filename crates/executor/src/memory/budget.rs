@@ -13,7 +13,7 @@ use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Compress, Footprint, JobSpec, Resources, Trouble};
 use lockstep_store::BUCKET_WRITER_BYTES;
 
-use super::system::{free_eagerly, private_resident_bytes, resident_bytes};
+use super::system::{free_eagerly, private_resident_bytes, resident_bytes, return_code_pages};
 use crate::load::Survey;
 use crate::member::{Assignment, Member};
 
@@ -196,10 +196,12 @@ impl Budget {
         self.return_freed_memory_unless_room_for(resident_bytes());
     }
 
-    /// The limit must hold even if none of the freed pages can be used for these `bytes`.
+    /// The limit must hold even if none of the freed pages can be used for these `bytes`. [`BASE_BYTES`] has room for the code of
+    /// one stage, and not for that of all the stages before.
     fn return_freed_memory_unless_room_for(&self, bytes: u64) {
         if BASE_BYTES + resident_bytes() + bytes > self.limit_bytes {
             free_eagerly();
+            return_code_pages();
         }
     }
 
@@ -528,7 +530,27 @@ impl Sizes {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use super::*;
+
+    #[test]
+    fn a_stage_that_is_short_of_memory_does_not_keep_the_pages_of_the_binary_that_earlier_ones_used() {
+        // No other test uses anything near its middle.
+        static CONSTANTS: [u8; 5 << 20] = [7; 5 << 20];
+        let middle = &std::hint::black_box(&CONSTANTS)[CONSTANTS.len() / 2];
+        // SAFETY: the call only reads a setting.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+        let is_resident = || {
+            let (page, mut entry) = (&raw const *middle as usize / page_bytes, [0; 8]);
+            let pages = std::fs::File::open("/proc/self/pagemap").unwrap();
+            pages.read_exact_at(&mut entry, 8 * page as u64).unwrap();
+            u64::from_ne_bytes(entry) >> 63 == 1
+        };
+        assert!(*std::hint::black_box(middle) == 7 && is_resident());
+        Budget { limit_bytes: BASE_BYTES, ..Budget::default() }.begin_attempt();
+        assert!(!is_resident() && *std::hint::black_box(middle) == 7);
+    }
 
     #[test]
     fn states_that_scratch_refuses_take_what_is_spare_and_copies_go_if_that_is_too_little() {

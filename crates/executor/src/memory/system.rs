@@ -1,5 +1,6 @@
 //! What the system says of this process's memory, and how the allocator should treat it in each stage.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
@@ -54,6 +55,35 @@ pub fn keep_freed_memory() {
     if !KEEPS_FREED_MEMORY.swap(true, Ordering::Relaxed) {
         tune_allocator(32 << 20, i32::MAX);
     }
+}
+
+/// Unmaps the pages of this binary's code and constants, which come back from the page cache as they are used. The kernel maps
+/// far more than is used, by an amount that depends on how the file came into its cache, and all of it counts as resident.
+pub fn return_code_pages() {
+    static CONSTANT: u8 = 1;
+    let own_addresses = [return_code_pages as *const () as usize, &raw const CONSTANT as usize];
+    let mappings = std::fs::read_to_string("/proc/self/smaps").unwrap_or_default();
+    let mut own = None;
+    for words in mappings.lines().map(|line| Vec::from_iter(line.split_whitespace())) {
+        match words[..] {
+            [range, "r--p" | "r-xp", ..] => {
+                own = addresses_in(range).filter(|range| own_addresses.iter().any(|it| range.contains(it)))
+            }
+            // A page that has been written to, as by a debugger, is no longer what the file has.
+            ["Anonymous:", kibibytes, ..] => {
+                if let Some(range) = own.take().filter(|_| kibibytes == "0") {
+                    // SAFETY: the mapping lasts as long as this code, cannot be written, and has only the file's own pages.
+                    unsafe { libc::madvise(range.start as *mut _, range.len(), libc::MADV_DONTNEED) };
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn addresses_in(range: &str) -> Option<Range<usize>> {
+    let (start, end) = range.split_once('-')?;
+    Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
 }
 
 fn tune_allocator(map_from_bytes: i32, keep_bytes: i32) {

@@ -1,0 +1,13 @@
+# The pages of the binary took a worker beyond a small memory limit
+
+**Harm:** memory. **Status:** fixed.
+
+**How it showed.** Found during the fixes. With `--memory 72MiB`, `lcc` on a graph with a hub peaked at 68 MiB from the binary as it was linked, and at 75 MiB from a copy of the same file.
+
+**Cause.** A worker and its executor kept every page of the binary that they had ever used, and the kernel maps many pages around each. How many depends on how the file came into its cache. They came to 36 and 44 MiB, although the budget has only 32 MiB for them and for the least buffers.
+
+**Fix.** Before a stage that may need all of its memory, the executor unmaps the binary's code and constants. Those that the stage uses come back from the page cache. The peaks are now 62 and 69 MiB.
+
+**Test.** `a_stage_that_is_short_of_memory_does_not_keep_the_pages_of_the_binary_that_earlier_ones_used`, and `hubs_and_dense_cores_are_clustered_and_labelled_within_the_memory_limit`, whose limit is unchanged.
+
+**Cost.** A few hundred page faults in each stage, and only for a worker that is short of memory.
