@@ -226,24 +226,29 @@ fn a_path_that_carries_only_small_packets_is_given_up_although_each_connection_a
 #[test]
 fn a_path_whose_first_record_takes_many_stall_timeouts_is_not_redialled_for_ever() {
     let arriving = Pulse { quiet_for: Duration::ZERO, round_trip: Duration::ZERO };
-    [3, 10, 100].into_iter().for_each(|stall_timeouts| cross_slowly(stall_timeouts, Some(arriving)));
-    cross_slowly(2, None);
+    for stall_timeouts in [3, 10, 100] {
+        [true, false].into_iter().for_each(|is_new| cross_slowly(stall_timeouts, Some(arriving), is_new));
+    }
+    cross_slowly(2, None, false);
 }
 
 /// Sends a frame whose record needs this long on each new connection. `pulse` is what the receiver's kernel says meanwhile.
-fn cross_slowly(stall_timeouts: u32, pulse: Option<Pulse>) {
+/// A link that `is_new` has carried nothing before.
+fn cross_slowly(stall_timeouts: u32, pulse: Option<Pulse>, is_new: bool) {
     let crossing = TIMERS.stall_timeout() * stall_timeouts;
     let (mut links, mut ends) = ([link(), link()], connection());
     let (mut now, mut connected_at) = (Duration::ZERO, Duration::ZERO);
-    (0..3).for_each(|_| exchange(&mut links, &mut ends, now));
+    if !is_new {
+        (0..3).for_each(|_| exchange(&mut links, &mut ends, now));
+    }
     links[0].push(now, HEADER, PATH, Arc::new(vec![1; 2000]));
     while !links[1].has_frame() {
         now += TIMERS.reply_delay();
         links[1].feel(now, || pulse);
         assert!(!links.iter().any(|link| link.is_unreachable(now)), "the link was given up");
         assert!(now < 3 * crossing, "the record has not crossed");
-        // Only the sender's kernel has bytes that are not acknowledged.
-        if links[0].is_in_doubt(now, || true) || links[1].is_in_doubt(now, || false) {
+        // Only the sender's kernel has bytes that are not acknowledged, unless the receiver's first ping is among them.
+        if links[0].is_in_doubt(now, || true) || links[1].is_in_doubt(now, || is_new) {
             (ends, connected_at) = (connection(), now);
             links.iter_mut().for_each(|link| link.reconnect(now));
         }

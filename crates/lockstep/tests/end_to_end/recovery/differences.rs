@@ -26,11 +26,13 @@ fn linger_through_copies(job: &Job, count: usize) -> JobStatus {
     let mut status = job.step_until(usize::MAX, |status| status.peer_checkpoint_superstep.is_some());
     let (mut copies, pause) = (1, 15 * (began.elapsed() + REPORT_LAG));
     while copies < count {
+        // A status shows a copy once one member has ended it. The intervals of the others may not have begun by then.
+        let held = job.step_until(usize::MAX, |it| Some(it.superstep) > status.peer_checkpoint_superstep);
         thread::sleep(pause);
         let is_copied = |it: &JobStatus| it.peer_checkpoint_superstep > status.peer_checkpoint_superstep;
         let next = job.step_until(usize::MAX, |it| {
             assert_eq!(it.state, JobState::Running);
-            is_copied(it) || it.superstep > status.superstep + 3
+            is_copied(it) || it.superstep > held.superstep + 3
         });
         copies += usize::from(is_copied(&next));
         status = next;
