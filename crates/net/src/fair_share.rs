@@ -4,23 +4,32 @@
 //! the peer's busy threads wait for seconds. But no thread can use a core for long before the others on it have had
 //! their turns.
 
+use std::thread;
 use std::time::Duration;
 
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 /// This is many of the scheduler's slices, and far more than a peer needs to let go of a link and answer on it.
 const SHARE: Duration = Duration::from_millis(100);
 
-/// Keeps this thread busy until it has had [`SHARE`], and returns whether `suspicion` held throughout. It takes a part on
-/// each core that it may use, because one core can have ten times as many threads waiting as the next.
-pub(crate) fn outlasts(suspicion: impl Fn() -> bool) -> bool {
-    let Ok(allowed) = sched_getaffinity(None) else { return holds_for(SHARE, &suspicion) };
-    let has_held = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).all(|core| {
+/// In an outage all members wait at once, and they may be on the same cores. Together they use no more than this of each,
+/// because the coordinator judges by the complaints that come within a short time of the first.
+const MOST_OF_A_CORE: Duration = Duration::from_millis(400);
+
+/// Keeps this thread busy until it has had its share as one of so many `members`, and returns whether `suspicion` held
+/// throughout. It takes a part on each core that it may use, because one core can have ten times as many threads waiting as the next.
+pub(crate) fn outlasts(members: usize, suspicion: impl Fn() -> bool) -> bool {
+    let usable_cores = thread::available_parallelism().map_or(1, usize::from);
+    let share = SHARE.min(MOST_OF_A_CORE * usable_cores as u32 / members as u32);
+    let Ok(allowed) = sched_getaffinity(None) else { return holds_for(share, &suspicion) };
+    // If all began on the same core, they would queue for one after the other.
+    let own = sched_getcpu().min(CpuSet::MAX_CPU);
+    let has_held = (own..CpuSet::MAX_CPU).chain(0..own).filter(|&core| allowed.is_set(core)).all(|core| {
         let mut only = CpuSet::new();
         only.set(core);
         let _may_be_forbidden = sched_setaffinity(None, &only);
-        holds_for(SHARE / allowed.count(), &suspicion)
+        holds_for(share / allowed.count(), &suspicion)
     });
     let _may_be_forbidden = sched_setaffinity(None, &allowed);
     has_held

@@ -145,7 +145,7 @@ impl Mesh {
             if idle_ticks > TICKS_TO_LINK {
                 let unlinked = shared.unlinked().count();
                 let is_stuck = || shared.is_wanted() && shared.unlinked().count() == unlinked;
-                if MutexGuard::unlocked(&mut changing, || fair_share::outlasts(is_stuck)) {
+                if MutexGuard::unlocked(&mut changing, || fair_share::outlasts(self.members(), is_stuck)) {
                     return Err(Error::Unreachable(missing));
                 }
                 idle_ticks = 0;

@@ -221,7 +221,8 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             return true;
         }
         let is_unreachable = || link.is_unreachable.load(Ordering::Relaxed);
-        if !is_unreachable() || !fair_share::outlasts(|| self.mesh.is_wanted() && is_unreachable()) {
+        let is_stuck = || self.mesh.is_wanted() && is_unreachable();
+        if !is_unreachable() || !fair_share::outlasts(self.mesh.routes.members(), is_stuck) {
             return false;
         }
         // The background thread may not have read what has come meanwhile.

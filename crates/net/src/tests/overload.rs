@@ -10,6 +10,7 @@ use lockstep_protocol::Exchange::Direct;
 use lockstep_protocol::{Attempt, JobKey, Rank, Tls};
 use lockstep_security::{Identity, Secret, Stream};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{A, frames};
 use crate::frame::Path;
@@ -99,4 +100,14 @@ fn a_link_whose_making_waits_for_a_core_is_not_given_up() {
         mesh.adopt(B, Stream::clear(socket)).unwrap();
     };
     assert_eq!(overloaded(cores, make_the_link, || mesh.wait_until_linked()), Ok(()));
+}
+
+#[test]
+fn a_hundred_members_on_one_core_do_not_hold_up_each_others_complaints_for_long() {
+    keep_to_one_core();
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (members, before) = (100, used());
+    (0..members).for_each(|_| assert!(fair_share::outlasts(members, || true)));
+    // Under the default failure timeout the coordinator waits this long for more complaints.
+    assert!(used() - before < Duration::from_secs(1), "{:?}", used() - before);
 }
