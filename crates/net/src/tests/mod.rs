@@ -253,9 +253,11 @@ fn a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_
                     scope.spawn(|| (0..30).for_each(|_| round.send(last, 1, vec![0; 1 << 20]).unwrap()));
                 }
             });
-            round.finish().map(|()| received.load(Ordering::Relaxed))
+            // Only a panic ends the waits of the other members.
+            round.finish().unwrap();
+            received.load(Ordering::Relaxed)
         });
-        assert_eq!(received, [0, 0, 0, 0, 5 * 3 * 30].map(Ok));
+        assert_eq!(received, [0, 0, 0, 0, 5 * 3 * 30]);
     });
 }
 
