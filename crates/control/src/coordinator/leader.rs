@@ -3,9 +3,9 @@
 //! Invariant: one append is in flight at most, and decisions reached meanwhile are dropped and reached
 //! again afterwards. So no two decisions can conflict, and each is acted on only once it is in the ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{CoordinatorId, Incarnation, JobId, JobKey, Request, Work};
+use lockstep_protocol::{CoordinatorId, Incarnation, JobId, JobKey, Request, Work, WorkerInfo};
 use rustc_hash::FxHashSet;
 
 use super::desk::{Desk, View};
@@ -178,11 +178,24 @@ impl Leader {
         };
         let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
         let mut entries = Vec::new();
-        for job in &mut self.jobs {
+        let mut keepers = BTreeMap::new();
+        for (nth, job) in self.jobs.iter().enumerate() {
+            let reserves = job.kept_reserves(&ledger.jobs[job.id()], config.failure_timeout);
+            keepers.extend(reserves.into_iter().map(|worker| (worker, nth)));
+        }
+        for (nth, job) in self.jobs.iter_mut().enumerate() {
             if cancelled.contains(job.id()) {
                 job.cancel();
             }
-            entries.extend(job.step(&ledger.jobs[job.id()], &mut context));
+            let record = &ledger.jobs[job.id()];
+            // A checkup only borrows a reserve. An older job that is paused would otherwise make its keeper yield every member.
+            let may_take =
+                |keeper| keeper == nth || job.is_checkup() || (keeper > nth && record.paused_for().is_some());
+            let is_withheld =
+                |it: &mut &WorkerInfo| keepers.get(&it.incarnation).is_some_and(|&keeper| !may_take(keeper));
+            let withheld = Vec::from_iter(context.free.extract_if(.., is_withheld));
+            entries.extend(job.step(record, &mut context));
+            context.free.extend(withheld);
         }
         entries
     }

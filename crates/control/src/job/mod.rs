@@ -62,6 +62,9 @@ const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
 /// A job that has stalled leaves the workers that it has let go to the queue for this long.
 const QUEUES_TURN_TIMEOUTS: u32 = 2;
 
+/// Other jobs are kept from a job's reserves for this long at most, beyond the time that it took to load.
+const RESERVE_TIMEOUTS: u32 = 12;
+
 /// What jobs share in one step. Each job in turn takes from it.
 pub(crate) struct Context<'a> {
     pub config: &'a Config,
@@ -119,6 +122,8 @@ pub(crate) struct Job {
     unsaved: Unsaved,
     vacancies: Vacancies,
     reserves: Reserves,
+    /// When it last had none.
+    had_no_reserves_at: Tick,
     pacer: Pacer,
     roll_call: RollCall,
     sweeper: Sweeper,
@@ -153,6 +158,7 @@ impl Job {
             unsaved: Unsaved::default(),
             vacancies: Vacancies::default(),
             reserves: Reserves::default(),
+            had_no_reserves_at: io.now(),
             pacer: Pacer::default(),
             roll_call: RollCall::default(),
             sweeper: Sweeper::default(),
@@ -204,6 +210,21 @@ impl Job {
 
     pub fn duty_as_reserve(&self, worker: Incarnation) -> Option<Duty> {
         self.reserves.duty(worker, self.key).filter(|_| self.keeps_workers)
+    }
+
+    /// Gives the reserves that other jobs must leave alone for now, even if this one has yet to follow the attempt that logs them.
+    pub fn kept_reserves(&self, record: &JobRecord, failure_timeout: Duration) -> Vec<Incarnation> {
+        let Some(logged) = record.attempt.as_ref().filter(|it| !it.reserves.is_empty()) else {
+            return Vec::new();
+        };
+        let is_new = self.attempt.as_ref().is_none_or(|it| it.plan().attempt != logged.plan.attempt);
+        let patience =
+            RESERVE_TIMEOUTS * failure_timeout + Duration::from_secs_f64(self.meter.counters().seconds.load);
+        let are_kept = record.stage == Stage::Active
+            && !record.seats().is_empty()
+            && (is_new || !self.reserves.is_empty())
+            && !self.io.has_reached(self.had_no_reserves_at + patience);
+        logged.reserves.iter().filter(|_| are_kept).map(|(it, _)| it.seat.worker.incarnation).collect()
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {
@@ -413,6 +434,9 @@ impl Job {
         attempt.lose_files(lost_files);
         self.meter.observe(record, attempt, context.membership);
         self.reserves.release_if_needless(record, attempt);
+        if self.reserves.is_empty() {
+            self.had_no_reserves_at = self.io.now();
+        }
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
         }

@@ -260,6 +260,21 @@ fn a_slow_worker_that_does_not_get_to_leave_by_a_move_is_left_behind_by_a_rollba
 }
 
 #[test]
+fn a_slow_worker_that_has_left_by_a_move_brings_its_states_back_if_their_holder_dies_in_that_move() {
+    let mut job = sixteen();
+    let executor = job.world.executor(5).id;
+    job.slownesses.insert(5, 5.0);
+    job.start_time = 2 * SECOND;
+    assert!((0..1000).any(|_| {
+        job.run(SECOND / 10);
+        job.world.plan().members == 15
+    }));
+    job.world.kill_worker(6);
+    job.run(SECOND);
+    assert_eq!((job.world.executor(5).id, job.world.executor(5).progress.attempt.0), (executor, 3));
+}
+
+#[test]
 fn workers_that_join_together_are_taken_in_by_one_move_and_no_more_than_were_asked_for() {
     let mut job = halved();
     for _ in 0..6 {

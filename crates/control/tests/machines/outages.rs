@@ -237,6 +237,20 @@ fn a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_m
 }
 
 #[test]
+fn a_worker_that_was_kept_for_its_copies_once_is_kept_again_when_its_next_holder_dies() {
+    let mut world = with_copies(6, 4);
+    let executor = world.executor(1).id;
+    for attempt in [2, 3] {
+        let holder = world.member_names()[2][1..].parse().unwrap();
+        world.complain(1, Trouble::Refused("read-only file system".into()));
+        world.kill_worker(holder);
+        world.run(SECOND);
+        assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, attempt));
+        world.checkpoint_on_peers(50 + u64::from(attempt));
+    }
+}
+
+#[test]
 fn a_worker_that_storage_refuses_as_its_holder_has_notice_is_not_left_out_together_with_it() {
     let mut world = with_copies(6, 4);
     world.ignores_stops = true;
@@ -297,6 +311,19 @@ fn an_evicted_worker_is_recalled_when_another_is_lost_before_the_copies_are_made
 }
 
 #[test]
+fn an_evicted_worker_is_recalled_with_its_copies_when_the_only_other_member_is_lost() {
+    let mut world = with_copies(2, 2);
+    let (executor, attempt) = (world.executor(0).id, world.plan().attempt);
+    (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
+    world.complain(0, Trouble::Refused("read-only file system".into()));
+    world.run(SECOND);
+    assert_eq!(world.member_names(), ["w1"]);
+    world.kill_worker(1);
+    world.run(TIMEOUT);
+    assert_eq!((world.executor(0).id, world.executor(0).progress.attempt.0), (executor, 3));
+}
+
+#[test]
 fn a_new_leader_keeps_and_recalls_a_worker_that_the_old_one_evicted() {
     for is_late in [false, true] {
         let mut world = with_copies(10, 8);
@@ -318,15 +345,23 @@ fn a_new_leader_keeps_and_recalls_a_worker_that_the_old_one_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a job from the queue has taken the reserve")]
 fn a_job_in_the_queue_does_not_take_an_evicted_worker_before_the_copies_are_made_again() {
-    let mut world = with_copies(4, 4);
-    let executor = world.executor(3).id;
-    world.submit("second", spec("second", 1));
-    world.run(SECOND);
-    world.begins_by_loading = true;
-    world.complain(3, Trouble::Refused("read-only file system".into()));
-    world.run(SECOND);
-    assert!(!world.member_names().contains(&"w3".to_owned()));
-    assert!(world.executor(3).id == executor, "known bug: a job from the queue has taken the reserve");
+    for is_loading_stuck in [false, true] {
+        let mut world = with_copies(4, 4);
+        let executor = world.executor(3).id;
+        world.submit("second", spec("second", 1));
+        world.run(20 * TIMEOUT);
+        world.begins_by_loading = true;
+        world.complain(3, Trouble::Refused("read-only file system".into()));
+        world.run(11 * TIMEOUT);
+        assert!(!world.member_names().contains(&"w3".to_owned()));
+        assert_eq!(world.executor(3).id, executor, "a job from the queue has taken the reserve");
+        if is_loading_stuck {
+            world.run(2 * TIMEOUT);
+        } else {
+            (0..3).for_each(|worker| world.executor(worker).progress.phase = Phase::Running);
+            world.run(SECOND);
+        }
+        assert_ne!(world.executor(3).id, executor, "the queue still waits");
+    }
 }

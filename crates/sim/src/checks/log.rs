@@ -18,7 +18,7 @@ const SWEEP_TIME: Duration = seconds(2);
 
 #[derive(Clone, Default)]
 pub struct LogFacts {
-    positions: u64,
+    pub(super) positions: u64,
     pub term: Term,
     pub term_began: Duration,
     /// A process.

@@ -339,7 +339,7 @@ fn check_beginning(
             };
             let recalled_in = &earlier.get(missed + 1).unwrap_or(logged).roster;
             logged.roster.seats[rank.index()].since.0 as usize <= last + 1
-                && recalled_in.seats.iter().any(is_witness)
+                && (missed == last + 1 || recalled_in.seats.iter().any(is_witness))
         };
         // It may have been a member of later attempts than the last that it began.
         let last_as_member = earlier[..missed].iter().rposition(|attempt| attempt.has_member(worker));

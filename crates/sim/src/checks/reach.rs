@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lockstep_control::log;
 use lockstep_protocol::{Incarnation, Term, WorkerInfo};
 
 use crate::world::{Host, Process, World};
@@ -18,7 +19,7 @@ pub struct Reach {
     followed_at: RefCell<BTreeMap<(Incarnation, Term), Duration>>,
     /// The memory of each worker that follows a leader now, with that leader's term.
     followers: RefCell<BTreeMap<Incarnation, (Term, u64)>>,
-    /// The memories of a leader's followers when it first tried to create a path, by its term and that path.
+    /// The memories of a leader's followers when it first began to append at a path, by its term and that path.
     followers_at_proposal: RefCell<BTreeMap<(Term, String), Vec<u64>>>,
 }
 
@@ -59,6 +60,14 @@ impl Reach {
             let memories = followers.values().filter(|(term, _)| *term == log.term).map(|(_, bytes)| *bytes);
             let mut proposals = self.followers_at_proposal.borrow_mut();
             proposals.entry((log.term, path.to_owned())).or_insert_with(|| memories.collect());
+        }
+    }
+
+    /// Before an entry that cannot be taken back, a leader that has decided looks whether the position after it is taken.
+    pub fn reads(&self, coordinator: &Process, path: &str) {
+        let next = coordinator.world.checks.logs.borrow()[0].positions;
+        if path == log::path(next + 1) {
+            self.proposes(coordinator, &log::path(next));
         }
     }
 

@@ -116,8 +116,12 @@ impl Driver {
                     self.workers.remove(&id).inspect(|worker| reach.dropped(process, worker.incarnation));
                 }
                 Action::Perform(id, operation) => {
-                    if let Operation::Store { path, call: StoreCall::Create(_), .. } = &operation {
-                        reach.proposes(process, path);
+                    match &operation {
+                        Operation::Store { path, call: StoreCall::Create(_), .. } => {
+                            reach.proposes(process, path)
+                        }
+                        Operation::Store { path, call: StoreCall::Get, .. } => reach.reads(process, path),
+                        _ => {}
                     }
                     self.answers.ask(process, id, operation)
                 }

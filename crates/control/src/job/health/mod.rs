@@ -167,10 +167,11 @@ impl Monitor {
     }
 
     /// Lets evicted members off if they may have the only copies of part of the checkpoint, and can still hand them on. The next
-    /// attempt first makes the copies again, and then evicts them anew. Each gets that chance once.
+    /// attempt first makes the copies again, and then evicts them anew. Each gets that chance once, and again after each loss.
     pub fn reprieve_holders(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
         let is_lost = |rank| attempt.is_lost(rank, membership) || attempt.has_broken_down(rank);
         let leavers = Vec::from_iter(attempt.leavers(membership));
+        let has_lost_one = attempt.ranks().any(|rank| attempt.is_lost(rank, membership));
         for (rank, Work { progress, .. }) in attempt.reports() {
             let worker = attempt.worker(rank);
             let is_out =
@@ -189,7 +190,7 @@ impl Monitor {
                 && self.bars.is_barred(worker)
                 && !is_lost(rank)
                 && attempt.risks_checkpoint_without(record, is_out)
-                && self.reprieved.insert(worker.incarnation)
+                && (self.reprieved.insert(worker.incarnation) || has_lost_one)
             {
                 self.let_off(worker);
             }

@@ -66,9 +66,10 @@ impl<'a> Prospects<'a> {
         ranks.len() < self.attempt.seats().len() && self.can_spare(ranks)
     }
 
-    /// Gives the roster of an attempt without those members.
+    /// Gives the roster of a move without those members.
     pub fn roster_without(&self, ranks: &[Rank]) -> Option<Roster> {
-        Some(self.roster(&self.team_without(ranks)?))
+        let roster = self.roster(&self.team_without(ranks)?);
+        Some(Roster { reserves: Reserves::of_move(&roster.seats, self), ..roster })
     }
 
     /// Gives up to `wanted` of the free workers that could be added to the members.

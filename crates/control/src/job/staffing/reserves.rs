@@ -2,17 +2,19 @@
 //!
 //! A worker may be evicted for another's fault, or given up and still be alive. If the next attempt then loses a member too,
 //! the two may have had the only copies of some partitions. So such a worker is only halted until the members compute again.
-//! It is free all the same, and ends its executor if another job takes it. Reserves are logged with each attempt, so a new
-//! leader keeps them.
+//! It would end its executor if another job took it, so for a bounded time none may, except an older one that is paused.
+//! Reserves are logged with each attempt, so a new leader keeps them.
 //!
 //! Invariant: a reserve's executor is trusted only beside a member of every attempt that it has missed. That member knows
-//! which checkpoints those attempts have abandoned.
+//! which checkpoints those attempts have abandoned. If it has missed only one, and none of that one's members is left, then
+//! nothing is left of that attempt but what the log has, and it needs no witness.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Duty, Incarnation, JobKey, Orders, WorkerInfo};
 
 use super::Prospects;
+use crate::coordinator::membership::Standing;
 use crate::job::LiveAttempt;
 use crate::ledger::{AttemptRecord, JobRecord, Reserve, Roster, Seat};
 
@@ -32,6 +34,10 @@ impl Reserves {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn workers(&self) -> impl Iterator<Item = &WorkerInfo> {
         self.0.values().map(|(reserve, _)| &reserve.seat.worker)
     }
@@ -44,10 +50,11 @@ impl Reserves {
     /// Gives the seats of newcomers to the reserves that are free and under no bar.
     pub fn recall(&self, roster: &mut Roster, prospects: &Prospects) {
         let Prospects { record, bars, context, .. } = *prospects;
-        for (Reserve { seat, .. }, witnesses) in
+        for (Reserve { seat, last_attempt }, witnesses) in
             self.0.values().filter(|(it, _)| context.free.contains(&&it.seat.worker))
         {
-            let has_witness = roster.seats.iter().any(|it| witnesses.contains(&it.worker.incarnation));
+            let is_trusted = last_attempt.0 + 1 == record.last_attempt.0
+                || roster.seats.iter().any(|it| witnesses.contains(&it.worker.incarnation));
             let own = roster.seats.iter().position(|it| it.worker == seat.worker);
             let newcomer = roster.seats.iter().position(|it| {
                 it.since == record.next_attempt()
@@ -55,11 +62,18 @@ impl Reserves {
                     && prospects.room_of(&it.worker) <= prospects.room_of(&seat.worker)
             });
             if let Some(position) =
-                own.or(newcomer.filter(|_| bars.on(&seat.worker).is_none())).filter(|_| has_witness)
+                own.or(newcomer.filter(|_| bars.on(&seat.worker).is_none())).filter(|_| is_trusted)
             {
                 roster.seats[position] = seat.clone();
             }
         }
+    }
+
+    /// Gives the reserves of a move to these seats. Members that have notice would only be kept from leaving.
+    pub fn of_move(seats: &[Seat], prospects: &Prospects) -> Vec<Reserve> {
+        let mut reserves = Reserves::default().beside(seats, prospects);
+        reserves.retain(|it| prospects.context.membership.standing(&it.seat.worker) != Standing::Leaving);
+        reserves
     }
 
     /// Gives the reserves of a next attempt that has these seats.

@@ -1,0 +1,13 @@
+# A worker that was evicted by a move dropped its states before they had been copied again
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** Found during the fixes. In the simulator a slow worker left by a move, and its holder was killed in the same moment. The job went back to the store's checkpoint, although it had lost only one worker.
+
+**Cause.** Only a rollback kept the workers that it left out in reserve.
+
+**Fix.** A move does so too, unless they have been given notice.
+
+**Test.** `a_slow_worker_that_has_left_by_a_move_brings_its_states_back_if_their_holder_dies_in_that_move`.
+
+**Cost.** Such a worker keeps its executor until the move is over.

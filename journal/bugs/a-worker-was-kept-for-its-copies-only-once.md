@@ -1,0 +1,13 @@
+# A worker that had the only copies was left out, because it had been kept for them once before
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** Found during the fixes. In the simulator a worker that could not reach the store was kept once for the sake of the checkpoint. Later its holder was killed, and the job went on without both and started over.
+
+**Cause.** Each worker had that chance once in a job's life, so that the job could not try it for ever.
+
+**Fix.** It has the chance again whenever the attempt has lost a member. That cannot repeat without new faults.
+
+**Test.** `a_worker_that_was_kept_for_its_copies_once_is_kept_again_when_its_next_holder_dies`.
+
+**Cost.** One more attempt after such a loss.
