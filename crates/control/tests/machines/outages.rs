@@ -240,10 +240,10 @@ fn a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_m
 fn a_worker_that_was_kept_for_its_copies_once_is_kept_again_when_its_next_holder_dies() {
     let mut world = with_copies(6, 4);
     let executor = world.executor(1).id;
-    for attempt in [2, 3] {
+    for (attempt, kill) in (2..).zip([World::kill_worker, World::kill_worker, World::kill_executor]) {
         let holder = world.member_names()[2][1..].parse().unwrap();
         world.complain(1, Trouble::Refused("read-only file system".into()));
-        world.kill_worker(holder);
+        kill(&mut world, holder);
         world.run(SECOND);
         assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, attempt));
         world.checkpoint_on_peers(50 + u64::from(attempt));

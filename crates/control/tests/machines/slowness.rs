@@ -269,6 +269,23 @@ fn of_a_broken_links_two_ends_the_one_on_a_slow_machine_goes_unless_that_is_long
 }
 
 #[test]
+fn a_sound_worker_stays_although_two_workers_of_a_machine_that_is_both_slow_and_lossy_name_it() {
+    // Machine 3 has workers 3, 11 and 19, and the job is too near its end to leave it out for its slowness alone.
+    let mut job = NetworkJob::new(vec![HOST; 8], 24);
+    job.world.executors.values_mut().for_each(|it| it.progress.last_superstep = Some(45));
+    job.run(3);
+    job.hosts[3] = SLOW;
+    assert_eq!(job.run(6), None);
+    job.world.assert_job(Running, 1, "the slow or lossy network link of machine m3");
+    let lossy = [3, 11, 19].map(|worker| job.world.executor(worker).rank);
+    for link in job.world.executors.values_mut().flat_map(|it| &mut it.progress.links) {
+        link.packets = Packets { sent: 20, retransmitted: if lossy.contains(&link.peer) { 9 } else { 0 } };
+    }
+    break_links(&mut job.world, [(3, 0), (11, 0)]);
+    assert_eq!(Vec::from_iter((0..24).filter(|it| !job.world.executors.contains_key(it))), [3, 11]);
+}
+
+#[test]
 fn of_a_broken_links_two_ends_the_one_that_loses_packets_goes_before_any_traffic_is_timed() {
     for complaint in [(0, 3), (3, 0)] {
         let mut world = World::on_machines(6, 6, spec("out", 6));

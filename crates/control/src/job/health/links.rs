@@ -122,12 +122,12 @@ impl BrokenLinks {
         self.lasting.extend(complaints.iter().map(|&(reporter, named)| {
             let [near, far] = [reporter, named].map(|rank| attempt.machines()[rank.index()]);
             let mut is_suspect = [near, far].map(|machine| slow_machines.contains(&machine));
+            let is_lossy = [(near, far), (far, near)].map(|(a, b)| loss.is_far_lossier(a, b));
             if is_suspect[0] == is_suspect[1] {
-                is_suspect = [(near, far), (far, near)].map(|(a, b)| loss.is_far_lossier(a, b));
-                let suspects =
-                    [reporter, named].into_iter().zip(is_suspect).filter(|&(_, is_suspect)| is_suspect);
-                self.lossy.extend(suspects.map(|(rank, _)| end(rank).worker));
+                is_suspect = is_lossy;
             }
+            let lossy = (0..2).filter(|&nth| is_suspect[nth] && is_lossy[nth]);
+            self.lossy.extend(lossy.map(|nth| end([reporter, named][nth]).worker));
             match (is_suspect, witnesses((reporter, named), complaints, attempt)) {
                 ([false, true], _) => (end(reporter), end(named)),
                 ([true, false], _) | (_, (1, 2..)) => (end(named), end(reporter)),

@@ -171,7 +171,7 @@ impl Monitor {
     pub fn reprieve_holders(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
         let is_lost = |rank| attempt.is_lost(rank, membership) || attempt.has_broken_down(rank);
         let leavers = Vec::from_iter(attempt.leavers(membership));
-        let has_lost_one = attempt.ranks().any(|rank| attempt.is_lost(rank, membership));
+        let has_lost_one = attempt.ranks().any(is_lost);
         for (rank, Work { progress, .. }) in attempt.reports() {
             let worker = attempt.worker(rank);
             let is_out =
