@@ -275,6 +275,21 @@ fn a_slow_worker_that_has_left_by_a_move_brings_its_states_back_if_their_holder_
 }
 
 #[test]
+fn a_slow_worker_whose_holder_dies_before_its_move_stays_for_the_next_attempt() {
+    let mut job = sixteen();
+    let executor = job.world.executor(5).id;
+    job.world.ignores_stops = true;
+    job.slownesses.insert(5, 5.0);
+    assert!((0..1000).any(|_| {
+        job.run(SECOND / 10);
+        has_stop_order(&mut job)
+    }));
+    job.world.kill_worker(6);
+    job.run(SECOND / 2);
+    assert_eq!((job.world.executor(5).id, job.world.executor(5).progress.attempt.0), (executor, 2));
+}
+
+#[test]
 fn workers_that_join_together_are_taken_in_by_one_move_and_no_more_than_were_asked_for() {
     let mut job = halved();
     for _ in 0..6 {

@@ -186,7 +186,8 @@ impl Monitor {
                         || progress.cannot_save.is_some()
                 }
             };
-            if is_kept_from_storage
+            let is_only_slow = self.evicted.as_ref().is_some_and(|(it, _)| it.leavers.contains(&rank));
+            if (is_kept_from_storage || is_only_slow)
                 && self.bars.is_barred(worker)
                 && !is_lost(rank)
                 && attempt.risks_checkpoint_without(record, is_out)
