@@ -1,8 +1,8 @@
-//! The 24 validation cases of LDBC Graphalytics. They are not part of this repository: put the folder
-//! `validation-graphs` of <https://github.com/ldbc/ldbc_graphalytics> at `../shared/data/graphalytics`.
+//! The 24 validation cases of LDBC Graphalytics. They are not part of this repository: set
+//! `LOCKSTEP_GRAPHALYTICS` to the absolute path of the folder `validation-graphs` of <https://github.com/ldbc/ldbc_graphalytics>.
 
-use std::fs;
-use std::path::Path;
+use std::path::PathBuf;
+use std::{env, fs};
 
 use super::{answer, assert_agree, parse};
 use crate::support::{Cluster, Site};
@@ -31,9 +31,10 @@ const EXAMPLES: [(&str, [&str; 2]); 6] = [
 ];
 
 #[test]
-#[ignore = "it needs Graphalytics' validation graphs; scripts/test runs it if they are there"]
+#[ignore = "it needs Graphalytics' validation graphs; scripts/test runs it if LOCKSTEP_GRAPHALYTICS names them"]
 fn all_24_cases_pass_on_a_cluster() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data/graphalytics");
+    let folder =
+        PathBuf::from(env::var_os("LOCKSTEP_GRAPHALYTICS").expect("LOCKSTEP_GRAPHALYTICS is not set"));
     assert!(folder.is_dir(), "there is no {}", folder.display());
     let read = |name: &str| fs::read_to_string(folder.join(name)).ok();
     let site = Site::new();
