@@ -338,6 +338,61 @@ fn the_busiest_relay_is_not_taken_for_a_slow_link() {
     }
 }
 
+/// Has a worker, of which each machine has one, load and wait for its peers. `sent` gives each rank's traffic to any other.
+fn report_loading(world: &mut World, worker: usize, sent: impl Fn(Rank) -> Transit) {
+    let members = world.plan().members;
+    let executor = world.executor(worker);
+    let own = executor.rank;
+    let peers = (0..members).map(Rank).filter(|&peer| peer != own);
+    let link =
+        |peer| LinkUse { peer, to_peer: sent(own), from_peer: sent(peer), packets: Packets::default() };
+    executor.progress.links = peers.clone().map(link).collect();
+    executor.progress.wait = Some(Wait { peers: peers.collect(), lasted: SECOND / 10 });
+}
+
+fn loading_on_machines(machines: usize) -> World {
+    let mut world = World::with_workers(0);
+    world.begins_by_loading = true;
+    world.run_on_machines(machines, machines, spec("out", machines as u32))
+}
+
+/// All links are equally narrow, but the others' few bytes pass as bursts, which take almost no time.
+#[test]
+fn a_machine_that_fills_its_link_while_loading_stays_if_it_moves_the_most() {
+    for (bytes, members) in [(60_000, 5), (20_000, 4)] {
+        let mut world = loading_on_machines(5);
+        for tenth in 1..=100 {
+            let sent = |rank| match rank {
+                Rank(3) => Transit { bytes: bytes * tenth, micros: 100_000 * tenth },
+                _ => Transit { bytes: 20_000 * tenth, micros: 1_000 * tenth },
+            };
+            if world.plan().attempt.0 == 1 {
+                (0..5).for_each(|worker| report_loading(&mut world, worker, sent));
+            }
+            world.run(SECOND / 10);
+        }
+        assert_eq!(world.plan().members, members, "with {bytes} bytes");
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_take_a_members_earlier_traffic_for_that_of_one_moment() {
+    let mut world = loading_on_machines(9);
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    for worker in 0..9 {
+        let micros = |rank| if rank == Rank(3) { 2_000_000 } else { 10_000 };
+        (0..9).for_each(|it| {
+            world.executor(it).progress.wait = Some(Wait { peers: Vec::new(), lasted: SECOND })
+        });
+        report_loading(&mut world, worker, |rank| Transit { bytes: 1 << 20, micros: micros(rank) });
+        world.run(SECOND / 2);
+        assert_eq!(world.plan().members, 9);
+        assert!(!world.status().reason.is_some_and(|it| it.contains("slow or lossy")));
+    }
+}
+
 #[test]
 fn links_that_break_everywhere_cost_one_worker_while_the_job_advances_but_a_partition_still_ends() {
     let mut world = World::running(16, spec("out", 16));

@@ -5,7 +5,7 @@
 //!
 //! Invariant: nothing that a machine reports counts for or against that machine.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::testimony::{Excess, Machine, TOLERANCE, Testimony, median};
@@ -42,6 +42,9 @@ const HARMLESS_SHARE: f64 = 0.04;
 /// The span must also have lasted for this many of the job's usual supersteps.
 const LEAST_SUPERSTEPS: u32 = 4;
 
+/// A machine has the most to move if it carries this many times the bytes of the median one.
+const NOTABLE_LOAD: f64 = 1.25;
+
 /// How the job stood in one window.
 #[derive(Clone, Copy)]
 pub(super) struct Circumstances {
@@ -77,6 +80,8 @@ pub(super) struct Inquiry {
     background: Testimony,
     /// The newest comes first.
     windows: VecDeque<Window>,
+    /// The most bytes a second that each machine has carried in each direction, in any window of the loading.
+    peaks: BTreeMap<(Machine, bool), f64>,
 }
 
 impl Inquiry {
@@ -90,6 +95,10 @@ impl Inquiry {
             circumstances.superstep.zip(before).map_or(0, |(now, then)| now.saturating_sub(then));
         self.background.extend(testimony);
         let mut excesses = testimony.excesses(&self.background);
+        if circumstances.superstep.is_none() {
+            let busy = self.busy_machines(testimony);
+            excesses.retain(|excess| !busy.contains(&excess.subject));
+        }
         self.background.scale(0.5f64.powi(supersteps.min(MOST_HALVINGS) as i32));
         excesses.truncate(MOST_EXCESSES_IN_A_WINDOW);
         self.windows.truncate(MOST_WINDOWS - 1);
@@ -112,6 +121,22 @@ impl Inquiry {
             judge(windows, length, &totals, &peers)
         };
         std::iter::successors(Some(1), longer).filter_map(judge).collect()
+    }
+
+    /// The machines that carry more than the others now, and about as much as those have ever been seen to.
+    ///
+    /// Loading gives each machine very different traffic from one moment to the next. Light traffic passes in bursts, far
+    /// faster than a link can sustain, so beside it any full link would seem slow.
+    fn busy_machines(&mut self, testimony: &Testimony) -> BTreeSet<Machine> {
+        let mut rates = testimony.bytes();
+        for (&end, rate) in &mut rates {
+            *rate /= testimony.seconds;
+            let peak = self.peaks.entry(end).or_default();
+            *peak = peak.max(*rate);
+        }
+        let [rate, peak] = [&rates, &self.peaks].map(|it| median(it.values().copied().collect()));
+        let least = (rate * NOTABLE_LOAD).max(peak / TOLERANCE);
+        rates.into_iter().filter(|&(_, rate)| rate > least).map(|((machine, _), _)| machine).collect()
     }
 }
 

@@ -64,6 +64,12 @@ impl SlowLinks {
         }
         self.window_began = Some(now);
         let blocked_seconds = std::mem::take(&mut self.blocked.1);
+        // A member's first report to a new leader has the traffic of the whole attempt, which belongs in no window.
+        for (rank, work) in attempt.reports().filter(|_| attempt.is_inherited()) {
+            for link in &work.progress.links {
+                self.counters.entry((rank, link.peer)).or_insert(*link);
+            }
+        }
         let testimony = self.take_testimony(attempt, length.unwrap_or_default());
         if length.is_none() {
             return;

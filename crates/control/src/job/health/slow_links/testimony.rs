@@ -148,12 +148,18 @@ impl Testimony {
         measures.into_iter().map(|(witness, measures)| (witness, median(measures))).collect()
     }
 
-    /// Each machine's bytes in each direction, as a multiple of the median machine's.
-    fn loads(&self) -> BTreeMap<(Machine, bool), f64> {
-        let mut loads: BTreeMap<_, f64> = BTreeMap::new();
+    /// Each machine's bytes in each direction.
+    pub fn bytes(&self) -> BTreeMap<(Machine, bool), f64> {
+        let mut bytes: BTreeMap<_, f64> = BTreeMap::new();
         for (path, flow) in &self.flows {
-            *loads.entry((path.subject, path.is_outbound)).or_default() += flow.bytes;
+            *bytes.entry((path.subject, path.is_outbound)).or_default() += flow.bytes;
         }
+        bytes
+    }
+
+    /// The same, as a multiple of the median machine's.
+    fn loads(&self) -> BTreeMap<(Machine, bool), f64> {
+        let mut loads = self.bytes();
         let typical = median(loads.values().copied().collect()).max(1.0);
         loads.values_mut().for_each(|bytes| *bytes /= typical);
         loads
