@@ -269,4 +269,6 @@ pub enum Trouble {
     Unreadable { url: String, why: String },
     /// The job's own messages have filled this member's scratch disk. Go on without it, and fail the job if they fill others too.
     Overflow(String),
+    /// The job's list of input files is missing or corrupt in the store. List the input again, and roll back.
+    ListingDamaged(String),
 }

@@ -21,7 +21,7 @@ pub enum Operation {
     ListInput(InputSpec),
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
     FindInput(InputSpec),
-    /// Refuses if a file in this encoded listing has changed.
+    /// Refuses if a file in this encoded listing has changed. Gives [`Error::Corrupt`] if the listing is damaged.
     CheckInput(Bytes),
     /// Calls [`lockstep_store::outputs::check_folder`] for the output at this URL.
     CheckOutputFolder(String),

@@ -80,8 +80,7 @@ impl Precommit {
         let parts = attempt.finished_parts();
         // Writing can take long, and the input may change meanwhile.
         if parts.is_some() {
-            let check =
-                |io| input::check_unchanged(io, config.store_url.clone(), record.started().listing.clone());
+            let check = |io| input::Original::of(config, record).check_unchanged(io);
             self.input.get_or_insert_with(|| Task::start(io, check));
         }
         let (is_folder_checked, is_input_checked) =

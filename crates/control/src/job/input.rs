@@ -1,11 +1,12 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
-use lockstep_protocol::{JobKey, JobSpec, MOST_PARTITIONS, PreparedGraph, Reading};
-use lockstep_store::Error;
+use lockstep_protocol::{InputSpec, JobKey, JobSpec, MOST_PARTITIONS, PreparedGraph, Reading};
+use lockstep_store::{Error, Object};
 
+use crate::coordinator::Config;
 use crate::fingerprint;
 use crate::io::{Answer, Io, Operation};
-use crate::ledger::Fingerprint;
+use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::commit::PATIENCE;
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
@@ -76,20 +77,86 @@ pub(super) async fn list(
     })
 }
 
-pub(super) async fn check_unchanged(io: Io, store_url: String, listing_path: String) -> Result<(), Error> {
-    let store = io.store(&store_url);
-    let listing = io.persist(|| store.get(&listing_path)).await?;
-    let (mut retries, mut deadline) = (io.retries(), None);
-    // The right may be restored, and a standby may have it.
-    while let Answer::Denied(why) = io.persist(|| io.start(Operation::CheckInput(listing.clone()))).await? {
-        let refusal =
-            Error::Refused(format!("{why}; the coordinator must see that the input has not changed"));
-        if io.now() > *deadline.get_or_insert(io.now() + PATIENCE) {
-            return Err(refusal);
+/// The input as a job first listed it. The log's fingerprint stands in for a listing that the store has lost or damaged.
+pub(super) struct Original {
+    store_url: String,
+    path: String,
+    input: InputSpec,
+    fingerprint: Fingerprint,
+    /// Whether this coordinator would write a listing that the job's members can read.
+    is_of_this_build: bool,
+}
+
+impl Original {
+    pub fn of(config: &Config, record: &JobRecord) -> Original {
+        let start = record.started();
+        Original {
+            store_url: config.store_url.clone(),
+            path: start.listing.clone(),
+            input: record.spec.input.clone(),
+            fingerprint: start.input,
+            is_of_this_build: start.build == config.build,
         }
-        retries.after(&refusal).await;
     }
-    Ok(())
+
+    pub async fn check_unchanged(self, io: Io) -> Result<(), Error> {
+        let Some(loss) = self.check_by_listing(&io).await? else { return Ok(()) };
+        match io.persist(|| io.start(Operation::FindInput(self.input.clone()))).await? {
+            Answer::Objects(files) if files.is_empty() => Ok(()),
+            Answer::Objects(files) => self.recognise(&files, &loss),
+            other => panic!("the driver answered a listing with {other:?}"),
+        }
+    }
+
+    /// The same files give the same listing, so it does no harm if a deposed coordinator writes it too.
+    pub async fn restore_listing(self, io: Io) -> Result<(), Error> {
+        let Some(loss) = self.check_by_listing(&io).await? else { return Ok(()) };
+        if !self.is_of_this_build {
+            return Err(Error::Refused(format!(
+                "{loss}, and the coordinator has another build than the job"
+            )));
+        }
+        let answer = io.persist(|| io.start(Operation::ListInput(self.input.clone()))).await;
+        let answer =
+            answer.map_err(|error| Error::Refused(format!("{loss}, and cannot be made again: {error}")))?;
+        let Answer::Input { listing, files, .. } = answer else {
+            panic!("the driver answered a listing with {answer:?}")
+        };
+        self.recognise(&files, &loss)?;
+        let store = io.store(&self.store_url);
+        io.persist(|| store.put(&self.path, listing.clone())).await.map(drop)
+    }
+
+    /// Gives what has happened to the listing, if it is of no use.
+    async fn check_by_listing(&self, io: &Io) -> Result<Option<String>, Error> {
+        let store = io.store(&self.store_url);
+        let listing = match io.persist(|| store.get(&self.path)).await {
+            Err(Error::NotFound(why)) => {
+                return Ok(Some(format!("the job's list of input files is gone: {why}")));
+            }
+            listing => listing?,
+        };
+        let (mut retries, mut deadline) = (io.retries(), None);
+        loop {
+            let why = match io.persist(|| io.start(Operation::CheckInput(listing.clone()))).await {
+                Ok(Answer::Denied(why)) => why,
+                Err(Error::Corrupt(why)) => return Ok(Some(why)),
+                outcome => return outcome.map(|_| None),
+            };
+            // The right may be restored, and a standby may have it.
+            let refusal =
+                Error::Refused(format!("{why}; the coordinator must see that the input has not changed"));
+            if io.now() > *deadline.get_or_insert(io.now() + PATIENCE) {
+                return Err(refusal);
+            }
+            retries.after(&refusal).await;
+        }
+    }
+
+    fn recognise(&self, files: &[Object], loss: &str) -> Result<(), Error> {
+        let changed = || Error::Refused(format!("{loss}, and the input has changed since the job listed it"));
+        (fingerprint::of(files) == self.fingerprint).then_some(()).ok_or_else(changed)
+    }
 }
 
 /// Whether this coordinator finds the file or folder missing, or may not read it.

@@ -119,11 +119,9 @@ impl Listing {
     pub fn from_bytes(bytes: &[u8]) -> Result<Listing> {
         let intact =
             bytes.split_first_chunk().filter(|(sum, body)| u64::from_le_bytes(**sum) == xxh3_64(body));
-        intact.and_then(|(_, body)| postcard::from_bytes(body).ok()).ok_or_else(|| {
-            Error::BadInput(
-                "the job's list of input files is damaged in the store; submit the job again".into(),
-            )
-        })
+        intact
+            .and_then(|(_, body)| postcard::from_bytes(body).ok())
+            .ok_or_else(|| Error::BadInput("the job's list of input files is damaged in the store".into()))
     }
 
     /// A rough guess from the files' sizes alone.

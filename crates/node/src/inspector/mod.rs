@@ -63,6 +63,8 @@ enum Finding {
     Found(Vec<Object>),
     Unchanged,
     Denied(String),
+    /// The listing to check against does not decode.
+    Corrupt(String),
     Bad(String),
     Unavailable(String),
 }
@@ -90,6 +92,7 @@ pub(crate) fn ask(question: Question) -> Outcome {
         }
         (Ok(Finding::Found(files)), _) => Ok(Answer::Objects(files)),
         (Ok(Finding::Unchanged), _) => Ok(Answer::Done),
+        (Ok(Finding::Corrupt(why)), _) => Err(Error::Corrupt(why)),
         (Ok(Finding::Denied(why)), Question::Check(_)) => Ok(Answer::Denied(why)),
         (Ok(Finding::Bad(why) | Finding::Denied(why)), _) => Err(Error::Refused(why)),
         (Ok(Finding::Unavailable(why)), _) => Err(Error::Unavailable(why)),
@@ -144,6 +147,9 @@ fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
             reading: listing.reading().into(),
         }),
         Question::Find(input) => find_files(input).map(with_strict_versions).map(Finding::Found),
-        Question::Check(bytes) => Listing::from_bytes(bytes)?.check_unchanged().map(|()| Finding::Unchanged),
+        Question::Check(bytes) => match Listing::from_bytes(bytes) {
+            Ok(listing) => listing.check_unchanged().map(|()| Finding::Unchanged),
+            Err(error) => Ok(Finding::Corrupt(error.to_string())),
+        },
     }
 }

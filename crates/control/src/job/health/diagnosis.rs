@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::Trouble;
+use lockstep_store::Error;
 
 use super::backoff::Backoff;
 use super::culprits::{Culprits, Kind, Ruling};
@@ -58,12 +59,15 @@ pub(super) struct Diagnosis {
     refusals: Culprits,
     /// A worker's complaint about an input file in this attempt, and the coordinator's own try of that file.
     second_opinion: Option<(String, Task<bool>)>,
+    /// It runs once a member of this attempt has found the list of input files damaged.
+    relisting: Option<Task<Result<(), Error>>>,
     store_silence: StoreSilence,
 }
 
 impl Diagnosis {
     pub fn begin_attempt(&mut self) {
         (self.failing_since, self.losses, self.verdict, self.second_opinion) = Default::default();
+        self.relisting = None;
     }
 
     pub fn examine(
@@ -89,6 +93,16 @@ impl Diagnosis {
         }
         if let Some(reason) = record.paused_for() {
             return Health::Over(reason.clone());
+        }
+        if attempt.troubles().any(|(_, it)| matches!(it, Trouble::ListingDamaged(_))) {
+            let restore = |io| input::Original::of(context.config, record).restore_listing(io);
+            match self.relisting.get_or_insert_with(|| Task::start(io, restore)).poll() {
+                None => {
+                    return Health::Failing("the job's list of input files is being made again".to_owned());
+                }
+                Some(Err(error)) => return Health::Hopeless(error.to_string()),
+                Some(Ok(())) => {}
+            }
         }
         let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
         let mut evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);

@@ -94,7 +94,7 @@ impl Evidence {
                 has_broken_down = true;
                 format!("complains of rank {peer}, which does not exist")
             }
-            Trouble::Fatal(why) | Trouble::Broken(why) => {
+            Trouble::Fatal(why) | Trouble::Broken(why) | Trouble::ListingDamaged(why) => {
                 has_broken_down = true;
                 format!("broke down: {why}")
             }

@@ -8,6 +8,7 @@ use lockstep_store::Error;
 
 use super::Eviction;
 use crate::Tick;
+use crate::coordinator::Config;
 use crate::io::{Io, Task};
 use crate::job::staffing::Prospects;
 use crate::job::{LiveAttempt, input};
@@ -60,7 +61,7 @@ impl Stranded {
             return None;
         }
         let inquiry = self.inquiry.get_or_insert_with(|| Inquiry {
-            trial: try_storage(io, record, attempt, output, &context.config.store_url),
+            trial: try_storage(io, record, attempt, output, context.config),
             suspects: waiting,
             got_through_at: None,
         });
@@ -102,11 +103,10 @@ fn try_storage(
     record: &JobRecord,
     attempt: &LiveAttempt,
     output: &Output,
-    store_url: &str,
+    config: &Config,
 ) -> Task<Result<(), Error>> {
     if attempt.furthest_phase() == Phase::Loading {
-        let listing = &record.started().listing;
-        return Task::start(io, |io| input::check_unchanged(io, store_url.to_owned(), listing.clone()));
+        return Task::start(io, |io| input::Original::of(config, record).check_unchanged(io));
     }
     let (output, key) = (output.clone(), record.key);
     Task::start(io, |io| async move {

@@ -9,7 +9,7 @@ use lockstep_engine::{Error, Result};
 use lockstep_formats::{Batch, IdsSeen, Listing, Reader, Split, Stamp};
 use lockstep_graph::{Chunk, Sample};
 use lockstep_program::Weights;
-use lockstep_protocol::{Ids, JobSetup};
+use lockstep_protocol::{Ids, JobSetup, Trouble};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
@@ -159,11 +159,12 @@ impl Input {
 }
 
 pub fn read_listing(store: &Store, job: &JobSetup) -> Result<Listing> {
+    let damaged = |why| Error::Trouble(Trouble::ListingDamaged(why));
     let bytes = store.get(&job.listing).map_err(|error| match error {
         lockstep_store::Error::NotFound(_) => {
-            Error::fatal(format!("the job's list of input files is gone: {error}; submit the job again"))
+            damaged(format!("the job's list of input files is gone: {error}"))
         }
         _ => failure::of_store(error),
     })?;
-    Listing::from_bytes(&bytes).map_err(failure::of_input)
+    Listing::from_bytes(&bytes).map_err(|error| damaged(error.to_string()))
 }

@@ -155,23 +155,55 @@ fn a_checkpoint_still_fits_when_the_whole_saved_graph_is_lost() {
     });
 }
 
+fn damage_list_of_input_files(rig: &StorageRig, how: Damage) {
+    let name = rig.paths_in("store/jobs/job").into_iter().find(|name| name.starts_with("input-")).unwrap();
+    let path = format!("store/jobs/job/{name}");
+    let mut listing = rig.volume.get(&path).unwrap().to_vec();
+    // The size of the file follows its name. Believing a smaller one would drop edges.
+    let size = listing.windows(9).rposition(|bytes| bytes == b"edges.tsv").unwrap() + 9;
+    listing[size] ^= 1 << listing[size].trailing_zeros().min(6);
+    match how {
+        Damage::Deleted => rig.volume.delete(&path).unwrap(),
+        _ => rig.volume.put(&path, listing.into()).unwrap(),
+    }
+}
+
+const LIST_CASES: [(Setting, Damage); 2] = [(FOLDER, Damage::FlippedBit), (FOLDER, Damage::Deleted)];
+
 #[test]
-fn a_damaged_or_missing_list_of_input_files_fails_a_rebuild_clearly() {
-    in_each_case([(FOLDER, Damage::FlippedBit), (FOLDER, Damage::Deleted)], |rig, how| {
-        let (job, _) = start_and_freeze(rig);
-        let name =
-            rig.paths_in("store/jobs/job").into_iter().find(|name| name.starts_with("input-")).unwrap();
-        let path = format!("store/jobs/job/{name}");
-        let mut listing = rig.volume.get(&path).unwrap().to_vec();
-        // The size of the file follows its name. Believing a smaller one would drop edges.
-        let size = listing.windows(9).rposition(|bytes| bytes == b"edges.tsv").unwrap() + 9;
-        listing[size] ^= 1 << listing[size].trailing_zeros().min(6);
-        match how {
-            Damage::Deleted => rig.volume.delete(&path).unwrap(),
-            _ => rig.volume.put(&path, listing.into()).unwrap(),
-        }
+fn a_damaged_or_missing_list_of_input_files_is_made_again_for_a_rebuild() {
+    in_each_case(LIST_CASES, |rig, how| {
+        let (job, [_, newer]) = start_and_freeze(rig);
+        damage_list_of_input_files(rig, how);
         damage(rig, "graph", Damage::Deleted);
-        lose(rig, &job, Loss::Everything);
-        rig.assert_ends_without_output(&job, JobState::Failed, &["list of input files"]);
+        assert!(assert_resumes_from(rig, &job, Loss::Everything, Some(newer)).input_bytes_read > 0);
+    });
+}
+
+#[test]
+fn a_damaged_or_missing_list_of_input_files_does_not_keep_a_job_from_its_commit() {
+    in_each_case(LIST_CASES, |rig, how| {
+        let (job, _) = start_and_freeze(rig);
+        damage_list_of_input_files(rig, how);
+        rig.worker_tap.reset();
+        assert_eq!(rig.finish(&job).attempt.0, 1);
+    });
+}
+
+#[test]
+fn a_changed_input_fails_a_job_clearly_although_its_list_of_input_files_is_damaged_or_missing() {
+    let cases = [true, false].map(|rebuilds| LIST_CASES.map(|(setting, how)| (setting, (how, rebuilds))));
+    in_each_case(cases.into_iter().flatten(), |rig, (how, rebuilds)| {
+        let (job, _) = start_and_freeze(rig);
+        damage_list_of_input_files(rig, how);
+        rig.put_input(&graphs::star(50));
+        if rebuilds {
+            damage(rig, "graph", Damage::Deleted);
+            lose(rig, &job, Loss::Everything);
+        } else {
+            rig.worker_tap.reset();
+            rig.release_brake();
+        }
+        rig.assert_ends_without_output(&job, JobState::Failed, &["list of input files", "has changed"]);
     });
 }
