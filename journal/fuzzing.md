@@ -68,8 +68,7 @@ until libFuzzer was told not to run an input again when it suspects a leak. The 
 
 ## What is not covered
 
-- **The Parquet library** unpacks a page into as much memory as its header asks for, up to 2 GiB. An executor admits that size first, but this target does not, so its limit is that high.
-  [A page with a forged header](bugs/forged-parquet-page-passes-the-memory-limit.md) can take more than was admitted.
+- **A Parquet page** is unpacked into as much memory as its header asks for, up to 2 GiB. An executor admits that size first, but this target does not, so its limit is that high.
 - **A partition that adds up but contradicts itself,** as by an edge from a sender that it lacks, can still panic in a superstep.
   That fails the job, and `partition` allows it. Checking would take a pass over every edge, for bytes that have passed a checksum.
 - **Messages and log entries are decoded, but not given to the state machines.** Only holders of the secret can send them, who can run code anyway.

@@ -8,7 +8,7 @@
 **Cause.** Memory was admitted by the file's size, or not at all.
 
 **Fix.** An executor [admits each large page, and reads initial values in batches](decoders-pass-the-memory-limit.md). It goes by the size in a page's
-header, so [a forged page](forged-parquet-page-passes-the-memory-limit.md) can still take more.
+header, to which [a forged page](forged-parquet-page-passes-the-memory-limit.md) is held too.
 
 **Test.** `a_small_file_that_unpacks_to_more_than_a_workers_memory_fails_its_job_within_that_memory`.
 
