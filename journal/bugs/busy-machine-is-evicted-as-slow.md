@@ -3,7 +3,7 @@
 **Harm:** broken promise. **Status:** fixed.
 
 **How it showed.** It was seen once under random faults, and then brought about. Five workers had equal links of 20 Mbit/s. Several were killed
-at a time, and the leader was replaced during the rebuild. In one of about 60 such recoveries, two survivors went for a "slow or lossy"
+at a time, and the leader was replaced during the rebuild. In one of 136 such recoveries, two survivors went for a "slow or lossy"
 link, and the recovery began again.
 
 **Cause.** The survivors sent two to fifteen times the bytes of the others, and filled their links. The others' few bytes passed as bursts, in almost no
@@ -14,6 +14,7 @@ two of the four windows that make a proof were of the past.
 A new leader times a link only from the first report that it has of it.
 
 **Test.** `a_machine_that_fills_its_link_while_loading_stays_if_it_moves_the_most` and
-`a_new_leader_does_not_take_a_members_earlier_traffic_for_that_of_one_moment`.
+`a_new_leader_does_not_take_a_members_earlier_traffic_for_that_of_one_moment`. With real links, a sound machine was suspected in 37 of 602 windows of loading
+before the fix, and in none of 573 after it.
 
 **Cost.** A slow machine that also has the most to send may be found only in the supersteps.

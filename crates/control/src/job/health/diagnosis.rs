@@ -2,8 +2,8 @@
 //!
 //! One failure shows in many ways at slightly different times: a killed worker closes its connection, and
 //! its peers find it unreachable. So a verdict waits until the evidence is in, and blames a link only when
-//! nothing else explains it. Invariant: every symptom leads to a verdict within a failure timeout, and no
-//! cause is retried for ever unless the job advances in between.
+//! nothing else explains it. Invariant: every symptom leads to a verdict within a failure timeout, or once the input
+//! has been listed again, and no cause is retried for ever unless the job advances in between.
 
 use std::time::Duration;
 
