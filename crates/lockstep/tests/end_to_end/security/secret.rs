@@ -8,7 +8,7 @@ use lockstep_protocol::{JobState, Tls};
 use lockstep_security::{Identity, Secret};
 use lockstep_testkit::Proxy;
 
-use crate::support::{Cluster, ENDLESS, Process, Site, eventually, graphs, private_address};
+use crate::support::{Cluster, ENDLESS, Process, Signal, Site, eventually, graphs, private_address};
 
 fn site() -> Site {
     let site = Site::new();
@@ -105,10 +105,13 @@ fn wait_gives_up_once_it_has_no_coordinator_and_the_store_keeps_refusing_it() {
     let job = cluster.submit("wcc --input edges.tsv --output out");
     let wait = cluster.spawn(&format!("wait {job}"));
     wait.await_log("queued");
+    // If it looked between these steps, it would forget the leader, and then give up at the first refusal.
+    wait.signal_group(Signal::STOP);
     cluster.coordinators.clear();
     // Even root is refused such a name.
     fs::remove_dir_all(site.path("store/coordinators")).unwrap();
     std::os::unix::fs::symlink("x".repeat(300), site.path("store/coordinators")).unwrap();
+    wait.signal_group(Signal::CONT);
     wait.finish().exited_with(1, &["File name too long"]);
 }
 
