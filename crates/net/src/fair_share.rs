@@ -5,7 +5,7 @@
 //! their turns.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
@@ -17,9 +17,19 @@ const SHARE: Duration = Duration::from_millis(100);
 /// because the coordinator judges by the complaints that come within a short time of the first.
 const MOST_OF_A_CORE: Duration = Duration::from_millis(400);
 
+/// A thread of low priority on busy cores may not get its share for minutes, or ever.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
 /// Keeps this thread busy until it has had its share as one of so many `members`, and returns whether `suspicion` held
-/// throughout. It takes a part on each core that it may use, because one core can have ten times as many threads waiting as the next.
+/// throughout.
 pub(crate) fn outlasts(members: usize, suspicion: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    let is_late = || began.elapsed() > LONGEST_WAIT;
+    holds_on_each_core(members, || !is_late() && suspicion()) || (is_late() && suspicion())
+}
+
+/// It takes a part on each core that it may use, because one core can have ten times as many threads waiting as the next.
+fn holds_on_each_core(members: usize, suspicion: impl Fn() -> bool) -> bool {
     let usable_cores = thread::available_parallelism().map_or(1, usize::from);
     let share = SHARE.min(MOST_OF_A_CORE * usable_cores as u32 / members as u32);
     let Ok(allowed) = sched_getaffinity(None) else { return holds_for(share, &suspicion) };

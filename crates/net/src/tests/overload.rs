@@ -1,5 +1,6 @@
 //! A peer that only waits for its turn on a core is not taken for frozen.
 
+use std::cell::Cell;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -110,4 +111,15 @@ fn a_hundred_members_on_one_core_do_not_hold_up_each_others_complaints_for_long(
     (0..members).for_each(|_| assert!(fair_share::outlasts(members, || true)));
     // Under the default failure timeout the coordinator waits this long for more complaints.
     assert!(used() - before < Duration::from_secs(1), "{:?}", used() - before);
+}
+
+#[test]
+fn a_member_that_gets_almost_no_processor_time_still_gives_a_link_up() {
+    let looks = Cell::new(0);
+    let is_stuck = || {
+        assert!(looks.replace(looks.get() + 1) < 2, "it is still waiting");
+        thread::sleep(fair_share::LONGEST_WAIT * u32::from(looks.get() == 1));
+        true
+    };
+    assert!(fair_share::outlasts(2, is_stuck));
 }
