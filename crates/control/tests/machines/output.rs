@@ -760,6 +760,96 @@ fn a_retraction_removes_what_a_sleeper_has_published_since_it_began() {
     }
 }
 
+/// Gives a committed job that has published nothing and has lost its staged files. Its twin, a job of another cluster
+/// that knows the folder as `latest`, has published equal parts there, and its marker is held until the meddler is removed.
+fn committed_beside_a_twin() -> World {
+    let mut world = committed();
+    world.storage.link = Some(("/data/latest", "/data/out"));
+    add_other_cluster(&mut world);
+    assert_eq!(world.submit("twin", spec("latest", 2)), Reply::Submitted);
+    world.storage.meddler = Some(|url, call| {
+        (url.starts_with("/data/.out.")
+            || is_copy_to(url, call, "/out/")
+            || is_copy_to(url, call, "_SUCCESS"))
+        .then(|| Err(Error::Unavailable("held".into())))
+    });
+    for worker in 2..4 {
+        let name = format!("part-{:05}.tsv", world.executor(worker).rank.0);
+        world.write_part_as(worker, &name, "job".into());
+    }
+    world.run(2 * SECOND);
+    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv", "part-00001.tsv"]);
+    world.storage.objects.retain(|url, _| !url.contains("/.out.lockstep/staging-"));
+    world.storage.meddler = Some(|url, call| {
+        is_copy_to(url, call, "/latest/_SUCCESS").then(|| Err(Error::Unavailable("held".into())))
+    });
+    world
+}
+
+#[test]
+fn a_job_that_has_lost_its_staging_spares_the_equal_output_of_a_job_that_is_done() {
+    let mut world = committed_beside_a_twin();
+    (world.storage.meddler, world.freeze_after) = (None, Some(0));
+    world.run(3 * SECOND);
+    assert_eq!(world.status_of("twin").state, Done);
+    world.wake_coordinator(0);
+    world.run(3 * TIMEOUT);
+    assert_eq!(world.storage.under("/data/out"), ["_SUCCESS", "part-00000.tsv", "part-00001.tsv"]);
+    world.kill_coordinator(1);
+    world.assert_job(Failed, 1, "");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a retraction has removed another job's parts")]
+fn a_retraction_spares_the_equal_parts_of_a_job_that_knows_the_folder_by_another_name() {
+    for operations in 0.. {
+        let mut world = committed_beside_a_twin();
+        world.freeze_after = Some(operations);
+        world.run(3 * SECOND);
+        if !world.coordinators[0].is_frozen {
+            return;
+        }
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        assert_eq!(world.status_of("twin").state, Done, "frozen after {operations}");
+        world.wake_coordinator(0);
+        world.run(3 * TIMEOUT);
+        assert_eq!(
+            world.storage.under("/data/out"),
+            ["_SUCCESS", "part-00000.tsv", "part-00001.tsv"],
+            "known bug: a retraction has removed another job's parts, frozen after {operations}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a retraction has removed a whole answer")]
+fn a_job_whose_store_goes_back_to_its_commit_keeps_its_sound_parts_although_the_marker_has_been_removed() {
+    let mut world = committed();
+    let mut backup = world.storage.objects.clone();
+    backup.retain(|url, _| url.starts_with("/store/"));
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    world.assert_job(Done, 1, "");
+
+    world.kill_coordinator(0);
+    world.storage.delete_under("/store");
+    world.storage.objects.extend(backup);
+    world.storage.objects.remove("/data/out/_SUCCESS").expect("the marker");
+    world.storage.input_has_changed = true;
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    world.finish();
+    world.run(4 * TIMEOUT);
+    let status = world.status();
+    assert!(status.state.has_ended(), "{status:?}");
+    assert!(
+        WHOLE_OUTPUT[1..].iter().all(|part| world.storage.objects.contains_key(&format!("/data/{part}"))),
+        "known bug: a retraction has removed a whole answer: {:?}",
+        status.reason
+    );
+}
+
 #[test]
 fn a_job_whose_storage_loses_a_part_of_every_output_fails_in_the_end() {
     let mut world = World::running(2, spec("out", 2));
