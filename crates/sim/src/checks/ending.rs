@@ -134,7 +134,16 @@ fn check_attempts(world: &World, job: &JobFacts, calm_since: Duration) -> Verdic
     if let (Theme::Rift, Some(start), Some(last)) = (theme, &job.start, job.attempts.last())
         && world.scenario.jobs.len() == 1
     {
-        let due = (start.workers as usize).min(memories(world, job).len().saturating_sub(evictions));
+        // A machine's spares are barred only if the cut links have ended at all of its members.
+        let barred = |[ends, others]: &[Vec<String>; 2]| {
+            let seemed_faulty = job.attempts.iter().any(|attempt| {
+                let is_seated = |name: &String| attempt.roster.seats.iter().any(|it| it.worker.name == *name);
+                ends.iter().any(is_seated) && !others.iter().any(is_seated)
+            });
+            if seemed_faulty { others.len() } else { 0 }
+        };
+        let lost = evictions + world.checks.twice_cut.borrow().iter().map(barred).max().unwrap_or(0);
+        let due = (start.workers as usize).min(memories(world, job).len().saturating_sub(lost));
         let members = last.roster.seats.len();
         ensure!(members >= due, "evictions leave {members} members, where {due} could have stayed");
     }

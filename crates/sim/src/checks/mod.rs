@@ -86,6 +86,8 @@ pub struct Checks {
     pub cancelled: RefCell<BTreeSet<usize>>,
     /// The workers that a job may lose to partitions that never heal.
     pub evictions_allowed: Cell<usize>,
+    /// For each machine at which two such cut links end, the workers at those ends and its other workers.
+    pub twice_cut: RefCell<Vec<[Vec<String>; 2]>>,
 }
 
 #[derive(Default)]

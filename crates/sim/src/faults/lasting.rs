@@ -75,33 +75,33 @@ impl Saboteur {
         let outcasts = (0..to_spare.min(self.dice().among(1..=3))).map(|nth| (first + nth) % workers);
         let links =
             Vec::from_iter(outcasts.flat_map(|it| self.cast_out(it).into_iter().map(move |peer| [it, peer])));
-        let allowed = &self.world().checks.evictions_allowed;
-        allowed.set(allowed.get() + self.size_of_faulty_machine(&links));
+        self.allow_for_faulty_machines(&links);
     }
 
     /// The links of several outcasts may happen to meet at one machine. Three or more of them, at several of its workers,
     /// cannot be told from a fault of that machine. Nor can two that are at all of its members, which costs the job that
     /// machine's spares. Each link is an outcast and a peer.
-    fn size_of_faulty_machine(&self, links: &[[usize; 2]]) -> usize {
-        let machines = &self.world().scenario.clusters[0].worker_machines;
-        let members = self.world().checks.members();
-        let cost = |&machine: &usize| {
+    fn allow_for_faulty_machines(&self, links: &[[usize; 2]]) {
+        let (machines, checks) = (&self.world().scenario.clusters[0].worker_machines, &self.world().checks);
+        let (members, mut largest) = (checks.members(), 0);
+        for &machine in BTreeSet::from_iter(machines) {
             let is_on_it = |worker: &&usize| machines[**worker] == machine;
             let crossing =
                 Vec::from_iter(links.iter().filter(|link| link.iter().filter(is_on_it).count() == 1));
             let ends = BTreeSet::from_iter(crossing.iter().copied().flatten().filter(is_on_it));
-            let others = Vec::from_iter((0..machines.len()).filter(|it| is_on_it(&it) && !ends.contains(it)));
             if ends.len() < 2 || crossing.iter().all(|link| link[0] == crossing[0][0]) {
-                0
-            } else if crossing.len() >= 3 {
-                ends.len() + others.len()
-            } else if others.iter().any(|&other| members.contains(&self.workers()[other].name)) {
-                0
-            } else {
-                others.len()
+                continue;
             }
-        };
-        machines.iter().map(cost).max().unwrap_or(0)
+            let name = |worker: usize| self.workers()[worker].name.clone();
+            let others = (0..machines.len()).filter(|it| is_on_it(&it) && !ends.contains(it));
+            let others = Vec::from_iter(others.map(name));
+            if crossing.len() >= 3 {
+                largest = largest.max(ends.len() + others.len());
+            } else if !others.iter().any(|other| members.contains(other)) {
+                checks.twice_cut.borrow_mut().push([ends.into_iter().copied().map(name).collect(), others]);
+            }
+        }
+        checks.evictions_allowed.update(|allowed| allowed + largest);
     }
 
     /// A standby has all that the leader lacks.
