@@ -299,8 +299,8 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
     })?;
     let subjects = uploads.iter().filter_map(|upload| witnesses::subject(output, upload));
     let witnessed = BTreeSet::from_iter(subjects.map(str::to_owned));
-    // Readers skip hidden names, such as the staging of an earlier job inside this folder.
-    uploads.retain(|upload| !upload.path[output.name.len()..].contains("/."));
+    // Readers skip hidden names, such as the staging of an earlier job inside this folder, and the folder's own marker.
+    uploads.retain(|upload| upload.path != output.name && !upload.path[output.name.len()..].contains("/."));
     if uploads.is_empty() {
         return Ok(());
     }

@@ -11,7 +11,7 @@ use crate::io::Io;
 
 /// Gives the tag of the upload that this one is a witness of.
 pub(super) fn subject<'a>(output: &Output, upload: &'a IncompleteUpload) -> Option<&'a str> {
-    upload.path[output.name.len() + 1..].strip_prefix(WITNESS_PREFIX)
+    upload.path[output.name.len()..].strip_prefix('/')?.strip_prefix(WITNESS_PREFIX)
 }
 
 /// Aborts the witnesses whose uploads have been completed or aborted. That is for ever, so a sleeper may do it too.

@@ -424,6 +424,22 @@ fn an_output_in_which_another_program_is_uploading_is_refused_and_nothing_is_abo
 }
 
 #[test]
+fn an_upload_of_the_folders_own_marker_stops_no_coordinator() {
+    for is_early in [true, false] {
+        let mut world = World::with_workers(1);
+        let begin = |world: &mut World| world.storage.uploads.insert("theirs".into(), "/data/out/".into());
+        if is_early {
+            begin(&mut world);
+        }
+        world.submit("job", spec("out", 1));
+        begin(&mut world);
+        world.finish();
+        world.assert_job(Done, 1, "");
+        assert_eq!(Vec::from_iter(world.storage.uploads.keys()), ["theirs"]);
+    }
+}
+
+#[test]
 fn another_programs_upload_is_not_aborted_although_it_is_named_exactly_like_a_part() {
     let mut world = World::with_workers(2);
     world.storage.uploads.insert("theirs".into(), "/data/out/part-00001.tsv".into());

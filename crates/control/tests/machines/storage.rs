@@ -165,7 +165,8 @@ impl Storage {
                     let name = target.strip_prefix(&format!("{url}/"))?;
                     let within_staging = staged.split_once("/staging-").and_then(|it| it.1.split_once('/'));
                     let tag = within_staging.map_or(staged.as_str(), |it| it.1).to_owned();
-                    Some(IncompleteUpload { path: format!("{path}/{name}"), id: staged.clone(), tag })
+                    let path = if name.is_empty() { path.to_owned() } else { format!("{path}/{name}") };
+                    Some(IncompleteUpload { path, id: staged.clone(), tag })
                 });
                 return Ok(Answer::Uploads(uploads.collect()));
             }
