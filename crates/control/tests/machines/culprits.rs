@@ -137,6 +137,22 @@ fn a_job_that_has_a_checkpoint_outlasts_a_refusal_of_all_workers_but_not_for_eve
 }
 
 #[test]
+fn a_later_refusal_of_all_workers_is_waited_out_afresh_although_no_checkpoint_has_been_saved_since() {
+    let mut world = World::on_machines(2, 6, JobSpec { min_workers: Some(3), ..spec("out", 6) });
+    world.checkpoint(7);
+    let all = Vec::from_iter(0..6);
+    for superstep in [500, 1000] {
+        keep_complaining(&mut world, &all, refusal(), 80);
+        world.run(9 * TIMEOUT);
+        assert_eq!(world.status().state, Running);
+        world.run(100 * SECOND);
+        world.checkpoint_on_peers(superstep);
+    }
+    keep_complaining(&mut world, &all, refusal(), 400);
+    assert_eq!(world.status().state, Failed);
+}
+
+#[test]
 fn a_refusal_that_finds_the_workers_one_by_one_is_waited_out_too() {
     let mut world = World::running(30, JobSpec { min_workers: Some(15), ..spec("out", 30) });
     world.checkpoint(7);

@@ -23,7 +23,7 @@ const MOST_BREAKDOWNS: u32 = 5;
 const MOST_REFUSALS: u32 = 8;
 
 /// However little it has worked, a job with a checkpoint in the store waits this long for a general refusal to pass.
-const LEAST_REFUSAL_SECONDS: f64 = 90.0;
+pub(super) const LEAST_REFUSAL_SECONDS: f64 = 90.0;
 
 /// Whatever else was on the disks may be gone by the next attempt.
 const LEAST_OVERFLOWS: u32 = 3;

@@ -11,7 +11,7 @@ use lockstep_protocol::Trouble;
 use lockstep_store::Error;
 
 use super::backoff::Backoff;
-use super::culprits::{Culprits, Kind, Ruling};
+use super::culprits::{Culprits, Kind, LEAST_REFUSAL_SECONDS, Ruling};
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::links::BrokenLinks;
@@ -57,6 +57,8 @@ pub(super) struct Diagnosis {
     links: BrokenLinks,
     /// Members compute on until an upload is refused, so these are since the last checkpoint in the store.
     refusals: Culprits,
+    /// The seconds for which the job had computed when a member was last refused.
+    computed_at_refusal: f64,
     /// A worker's complaint about an input file in this attempt, and the coordinator's own try of that file.
     second_opinion: Option<(String, Task<bool>)>,
     /// It runs once a member of this attempt has found the list of input files damaged.
@@ -79,7 +81,8 @@ impl Diagnosis {
         (bars, backoff): (&mut Bars, &mut Backoff),
         (context, meter): (&Context, &Meter),
     ) -> Health {
-        self.note_progress(record, attempt);
+        let computed = meter.tally().status.seconds.compute;
+        self.note_progress(record, attempt, computed);
         if let Some((rank, Trouble::Fatal(reason))) =
             attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
         {
@@ -133,6 +136,9 @@ impl Diagnosis {
             self.links.count(&evidence.links, attempt);
         }
 
+        if !evidence.refusals.is_empty() {
+            self.computed_at_refusal = computed;
+        }
         self.troubled_attempts += u32::from(evidence.own_trouble.is_some());
         let has_loaded = record.tally.loaded || self.frontier != (None, None);
         for (kind, culprits, troubled) in [
@@ -178,11 +184,14 @@ impl Diagnosis {
         trial.poll()?.then(|| complaint.clone())
     }
 
-    fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+    fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt, computed: f64) {
         let reached = attempt.furthest().map(|progress| progress.superstep);
         let saved = record.newest_checkpoint().map(|id| id.superstep);
         let frontier = (reached.max(self.frontier.0), saved.max(self.frontier.1));
-        if frontier.1 != self.frontier.1 {
+        // A few more supersteps prove nothing, since it may be the saving of them that is refused.
+        let has_passed =
+            frontier != self.frontier && computed >= self.computed_at_refusal + LEAST_REFUSAL_SECONDS;
+        if has_passed || frontier.1 != self.frontier.1 {
             self.refusals = Culprits::default();
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
