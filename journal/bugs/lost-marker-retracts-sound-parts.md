@@ -1,18 +1,20 @@
-# A committed job that has lost only its marker deletes all of its sound parts
+# A committed job that had lost only its marker deleted all of its sound parts
 
-**Harm:** lost data. **Status:** open.
+**Harm:** lost data. **Status:** fixed.
 
 **How it showed.** Found during the fixes. A job was done. Its store was then put back to a copy from between the commit and the
 publication's entry, and somebody removed `_SUCCESS`. The job deleted all of its parts, although each was in the output with its checksum, and
 computed them again. The input had changed by then, so the job failed and left the output empty.
 
-**Cause.** A commit names one staged marker. `publish` reports its loss like that of a part, and the only answer to a loss is a retraction.
+**Cause.** A commit names one staged marker. Its loss was reported like that of a part, and the only answer to a loss was a retraction.
 
-**Fix.** None has been tried. The marker cannot simply be staged again under its name, or published under a name that the log lacks, since a sleeper could then
-mark a later output. What is left to try is to renew the claim, stage a marker under a new name and log a second commit of the same parts.
-That needs a bound on the number of such commits, and a proof that the parts are this job's, as in
-[the page on equal parts](retraction-removes-an-equal-jobs-parts.md).
+**Fix.** If every part is in the output and its seal shows it to be sound, the job renews its claim, stages a marker under a new name and
+logs a second commit of the same parts. The old name is not used again, since a sleeper could then mark a later output. After five markers of one
+job, a leader retracts as before. So it does [if a part was an upload](lost-marker-retracts-uploaded-parts.md).
 
-**Test.** `a_job_whose_store_goes_back_to_its_commit_keeps_its_sound_parts_although_the_marker_has_been_removed` is expected to fail.
+**Test.** `a_job_whose_store_goes_back_to_its_commit_keeps_its_sound_parts_although_the_marker_has_been_removed`,
+`a_marker_that_is_lost_after_the_commit_is_replaced_and_no_part_is_written_again`,
+`a_leader_frozen_at_any_operation_of_replacing_a_marker_does_not_mark_a_later_output`, and the simulator's `--lost-parts`.
 
-**Cost.** None.
+**Cost.** The log may hold a second commit of a job, in the same format. Of two jobs with equal parts that hold one folder under two names, the one that is done may
+now be the one that did not publish them.

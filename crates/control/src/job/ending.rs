@@ -169,6 +169,8 @@ impl Recognition {
 pub(super) struct Ending {
     /// It gives the next event of a committed job in this stage.
     publication: Option<(Stage, Task<Result<JobEvent, Error>>)>,
+    /// The markers that this leader has set out to publish.
+    markers: Vec<String>,
     committed_since: Option<Tick>,
     escape: Escape,
     withdrawal: Option<Task<Result<(), Error>>>,
@@ -196,10 +198,19 @@ impl Ending {
             if is_cancelled && self.is_stuck() {
                 return Some(JobEvent::Stopping { state: JobState::Cancelled, reason: None });
             }
+            let marker = &record.commit.as_ref().expect("the job is committed").marker;
+            if self.markers.last() != Some(marker) {
+                self.markers.push(marker.clone());
+                self.publication = None;
+            }
+            let may_replace_marker = self.markers.len() < MOST_COMMITS as usize;
             self.publication.take_if(|(stage, _)| *stage != record.stage);
             let (_, publication) = self.publication.get_or_insert_with(|| {
                 let tenure = Tenure::of(context.config, record, output);
-                (record.stage.clone(), start_publishing(io, tenure, record, self.escape.clone()))
+                (
+                    record.stage.clone(),
+                    start_publishing(io, tenure, record, self.escape.clone(), may_replace_marker),
+                )
             });
             let result = publication.poll().cloned();
             meter.show(JobState::Writing, None);
@@ -245,9 +256,11 @@ fn start_publishing(
     tenure: Tenure,
     record: &JobRecord,
     escape: Escape,
+    may_replace_marker: bool,
 ) -> Task<Result<JobEvent, Error>> {
     let (commit, stage) = (record.commit.clone().expect("the job is committed"), record.stage.clone());
     let is_last_commit = record.retractions + 1 >= MOST_COMMITS;
+    let receipt = Receipt::new(record.key, &commit.parts, &record.tally.status);
     Task::start(io, |io| async move {
         let cause = match stage {
             Stage::Retracting(retraction) => {
@@ -259,10 +272,15 @@ fn start_publishing(
             _ => match commit::publish(&io, &tenure, &commit, escape).await {
                 Ok(files) => return Ok(JobEvent::Published(fingerprint::of(&files))),
                 Err(Setback::Failure(error)) => return Err(error),
-                Err(Setback::Loss(loss)) if is_last_commit => {
+                Err(Setback::NoMarker(_)) if may_replace_marker => {
+                    return commit::replace_marker(&io, &tenure, commit, &receipt)
+                        .await
+                        .map(JobEvent::Committed);
+                }
+                Err(Setback::Loss(loss) | Setback::NoMarker(loss)) if is_last_commit => {
                     return Err(commit::incomplete(&tenure.output, &loss));
                 }
-                Err(Setback::Loss(loss)) => Cause::Loss(loss),
+                Err(Setback::Loss(loss) | Setback::NoMarker(loss)) => Cause::Loss(loss),
             },
         };
         retraction::plan(&io, &tenure, &commit, cause).await.map(JobEvent::Retracting)

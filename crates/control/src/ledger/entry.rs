@@ -64,6 +64,7 @@ pub enum JobEvent {
     CheckpointComplete(Checkpoint),
     CheckpointDamaged(CheckpointId),
     /// From here on the job cannot be cancelled, and any leader publishes exactly these files.
+    /// It is logged again, with the same parts, if only the marker is lost.
     Committed(Commit),
     /// One of those files is lost, so any leader takes all of them out of the output again.
     Retracting(Retraction),

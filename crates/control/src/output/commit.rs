@@ -21,6 +21,7 @@ use lockstep_store::{Error, Object};
 
 use super::claim::{self, Tenure};
 use super::receipt::{self, Receipt};
+use super::retraction::in_staging;
 use super::{Output, keys, published_name};
 use crate::Tick;
 use crate::io::{Io, Pending};
@@ -85,6 +86,19 @@ pub(crate) async fn prepare(
 ) -> Result<Result<Commit, Flaw>, Error> {
     let commit = Commit { parts, marker: stage_marker(&io, &output, receipt.key, Some(&receipt)).await? };
     Ok(find_flaw(&io, &output, receipt.key, &commit).await?.map_or(Ok(commit), Err))
+}
+
+/// Gives a commit of the same parts with a new marker, to log in place of one that has lost its own.
+pub(crate) async fn replace_marker(
+    io: &Io,
+    tenure: &Tenure,
+    commit: Commit,
+    receipt: &Receipt,
+) -> Result<Commit, Error> {
+    let staging = io.store(&tenure.output.staging_url(tenure.key));
+    // A retraction would not fence the old marker, should that only have been out of sight.
+    in_staging(io, tenure, || async { staging.delete(&commit.marker).await.map(Ok) }).await?;
+    Ok(Commit { marker: stage_marker(io, &tenure.output, tenure.key, Some(receipt)).await?, ..commit })
 }
 
 /// Why a commit cannot be logged as it is.
@@ -185,6 +199,8 @@ pub(crate) async fn withdraw(io: Io, output: Output, key: JobKey) -> Result<(), 
 pub(crate) enum Setback {
     /// One of its files is lost or damaged.
     Loss(Error),
+    /// Only its marker is lost: every part is in the output, and its seal shows it to be sound.
+    NoMarker(Error),
     Failure(Error),
 }
 
@@ -225,7 +241,14 @@ pub(crate) async fn publish(
                 return Ok(own.map(within_output).collect());
             }
             publication.check_seals(&found).await?;
-            publication.copy_all(std::slice::from_ref(&publication.marker)).await?;
+            let is_proven = !found.contains_key(&publication.marker.to)
+                && publication.parts.iter().all(|part| part.seal.is_some());
+            match publication.copy_all(std::slice::from_ref(&publication.marker)).await {
+                Err(Setback::Loss(loss @ Error::NotFound(_))) if is_proven => {
+                    return Err(Setback::NoMarker(loss));
+                }
+                outcome => outcome?,
+            }
             is_marked = true;
             continue;
         };

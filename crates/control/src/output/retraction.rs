@@ -195,7 +195,7 @@ async fn erase(io: &Io, tenure: &Tenure, commit: &Commit, retraction: &Retractio
 
 /// Tries a step until it has an outcome. The job's claim and staging folder may be among what was lost, so before each
 /// try it makes them again.
-async fn in_staging<T, F>(io: &Io, tenure: &Tenure, step: impl Fn() -> F) -> Result<T, Error>
+pub(super) async fn in_staging<T, F>(io: &Io, tenure: &Tenure, step: impl Fn() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<Result<T, Error>, Error>>,
 {

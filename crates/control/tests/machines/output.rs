@@ -562,9 +562,8 @@ fn a_part_that_is_altered_after_the_commit_leaves_no_marker() {
 #[test]
 fn a_part_that_is_lost_after_the_commit_is_written_again() {
     type Mishap = fn(&mut World);
-    let mishaps: [Mishap; 6] = [
+    let mishaps: [Mishap; 5] = [
         |world| drop(world.storage.objects.remove(&staged(world, "part-00001"))),
-        |world| drop(world.storage.objects.remove(&staged(world, "success-"))),
         |world| drop(world.storage.objects.insert("/data/out/part-00000.tsv".into(), "jab".into())),
         |world| world.storage.objects.retain(|url, _| !url.contains("/staging-")),
         |world| world.storage.delete_under("/data/.out.lockstep"),
@@ -587,6 +586,48 @@ fn a_part_that_is_lost_after_the_commit_is_written_again() {
             "they hold the last checkpoint"
         );
         assert_written_again(&mut world);
+    }
+}
+
+#[test]
+fn a_marker_that_is_lost_after_the_commit_is_replaced_and_no_part_is_written_again() {
+    for is_taken_over in [false, true] {
+        let mut world = half_published();
+        if is_taken_over {
+            world.kill_coordinator(0);
+            world.add_coordinator();
+            world.run(2 * TIMEOUT);
+        }
+        world.storage.objects.remove(&staged(&world, "success-"));
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        world.assert_job(Done, 1, "");
+        assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+        assert_eq!(world.storage.published.len(), 3);
+    }
+}
+
+#[test]
+fn a_leader_frozen_at_any_operation_of_replacing_a_marker_does_not_mark_a_later_output() {
+    for operations in 0.. {
+        let mut world = half_published();
+        world.add_coordinator();
+        world.storage.objects.remove(&staged(&world, "success-"));
+        (world.storage.meddler, world.freeze_after) = (None, Some(operations));
+        world.run(3 * SECOND);
+        if !world.coordinators[0].is_frozen {
+            return assert!(operations > 20, "it took only {operations} operations");
+        }
+        world.run(6 * TIMEOUT);
+        world.assert_job(Done, 1, "");
+        assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT, "frozen after {operations}");
+        world.storage.delete_under("/data/out");
+        world.submit("later", spec("out", 2));
+        world.wake_coordinator_unaware(0);
+        world.run(2 * TIMEOUT);
+        assert_eq!(world.storage.under("/data/out"), [""; 0], "frozen after {operations}");
+        world.finish();
+        assert_eq!(world.status_of("later").state, Done, "frozen after {operations}");
     }
 }
 
@@ -777,7 +818,7 @@ fn a_retraction_removes_what_a_sleeper_has_published_since_it_began() {
 }
 
 /// Gives a committed job that has published nothing and has lost its staged files. Its twin, a job of another cluster
-/// that knows the folder as `latest`, has published equal parts there, and its marker is held until the meddler is removed.
+/// that knows the folder as `latest`, has published an equal first part there, and its second is held until the meddler is removed.
 fn committed_beside_a_twin() -> World {
     let mut world = committed();
     world.storage.link = Some(("/data/latest", "/data/out"));
@@ -786,7 +827,7 @@ fn committed_beside_a_twin() -> World {
     world.storage.meddler = Some(|url, call| {
         (url.starts_with("/data/.out.")
             || is_copy_to(url, call, "/out/")
-            || is_copy_to(url, call, "_SUCCESS"))
+            || is_copy_to(url, call, "/latest/part-00001"))
         .then(|| Err(Error::Unavailable("held".into())))
     });
     for worker in 2..4 {
@@ -794,10 +835,10 @@ fn committed_beside_a_twin() -> World {
         world.write_part_as(worker, &name, "job".into());
     }
     world.run(2 * SECOND);
-    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv", "part-00001.tsv"]);
+    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
     world.storage.objects.retain(|url, _| !url.contains("/.out.lockstep/staging-"));
     world.storage.meddler = Some(|url, call| {
-        is_copy_to(url, call, "/latest/_SUCCESS").then(|| Err(Error::Unavailable("held".into())))
+        is_copy_to(url, call, "/latest/part-00001").then(|| Err(Error::Unavailable("held".into())))
     });
     world
 }
@@ -838,10 +879,15 @@ fn a_retraction_spares_the_equal_parts_of_a_job_that_knows_the_folder_by_another
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug: a retraction has removed a whole answer")]
-fn a_job_whose_store_goes_back_to_its_commit_keeps_its_sound_parts_although_the_marker_has_been_removed() {
-    let mut world = committed();
+/// Has a job finish, and puts its store back to the commit. Its marker has been removed by then, and its input has changed.
+fn restored_to_the_commit(has_seals: bool) -> World {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler =
+        Some(|url, call| is_copy_to(url, call, "/out/").then(|| Err(Error::Unavailable("held".into()))));
+    (0..2).for_each(|worker| world.write_part(worker));
+    world.executor(1).progress.staged.parts[0].seal.take_if(|_| !has_seals);
+    world.run(SECOND);
+    world.assert_job(Paused, 1, "held");
     let mut backup = world.storage.objects.clone();
     backup.retain(|url, _| url.starts_with("/store/"));
     world.storage.meddler = None;
@@ -857,6 +903,20 @@ fn a_job_whose_store_goes_back_to_its_commit_keeps_its_sound_parts_although_the_
     world.run(4 * TIMEOUT);
     world.finish();
     world.run(4 * TIMEOUT);
+    world
+}
+
+#[test]
+fn a_job_whose_store_goes_back_to_its_commit_keeps_its_sound_parts_although_the_marker_has_been_removed() {
+    let mut world = restored_to_the_commit(true);
+    world.assert_job(Done, 1, "");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a retraction has removed a whole answer")]
+fn a_job_that_has_lost_only_its_marker_keeps_its_parts_although_one_was_an_upload() {
+    let mut world = restored_to_the_commit(false);
     let status = world.status();
     assert!(status.state.has_ended(), "{status:?}");
     assert!(

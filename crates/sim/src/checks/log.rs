@@ -91,7 +91,10 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     let plan = &world.scenario.jobs[job.index];
     ensure!(job.end.is_none(), "{event:?} is logged after the job's end");
     let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published(_) | JobEvent::Ended);
-    let is_of_commit = matches!(event, JobEvent::Retracting(_) | JobEvent::Retracted | JobEvent::Yielded);
+    let is_of_commit = matches!(
+        event,
+        JobEvent::Committed(_) | JobEvent::Retracting(_) | JobEvent::Retracted | JobEvent::Yielded
+    );
     let is_of_ending = is_of_ending || (is_of_commit && job.commit.is_some() && !job.is_stopping);
     ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
     match event {
@@ -150,6 +153,11 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             } else {
                 Seen::FellBackOneCheckpoint
             });
+        }
+        JobEvent::Committed(commit) if job.commit.is_some() => {
+            output::check_new_marker(world, job, &commit)?;
+            job.committed_paths = output::staged(world, job, &commit).into_iter().collect();
+            job.commit = Some(commit);
         }
         JobEvent::Committed(commit) => {
             ensure!(!job.must_notice_input, "the job is committed although its input changed while it ran");

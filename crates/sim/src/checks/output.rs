@@ -57,6 +57,17 @@ pub fn check_commit(world: &World, job: &JobFacts, commit: &Commit) -> Verdict {
     Ok(())
 }
 
+/// A second commit may only replace a marker that has been lost.
+pub fn check_new_marker(world: &World, job: &JobFacts, commit: &Commit) -> Verdict {
+    let old = job.commit.as_ref().expect("the job is committed");
+    ensure!(job.has_lost_part && !job.is_retracting, "a marker is replaced out of turn");
+    ensure!(commit.parts == old.parts, "a second commit has other parts");
+    let is_staged = |it| staged(world, job, it).last().is_some_and(|path| world.storage.get(path).is_some());
+    ensure!(!is_staged(old), "a marker is replaced that can still be published");
+    ensure!(is_staged(commit), "a committed marker is not durable");
+    Ok(())
+}
+
 pub fn check_retracted(world: &World, job: &JobFacts) -> Verdict {
     ensure!(published(world, job).next().is_none(), "a file of the retracted commit stays in the output");
     Ok(())
