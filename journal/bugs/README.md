@@ -6,7 +6,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [On S3, another program's upload is aborted if it lies in a job's output and is named exactly like a part](upload-named-like-a-part-is-aborted.md)
+- [A committed job that has lost only its marker deletes all of its parts if one was an upload](lost-marker-retracts-uploaded-parts.md)
+- [A retraction removes the equal parts of a job that knows the folder by another name](retraction-removes-an-equal-jobs-parts.md)
 
 ## Lost data
 
@@ -21,6 +22,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [`generate --share` replaced files that it had not written](generate-share-overwrites-users-files.md)
 - [A job on S3 aborted other programs' uploads below its output](job-aborts-other-programs-uploads.md)
 - [A `run` whose coordinator had been replaced lost its output to a second job](live-run-loses-its-claim.md)
+- [A committed job that had lost only its marker deleted all of its sound parts](lost-marker-retracts-sound-parts.md)
 - [One submission with a very large `--workers` wrote a log entry that no coordinator could read](one-submission-makes-the-log-unreadable.md)
 - [A worker that lacked the output's mount staged its part on its own disk, and the job failed after its commit](part-on-the-wrong-disk-is-committed.md)
 - [One passing I/O error just before the commit failed a job that had computed everything](passing-error-fails-a-finished-job.md)
@@ -29,6 +31,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [After the store was restored, the reports of a lost attempt counted in a new one of the same number](restored-store-reuses-an-attempts-number.md)
 - [A Python result gave only some of its rows, or those of a later job](result-silently-lacks-rows.md)
 - [The retention deleted a result that a Python client still held](retention-deletes-a-live-clients-result.md)
+- [A retraction that was held up deleted files that had been put in the output since it began](retraction-removes-a-later-file.md)
 - [A write that was tried again never synced the folders that its first try had made](retried-write-leaves-parent-folders-unsynced.md)
 - [`run` that was interrupted after the commit reported `cancelled`, and left parts in the output](run-says-cancelled-after-the-commit.md)
 - [A staged part that was cut short was published, and the job was done with rows missing](short-part-is-published.md)
@@ -36,6 +39,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker of a cancelled job woke, and staged its part inside a later job's finished output](sleeper-writes-into-a-finished-output.md)
 - [On S3, one lost reply to a slow completion of an upload failed a committed job](slow-completion-fails-a-committed-job.md)
 - [A job whose claim was removed added a part of another format to a later job's finished output](stray-part-lands-after-success.md)
+- [On S3, another program's upload was aborted if it lay in a job's output and was named exactly like a part](upload-named-like-a-part-is-aborted.md)
 - [A user's file in a job's folder was deleted if the job could have chosen its name](users-file-in-a-jobs-folder-is-deleted.md)
 - [A user's file was deleted if it came after the cluster and had a hexadecimal name like a client's](users-later-file-is-swept.md)
 - [A committed job failed if its output's mount vanished for a moment](vanished-mount-fails-a-committed-job.md)
@@ -99,10 +103,15 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job that had lost its workers and its saved graph could renumber otherwise, and start over](a-checkpoint-did-not-say-how-it-was-renumbered.md)
 - [After a worker with many threads had left, the job paused for good on workers that had held all of it](a-large-worker-that-left-pauses-the-job-for-good.md)
 - [A new leader let go of evicted workers that still held part of the newest checkpoint](a-new-leader-lets-the-reserves-go.md)
+- [A store that was read-only for all workers for a moment failed the job and deleted its checkpoints](a-passing-refusal-of-all-workers-fails-the-job.md)
+- [A job from the queue could take an evicted worker whose copies another job still needed](a-queued-job-takes-a-reserve.md)
 - [A worker that storage refused was evicted with the only copies, if its holder died at the same time](a-refused-worker-was-evicted-with-the-only-copies.md)
 - [A restore wrote the messages of a snapshot to scratch a second time](a-restore-needed-room-for-its-messages-twice.md)
 - [An outage of the network for a few seconds started the job over](a-short-outage-of-the-network-starts-the-job-over.md)
+- [A worker that was evicted by a move dropped its states before they had been copied again](a-worker-that-left-by-a-move-was-no-reserve.md)
+- [A worker that had the only copies was left out, because it had been kept for them once before](a-worker-was-kept-for-its-copies-only-once.md)
 - [After an outage the store first got the checkpoint from before it](an-outage-of-the-store-ended-with-an-old-checkpoint.md)
+- [A job failed, even after its last superstep, if the store lost or damaged its list of input files](damaged-list-of-input-files-fails-the-job.md)
 - [A Python job failed for good after a loss, because the engine's own memory was blamed on the program](engines-memory-failed-a-python-job.md)
 - [A complete checkpoint was dropped for a newer one that had never had its copies](fallback-was-dropped-after-one-loss.md)
 - [Copies of the graph could take the room of every later checkpoint on the peers](graph-copies-crowded-out-checkpoints.md)
@@ -125,6 +134,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [An attempt that resumed from a checkpoint without copies dropped the complete one before it](resuming-dropped-the-complete-checkpoint.md)
 - [A job whose graph was saved failed after a loss, because it preferred to read an input that was gone](saved-graph-was-passed-over-for-a-deleted-input.md)
 - [A second loss while the first worker's partitions were being rebuilt made the job start over](second-loss-during-a-rebuild-started-over.md)
+- [A job that had outlasted one refusal of all its workers failed at once at the next](second-refusal-fails-the-job-at-once.md)
 - [A second SIGTERM during a move started the job over](second-sigterm-during-a-move-starts-over.md)
 - [A worker that got SIGTERM left although nobody had kept what it handed over](sigterm-without-room-for-copies-started-over.md)
 - [A job that had been running was failed for memory after a spare changed its exchange](spare-on-another-machine-fails-the-job.md)
@@ -156,17 +166,20 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [An input file that was replaced by a named pipe held its reader for ever](an-input-that-becomes-a-pipe-hangs-its-reader.md)
 - [A user's binary that left a child process behind kept its job loading](binarys-child-holds-up-its-job.md)
 - [A broken link in the place of a log entry or of a published part was taken for an outage](broken-link-in-the-log-is-waited-for.md)
+- [A job waited for ever for a dead mount that had been mounted anew](call-to-a-dead-mount-outlives-the-remount.md)
 - [With a full store, `cancel` and `submit` said nothing for 90 s and then blamed the coordinator](cancel-is-silent-when-the-store-is-full.md)
 - [A job that fitted its scratch disk without checkpoints lost sound workers again and again with them](checkpoints-take-the-scratch-of-messages.md)
 - [A job whose output had no hard links, or could not be written, could neither end nor be cancelled](committed-job-can-never-end.md)
 - [Workers behind long queues called each other unreachable](congested-network-unreachable.md)
 - [Each record whose length was damaged stalled its link eight times as long as the one before](damaged-lengths-stall-a-link-ever-longer.md)
 - [A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point](deleted-parent-folder-pauses-the-job.md)
+- [A store that could not list a job's folder held up its checkpoints and recoveries](failing-listing-holds-up-checkpoints.md)
 - [A short DIMACS or Matrix Market file that declared huge sizes hung its job](file-that-declares-too-much-hangs-the-load.md)
 - [A link that could not be made was waited for without end while another one flapped](flapping-link-hides-missing-link.md)
 - [A job waited for ever if its workers might not enter the folders above its staging](forbidden-staging-is-waited-for.md)
 - [A job whose messages outgrew the scratch disks was tried again for ever, and blocked the queue](full-scratch-is-retried-for-ever.md)
 - [On Google's storage, an input that was stored with `Content-Encoding: gzip` made its job wait for ever](gzip-encoded-object-on-google-hangs-the-job.md)
+- [A coordinator with a sound store waited for its user's home](hung-home-holds-up-a-coordinator.md)
 - [A job or a command waited for a mount that hung, and did not say so](hung-mount-is-waited-for-in-silence.md)
 - [`lockstep run` did not notice that a child had died if its parent ignored SIGCHLD](ignored-sigchld-hides-deaths.md)
 - [A job whose input was a loop of symbolic links waited for ever](input-that-is-a-loop-of-links-waits-for-ever.md)
@@ -187,6 +200,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A link that was slow but alive was replaced again and again, so its job never ended](slow-link-redialled.md)
 - [A Slurm batch job held its nodes for ever when the node of its script died](slurm-first-node-lost.md)
 - [A job waited for ever for a worker that hung in one of the calls that nobody timed](some-calls-to-a-dead-mount-were-not-timed.md)
+- [On S3, an incomplete upload of the output folder's own marker made the coordinator panic](upload-of-a-folders-marker-stops-the-coordinator.md)
 - [`wait` on a mistyped store never ended, and printed nothing](wait-hangs-silently-on-a-wrong-store.md)
 - [`wait` never ended if the store kept refusing it, or if the coordinator's look at the output hung](wait-outlasts-what-it-cannot-mend.md)
 - [Without credentials for a bucket, `run` and `wait` never ended and did not say what was missing](waits-for-ever-without-credentials.md)
@@ -196,6 +210,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Memory
 
 - [A small Parquet file could take far more than a worker's memory](a-small-parquet-file-unpacks-beyond-the-memory-limit.md)
+- [The pages of the binary took a worker beyond a small memory limit](code-pages-pass-the-memory-limit.md)
 - [Workers took several times their memory while they decoded ordinary inputs](decoders-pass-the-memory-limit.md)
 - [A Parquet page with a forged header can take more than a worker's memory before it is refused](forged-parquet-page-passes-the-memory-limit.md)
 - [Tens of thousands of jobs took the leader and waiting clients past their pods' memory](many-jobs-outgrow-the-pods-memory.md)
@@ -210,8 +225,11 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Members that had lost their leader computed on while the job showed as paused](a-paused-job-advances-without-its-leader.md)
 - [A rollout on Kubernetes could stop the leader while its only standby was still reading a long log](a-rollout-outruns-a-long-log.md)
 - [A worker on a busy machine took longer than 20 s to exit after SIGTERM](a-worker-outlasts-its-grace.md)
+- [A job's age stopped before the job ended](age-leaves-out-the-cleaning-up.md)
 - [`az://` did not work with the variables of Azure's own tools](azures-usual-variables-are-not-read.md)
+- [A sound machine that had the most to send in a recovery was evicted as slow](busy-machine-is-evicted-as-slow.md)
 - [A job that was cancelled while its commit was stuck could have parts in its output](cancelled-commit-leaves-parts.md)
+- [Closing a large scratch file could make a sound worker seem unfit](closing-a-large-scratch-file-looks-like-a-hang.md)
 - [Ctrl-C just as the submission started left the job running](ctrl-c-as-submit-starts-leaves-the-job-running.md)
 - [Under Google's limit on changes to one object, `doctor` called a sound store broken and no coordinator started](doctor-fails-under-googles-limit-on-one-object.md)
 - [A job that was done was shown as failed once the log had lost the entries of its end](done-job-fails-when-the-log-loses-its-end.md)
@@ -220,7 +238,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [On a busy machine the guard could charge a call with what its thread did afterwards](guard-charged-a-call-with-later-work.md)
 - [150,000 sources raised a bare `OSError` in Python](many-sources-raise-a-bare-error.md)
 - [In a bucket, the marker of a subfolder was read as an empty file](marker-of-a-subfolder-is-read-as-a-file.md)
+- [Members that shared their cores were slow to report an outage](outage-makes-members-queue-for-cores.md)
 - [The Python client ignored bucket settings that the command follows](python-client-ignores-the-buckets-settings.md)
+- [A Python job that was queued during an upgrade failed for want of its code](queued-program-is-lost-in-an-upgrade.md)
 - [After the store was put back to a copy from the same attempt, the leader logged files that the restore had wiped](restored-store-logs-wiped-files.md)
 - [On a wide cluster, resumable uploads passed the bounds on a report's size and on the store's requests](resumable-uploads-flooded-a-wide-cluster.md)
 - [On S3, the right to read and list exactly the input folder was not enough](right-to-read-a-folder-is-not-enough.md)
@@ -248,6 +268,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The tests of replaced connections counted them at the wrong end](test-of-replaced-connections-counts-at-the-wrong-end.md)
 - [The test of a whole attempt that wakes sometimes let its later job end first](test-of-sleepers-races-a-later-job.md)
 - [The test of a slow link failed when the slow machine left by a move](test-of-slow-link-expects-rollback.md)
+- [The test of short jobs on the default schedule let its job end before the third copy](test-of-the-default-schedule-pauses-too-soon.md)
 - [Two tests of joiners took a slow job for a hang](tests-of-joiners-outlast-one-wait.md)
 - [The tests of outages sometimes counted an attempt that came before the outage](tests-of-outages-count-two-deaths-as-one.md)
 - [The tests of relief did not slow their worker down on an overloaded host](tests-of-relief-miss-their-fault.md)
@@ -255,4 +276,5 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Fault tests starved each other when the host gave CI only part of its cores](tests-starve-each-other.md)
 - [Several tests had lost cases or bounds](tests-that-were-loosened.md)
 - [The simulator excused any rollback after two losses or any damage](the-simulator-excused-any-two-losses.md)
+- [The simulator blamed a leader for not counting a worker that joined after its decision](the-simulator-judged-a-failure-by-later-workers.md)
 - [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)
