@@ -12,8 +12,14 @@ computed them again. The input had changed by then, so the job failed and left t
 logs a second commit of the same parts. The old name is not used again, since a sleeper could then mark a later output. After five markers of one
 job, a leader retracts as before. So it does [if a part was an upload](lost-marker-retracts-uploaded-parts.md).
 
+The first version of this fix had two faults. It made the staging folder only once, so the job waited for ever if that was deleted again
+before the new marker was in it. Each try now makes it. And if a bucket finished a copy of the old marker late, the job took that for another's
+and failed, although its output was whole. Once the parts have been checked, any marker with the job's own receipt now counts.
+
 **Test.** `a_job_whose_store_goes_back_to_its_commit_keeps_its_sound_parts_although_the_marker_has_been_removed`,
 `a_marker_that_is_lost_after_the_commit_is_replaced_and_no_part_is_written_again`,
+`a_staging_folder_that_is_deleted_while_a_marker_is_being_replaced_is_made_again`,
+`a_job_is_done_although_a_bucket_finishes_copying_its_lost_marker_while_that_is_being_replaced`,
 `a_leader_frozen_at_any_operation_of_replacing_a_marker_does_not_mark_a_later_output`, and the simulator's `--lost-parts`.
 
 **Cost.** The log may hold a second commit of a job, in the same format. Of two jobs with equal parts that hold one folder under two names, the one that is done may

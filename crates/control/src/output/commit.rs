@@ -64,7 +64,7 @@ pub(crate) async fn stage_marker(
 ) -> Result<String, Error> {
     let staging = io.store(&output.staging_url(key));
     let put_fresh_marker = || async {
-        let name = format!("success-{:016x}", io.nonce());
+        let name = fresh_marker(io);
         let put = staging.put_labelled(&name, receipt.map(|it| it.label_of(&name)).unwrap_or_default()).await;
         // A job that has taken the folder has deleted this staging, and then the put would be tried for ever.
         if put.is_err()
@@ -96,9 +96,17 @@ pub(crate) async fn replace_marker(
     receipt: &Receipt,
 ) -> Result<Commit, Error> {
     let staging = io.store(&tenure.output.staging_url(tenure.key));
-    // A retraction would not fence the old marker, should that only have been out of sight.
-    in_staging(io, tenure, || async { staging.delete(&commit.marker).await.map(Ok) }).await?;
-    Ok(Commit { marker: stage_marker(io, &tenure.output, tenure.key, Some(receipt)).await?, ..commit })
+    let replace = || async {
+        // A retraction would not fence the old marker, should that only have been out of sight.
+        staging.delete(&commit.marker).await?;
+        let name = fresh_marker(io);
+        staging.put_labelled(&name, receipt.label_of(&name)).await.map(|_| Ok(name))
+    };
+    Ok(Commit { marker: in_staging(io, tenure, replace).await?, ..commit })
+}
+
+fn fresh_marker(io: &Io) -> String {
+    format!("success-{:016x}", io.nonce())
 }
 
 /// Why a commit cannot be logged as it is.
@@ -420,7 +428,8 @@ impl<'a> Publication<'a> {
                     return match receipt::read(self.io, self.output).await {
                         Err(Error::NotFound(_)) => Ok(false),
                         Ok(None) => Ok(matches!(error, Error::NotFound(_))),
-                        label => Ok(label?.is_some_and(|(marker, _)| copy.from.ends_with(&marker))),
+                        // A server may have finished copying a marker that has been replaced since.
+                        label => Ok(label?.is_some_and(|(_, receipt)| receipt.key == self.tenure.key)),
                     };
                 }
                 // Without a seal, only the absence of any sign against it speaks for the file.

@@ -2,7 +2,7 @@
 
 use lockstep_control::io::{Answer, Operation, Outcome, ProcessName, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Running};
-use lockstep_protocol::{Phase, Reply, Request};
+use lockstep_protocol::{JobSpec, Phase, Reply, Request};
 use lockstep_store::Error;
 use lockstep_store::outputs::WITNESS_PREFIX;
 
@@ -605,6 +605,52 @@ fn a_marker_that_is_lost_after_the_commit_is_replaced_and_no_part_is_written_aga
         assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
         assert_eq!(world.storage.published.len(), 3);
     }
+}
+
+#[test]
+fn a_staging_folder_that_is_deleted_while_a_marker_is_being_replaced_is_made_again() {
+    let mut world = half_published();
+    world.storage.objects.remove(&staged(&world, "success-"));
+    // A put never makes a staging folder, so it fails for as long as that is missing.
+    world.storage.meddler = Some(|_, call| {
+        matches!(call, StoreCall::PutLabelled(_)).then(|| Err(Error::Unavailable("no folder".into())))
+    });
+    world.run(3 * SECOND);
+    world.assert_job(Paused, 1, "no folder");
+    world.storage.delete_under("/data/.out.lockstep");
+    world.run(10 * SECOND);
+    assert_eq!(world.storage.under("/data/.out.lockstep").len(), 1, "the output is not claimed again");
+    world.storage.meddler = None;
+    world.run(10 * SECOND);
+    world.assert_job(Done, 1, "");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+}
+
+#[test]
+fn a_job_is_done_although_a_bucket_finishes_copying_its_lost_marker_while_that_is_being_replaced() {
+    let mut world = World::running(2, JobSpec { output: "s3://data/out".into(), ..spec("out", 2) });
+    world.storage.meddler = Some(|url, call| {
+        is_copy_to(url, call, "/out/_SUCCESS").then(|| Err(Error::Unavailable("the copy is held".into())))
+    });
+    world.finish();
+    world.assert_job(Paused, 1, "the copy is held");
+    let lost = world.storage.objects.keys().find(|url| url.contains("/success-")).unwrap().clone();
+    world.storage.objects.remove(&lost);
+    world.storage.meddler = Some(|_, call| {
+        matches!(call, StoreCall::PutLabelled(_)).then(|| Err(Error::Unavailable("the put is held".into())))
+    });
+    world.run(5 * SECOND);
+    world.assert_job(Paused, 1, "the put is held");
+    // The server had read the marker before it was lost.
+    world.storage.objects.insert(lost.clone(), Default::default());
+    let (url, path) = ("s3://data".into(), lost.replace("s3://data/", ""));
+    let call = StoreCall::Publish { to: "out/_SUCCESS".into() };
+    world.storage.perform(Operation::Store { url, path, call }).unwrap();
+    world.storage.objects.remove(&lost);
+    world.storage.meddler = None;
+    world.run(20 * SECOND);
+    world.assert_job(Done, 1, "");
+    assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT);
 }
 
 #[test]
