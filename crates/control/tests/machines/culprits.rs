@@ -1,7 +1,7 @@
 //! One worker's trouble costs that worker, and trouble that follows the job fails it.
 
 use lockstep_protocol::JobState::{Failed, Paused, Queued, Running};
-use lockstep_protocol::{Code, CodeKind, JobSpec, Phase, Progress, Request, Trouble};
+use lockstep_protocol::{Code, CodeKind, Footprint, JobSpec, Phase, Progress, Request, Trouble};
 
 use crate::world::*;
 
@@ -36,6 +36,30 @@ fn a_job_that_cannot_spare_a_worker_whose_executors_keep_dying_pauses_and_keeps_
     world.add_worker();
     world.run(MOMENT);
     assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+}
+
+#[test]
+fn one_workers_breakdowns_do_not_fail_a_job_whose_only_spare_is_too_small_and_on_another_machine() {
+    for follows_partition in [false, true] {
+        let mut world = World::on_machines(1, 2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        world.add_worker_with(|config| config.memory_bytes = 20 << 20);
+        let footprint = Some(Footprint { fixed_bytes: 0, partition_bytes: 5 << 20 });
+        world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = footprint);
+        world.checkpoint_on_peers(7);
+        if follows_partition {
+            while !world.executors.is_empty() {
+                world.kill_executor(world.owner_of_last_partition());
+                world.run(MOMENT);
+            }
+            world.assert_job(Failed, 5, "attempts broke down without progress");
+        } else {
+            keep_crashing(&mut world, &[1]);
+            assert_eq!(world.status().state, Paused, "{:?}", world.status().reason);
+            world.add_worker();
+            world.run(MOMENT);
+            assert_eq!(world.status().state, Running);
+        }
+    }
 }
 
 #[test]

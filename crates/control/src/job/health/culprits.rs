@@ -104,7 +104,11 @@ impl Culprits {
         };
         let (struck, convicted) = (sites(|_| true), sites(|it| it.is_convicted));
         let is_untried = |worker: &WorkerInfo| !convicted.contains(&site(&worker.name, &worker.machine));
-        let partners = Vec::from_iter(attempt.ranks().filter(|&rank| is_untried(attempt.worker(rank))));
+        let mut partners = Vec::from_iter(attempt.ranks().filter(|&rank| is_untried(attempt.worker(rank))));
+        // The spares on other machines may be too small to help, and then the worker's neighbours are all there is to try.
+        if partners.is_empty() && !can_spare && kind == Kind::Breakdown && self.records.len() == 1 {
+            partners.extend(attempt.ranks().filter(|rank| !ranks.contains(rank)));
+        }
 
         // The job waits for a second site if one may come. A crash in a user's code must still end a job that asked for
         // one worker, and so may one that leaves no checkpoint to keep.
