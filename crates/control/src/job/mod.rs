@@ -310,6 +310,10 @@ impl Job {
             recognition.overrule(&self.io, &mut events, &mut self.meter);
         }
         self.catch_up_on_age(context.membership);
+        // The last entry settles the job's age for good.
+        if self.inherited_age.as_ref().is_some_and(InheritedAge::is_awaited) {
+            events.retain(|event| *event != JobEvent::Ended);
+        }
         // Members compute on while a checkpoint waits for the log. Everything else holds the job up.
         if !events
             .iter()

@@ -1130,6 +1130,37 @@ fn a_jobs_age_includes_the_time_for_which_its_cleaning_up_is_held() {
     assert!(world.status().seconds.total > 20.0, "{:?}", world.status().seconds);
 }
 
+/// Gives a job that was committed 30 s before a takeover, in a store that does not say when its log was written.
+fn inherited_without_dates() -> World {
+    let mut world = committed();
+    world.run(30 * SECOND);
+    world.storage.age_by(30 * SECOND);
+    world.kill_coordinator(0);
+    world.storage.meddler = Some(|url, call| {
+        (*call == StoreCall::Head && url.starts_with("/store/log"))
+            .then(|| Err(Error::Unavailable("held".into())))
+    });
+    world.add_coordinator();
+    world
+}
+
+#[test]
+fn a_job_that_ends_just_after_a_takeover_keeps_its_age_although_the_store_is_slow_to_date_it() {
+    let mut world = inherited_without_dates();
+    world.run(2 * SECOND);
+    world.storage.meddler = None;
+    world.run(TIMEOUT);
+    world.assert_job(Done, 1, "");
+    assert!((32.0..38.0).contains(&world.status().seconds.total), "{:?}", world.status().seconds);
+}
+
+#[test]
+fn an_inherited_job_ends_although_the_store_never_dates_it() {
+    let mut world = inherited_without_dates();
+    world.run(21 * SECOND);
+    world.assert_job(Done, 1, "");
+}
+
 #[test]
 fn a_published_job_is_done_even_if_its_staging_may_not_be_deleted() {
     let mut world = committed();

@@ -15,12 +15,16 @@ use crate::log;
 /// How much older a job may be than the store proves: two seconds of rounding, and one for writing the entries.
 const UNCERTAINTY: Duration = Duration::from_secs(3);
 
+/// For how long after the takeover a job's end waits for the store's dates.
+const PATIENCE: Duration = Duration::from_secs(20);
+
 pub(crate) struct InheritedAge {
     io: Io,
     /// In real time.
     taken_over_at: Tick,
     /// Gives the age at that moment.
     inquiry: Task<Option<Duration>>,
+    is_answered: bool,
 }
 
 impl InheritedAge {
@@ -37,11 +41,18 @@ impl InheritedAge {
             let by_clocks = Duration::try_from_secs_f64(by_clocks).ok();
             Some(by_clocks.filter(|age| *age >= least && *age - least <= UNCERTAINTY).unwrap_or(least))
         });
-        InheritedAge { io: io.clone(), taken_over_at: io.clock().real, inquiry }
+        InheritedAge { io: io.clone(), taken_over_at: io.clock().real, inquiry, is_answered: false }
+    }
+
+    /// Whether the store had not answered at the last poll, and is still worth waiting for.
+    pub fn is_awaited(&self) -> bool {
+        !self.is_answered && self.io.clock().real - self.taken_over_at < PATIENCE
     }
 
     /// Gives the job's present age, once the store has answered.
     pub fn poll(&mut self) -> Option<Duration> {
-        Some((*self.inquiry.poll()?)? + (self.io.clock().real - self.taken_over_at))
+        let age = *self.inquiry.poll()?;
+        self.is_answered = true;
+        Some(age? + (self.io.clock().real - self.taken_over_at))
     }
 }
