@@ -80,6 +80,24 @@ fn links_that_all_break_together_are_tried_again_before_evictions_cost_the_check
 }
 
 #[test]
+fn a_link_that_stays_cut_during_a_recovery_is_tried_only_twice_more() {
+    let mut world = with_copies(10, 6);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.kill_worker(5);
+    world.run(SECOND);
+    let members = world.member_names();
+    for attempt in 2..=4 {
+        assert_eq!((world.plan().attempt.0, &world.member_names()), (attempt, &members));
+        world.run(TIMEOUT);
+        world.complain(4, Trouble::Unreachable(Rank(0)));
+        world.run(2 * SECOND);
+    }
+    let left = world.member_names();
+    let ends = left.iter().filter(|name| ["w0", "w4"].contains(&name.as_str())).count();
+    assert_eq!((world.plan().attempt.0, left.len(), ends), (5, 6, 1), "{left:?}");
+}
+
+#[test]
 fn a_younger_job_does_not_yield_to_an_older_one_as_an_outage_ends() {
     let mut world = World::running(8, spec("out", 4));
     world.submit("younger", spec("younger", 4));
