@@ -25,7 +25,8 @@ only a greeting until it is answered, and each end stops reading the old connect
 | Probe the worker's port, and wait only if it is not closed | Nothing | After one round trip |
 
 We chose the probe. A proxy accepts connections for a dead process, so a probe also counts a prompt hang-up as a closed
-port. The wait is two fifths of the timeout, which by default leaves time for one lost SYN.
+port. The wait was two fifths of the timeout, which by default leaves time for one lost SYN. It has since
+[grown](bugs/unheard-close-costs-a-sound-worker.md), for a worker that does not hear of the close.
 
 The simulator's `--bad-control-connections` stalls and resets these connections all through a run, and allows no
 rollback. All of 3,000 seeds pass. Of 200 seeds, 79 fail if stalled connections are kept, 33 if the leader does not

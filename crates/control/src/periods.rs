@@ -21,9 +21,11 @@ pub(crate) fn stall_time(failure_timeout: Duration, workers: u32) -> Duration {
 }
 
 /// How long a worker has to connect again after its connection has closed, unless its port shows that it is dead.
-/// With the default timeout, that leaves time for a lost SYN to be sent again.
-pub(crate) fn reconnect_grace(failure_timeout: Duration) -> Duration {
-    failure_timeout * 2 / 5
+/// A worker that does not hear of the close must first notice the silence, and puts its replacement off by up to a
+/// heartbeat interval. With the default timeout, the rest leaves time for a lost SYN to be sent again.
+pub(crate) fn reconnect_grace(failure_timeout: Duration, workers: u32) -> Duration {
+    let noticed_within = stall_time(failure_timeout, workers) + heartbeat_interval(failure_timeout, workers);
+    (noticed_within + failure_timeout / 4).min(failure_timeout)
 }
 
 /// How far apart most members' routine reports are, so that the coordinator hears about 1,000 a second from a

@@ -40,3 +40,17 @@ fn a_disconnected_worker_keeps_its_permit_and_delays_no_other_until_it_is_lost()
     world.run(2 * SECOND);
     assert_eq!(world.member_names(), ["w2", "w1"]);
 }
+
+#[test]
+fn a_close_that_the_worker_does_not_hear_of_costs_no_attempt_even_where_heartbeats_are_rarest() {
+    let mut world = World::default();
+    world.add_coordinator_with(|config| config.failure_timeout = SECOND);
+    (0..200).for_each(|_| world.add_worker());
+    world.run(SECOND);
+    world.submit("job", spec("out", 8));
+    for member in Vec::from_iter(world.executors.keys().copied()) {
+        world.half_close(member);
+        world.run(SECOND + SECOND / 20);
+        world.assert_job(Running, 1, "");
+    }
+}

@@ -264,7 +264,7 @@ impl Membership {
         // Workers give up on a connection that is silent for long, and then take longer to dial again.
         let deadline = match self.io.clock().just_woke_from(self.failure_timeout) {
             true => self.search_deadline(),
-            false => self.io.now() + reconnect_grace(self.failure_timeout),
+            false => self.io.now() + reconnect_grace(self.failure_timeout, self.most_workers),
         };
         let probe = Task::start(&self.io, |io| await_closed_port(io, contact.worker.address.clone()));
         self.expect(&contact.worker, deadline, Some(probe));

@@ -127,6 +127,13 @@ impl World {
         self.close_links(|_, (_, worker, _)| worker == index);
     }
 
+    /// Only the coordinators see its connections close. To the worker they fall silent.
+    pub fn half_close(&mut self, index: usize) {
+        for (connection, (coordinator, ..)) in self.links.extract_if(.., |_, link| link.1 == index) {
+            self.coordinators[coordinator].inbox.push_back(coordinator::Event::Closed(connection));
+        }
+    }
+
     pub fn kill_coordinator(&mut self, index: usize) {
         self.coordinators[index].is_dead = true;
         self.close_links(|_, (coordinator, ..)| coordinator == index);
