@@ -255,6 +255,22 @@ fn a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_m
 }
 
 #[test]
+fn a_worker_whose_scratch_disk_fills_as_its_holder_dies_stays_for_one_attempt_to_hand_its_copies_on() {
+    let mut world = with_copies(6, 4);
+    let (executor, full) = (world.executor(1).id, Trouble::Unfit("its scratch disk is full".into()));
+    world.begins_by_loading = true;
+    world.complain(1, full.clone());
+    world.kill_worker(2);
+    world.run(SECOND);
+    assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, 2));
+
+    world.complain(1, full);
+    world.run(SECOND);
+    assert_eq!(world.plan().attempt.0, 3);
+    assert!(!world.member_names().contains(&"w1".to_owned()));
+}
+
+#[test]
 fn a_worker_that_was_kept_for_its_copies_once_is_kept_again_when_its_next_holder_dies() {
     let mut world = with_copies(6, 4);
     let executor = world.executor(1).id;

@@ -187,11 +187,13 @@ impl Monitor {
                 }
             };
             let is_only_slow = self.evicted.as_ref().is_some_and(|(it, _)| it.leavers.contains(&rank));
-            if (is_kept_from_storage || is_only_slow)
+            // An unfit worker's executor may well be alive. It counts as a loss itself, so a loss earns it no further chance.
+            let is_unfit =
+                matches!(progress.trouble, Some(Trouble::Unfit(_))) && !attempt.is_lost(rank, membership);
+            if (is_unfit || ((is_kept_from_storage || is_only_slow) && !is_lost(rank)))
                 && self.bars.is_barred(worker)
-                && !is_lost(rank)
                 && attempt.risks_checkpoint_without(record, is_out)
-                && (self.reprieved.insert(worker.incarnation) || has_lost_one)
+                && (self.reprieved.insert(worker.incarnation) || (has_lost_one && !is_unfit))
             {
                 self.let_off(worker);
             }
