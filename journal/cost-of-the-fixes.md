@@ -46,4 +46,7 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - A job keeps its workers while its output is published, for up to a minute if other jobs wait. In a bucket, publishing reads each part about twice more.
 - A leader lists the files of each checkpoint before it logs it, and looks for a hole in the log before each entry that cannot be taken back.
 - All of a worker's states are copied over one link, to one holder. A dead link is given up 0.1 s later, and later still on overloaded cores.
+- A dead worker whose port gives no answer is given up after 2.85 s instead of 2 s, and after up to 3.85 s among more than 500.
+- A worker that may have the only copies is kept for one more attempt before it is evicted, and queued jobs get it later.
+- A job that storage refuses on all of its workers waits for as long as it had worked before it fails.
 - Input that has two readings [needs an option](../docs/input.md#input-that-needs-an-option), and a store that a stranger could have prepared is refused.

@@ -6,8 +6,11 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
+- [An unfit worker is evicted with the only copies of its states if its holder has no room for them](evicted-worker-takes-states-that-its-holder-has-no-room-for.md)
 - [A committed job that has lost only its marker deletes all of its parts if one was an upload](lost-marker-retracts-uploaded-parts.md)
+- [Two paused jobs wait for good if the older needs a worker that it has evicted and the younger holds](paused-jobs-wait-for-an-evicted-worker.md)
 - [A retraction removes the equal parts of a job that knows the folder by another name](retraction-removes-an-equal-jobs-parts.md)
+- [A worker that is stuck in a call to storage as its holder dies is evicted with the only copies of its states](worker-stuck-in-a-write-takes-the-only-copies.md)
 
 ## Lost data
 
@@ -137,10 +140,12 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job that had outlasted one refusal of all its workers failed at once at the next](second-refusal-fails-the-job-at-once.md)
 - [A second SIGTERM during a move started the job over](second-sigterm-during-a-move-starts-over.md)
 - [A worker that got SIGTERM left although nobody had kept what it handed over](sigterm-without-room-for-copies-started-over.md)
+- [One worker's breakdowns failed a job whose only spare was too small and on another machine](small-spare-lets-one-worker-fail-the-job.md)
 - [A job that had been running was failed for memory after a spare changed its exchange](spare-on-another-machine-fails-the-job.md)
 - [After an outage, spares replaced members that were on their way back, and the job started over](spares-replace-members-that-are-on-their-way-back.md)
 - [The store's first checkpoint was of superstep 1, however late it arrived](store-got-the-first-checkpoint.md)
 - [With two jobs in a cluster, an outage of over 20 s started them over](two-jobs-start-over-after-an-outage.md)
+- [A worker whose scratch disk was full was evicted at once, although it had the only copies of its states](unfit-worker-is-evicted-with-the-only-copies.md)
 
 ## Security
 
@@ -225,6 +230,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Members that had lost their leader computed on while the job showed as paused](a-paused-job-advances-without-its-leader.md)
 - [A rollout on Kubernetes could stop the leader while its only standby was still reading a long log](a-rollout-outruns-a-long-log.md)
 - [A worker on a busy machine took longer than 20 s to exit after SIGTERM](a-worker-outlasts-its-grace.md)
+- [A job that ended just after a takeover reported only a part of its age](age-is-lost-just-after-a-takeover.md)
 - [A job's age stopped before the job ended](age-leaves-out-the-cleaning-up.md)
 - [`az://` did not work with the variables of Azure's own tools](azures-usual-variables-are-not-read.md)
 - [A sound machine that had the most to send in a recovery was evicted as slow](busy-machine-is-evicted-as-slow.md)
@@ -255,6 +261,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The status named a checkpoint on the peers whose copies had given way to messages](status-named-a-checkpoint-that-had-been-shed.md)
 - [A member that only waited for a core was accused of silence](tests-of-relays-starve.md)
 - [`doctor` cannot check the workers of a paused job](the-doctor-cannot-check-a-paused-jobs-workers.md)
+- [A connection that closed at the leader's end alone cost a sound worker and a rollback](unheard-close-costs-a-sound-worker.md)
 - [Members that were cut off from the leader could leave an upload behind after their job had ended](upload-left-by-a-cut-off-worker.md)
 - [On Azure, one worker whose clock was over 15 minutes off failed the job](wrong-clock-fails-a-job-on-azure.md)
 
