@@ -146,6 +146,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The store's first checkpoint was of superstep 1, however late it arrived](store-got-the-first-checkpoint.md)
 - [With two jobs in a cluster, an outage of over 20 s started them over](two-jobs-start-over-after-an-outage.md)
 - [A worker whose scratch disk was full was evicted at once, although it had the only copies of its states](unfit-worker-is-evicted-with-the-only-copies.md)
+- [An unfit worker that was kept for its copies kept a reserve out that had them](unfit-worker-keeps-a-reserves-seat.md)
 
 ## Security
 

@@ -543,7 +543,9 @@ impl Job {
         if attempt.risks_checkpoint_without(record, |rank| attempt.is_lost(rank, context.membership)) {
             self.reserves.workers().for_each(|worker| self.monitor.let_off(worker));
         }
-        self.monitor.reprieve_holders(record, attempt, context.membership);
+        let is_free = |worker| context.free.contains(&worker) && !self.monitor.bars().is_barred(worker);
+        let has_free_reserve = self.reserves.workers().any(is_free);
+        self.monitor.reprieve_holders(record, attempt, context.membership, has_free_reserve);
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
         let prospects = Prospects { record, attempt, bars, footprint, context };
         let (measures, has_given_leavers_up) =

@@ -345,6 +345,22 @@ fn an_evicted_worker_is_recalled_when_another_is_lost_before_the_copies_are_made
 }
 
 #[test]
+fn a_worker_that_was_given_up_is_recalled_when_its_holder_turns_unfit() {
+    let mut world = with_copies(10, 8);
+    let (executor, attempt) = (world.executor(3).id, world.plan().attempt);
+    (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
+    set_silent(&mut world, [3], true);
+    world.run(TIMEOUT + SECOND);
+    set_silent(&mut world, [3], false);
+    world.run(SECOND);
+    assert!(world.plan().attempt.0 == 2 && world.executor(3).orders.halt);
+    world.complain(4, Trouble::Unfit("its scratch disk does not answer".into()));
+    world.run(SECOND);
+    assert_eq!((world.plan().attempt.0, world.executor(3).id), (3, executor));
+    assert_eq!(world.executor(3).progress.attempt.0, 3, "the reserve is not recalled");
+}
+
+#[test]
 fn an_evicted_worker_is_recalled_with_its_copies_when_the_only_other_member_is_lost() {
     let mut world = with_copies(2, 2);
     let (executor, attempt) = (world.executor(0).id, world.plan().attempt);

@@ -168,7 +168,13 @@ impl Monitor {
 
     /// Lets evicted members off if they may have the only copies of part of the checkpoint, and can still hand them on. The next
     /// attempt first makes the copies again, and then evicts them anew. Each gets that chance once, and again after each loss.
-    pub fn reprieve_holders(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
+    pub fn reprieve_holders(
+        &mut self,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        membership: &Membership,
+        has_free_reserve: bool,
+    ) {
         let is_lost = |rank| attempt.is_lost(rank, membership) || attempt.has_broken_down(rank);
         let leavers = Vec::from_iter(attempt.leavers(membership));
         let has_lost_one = attempt.ranks().any(is_lost);
@@ -188,8 +194,10 @@ impl Monitor {
             };
             let is_only_slow = self.evicted.as_ref().is_some_and(|(it, _)| it.leavers.contains(&rank));
             // An unfit worker's executor may well be alive. It counts as a loss itself, so a loss earns it no further chance.
-            let is_unfit =
-                matches!(progress.trouble, Some(Trouble::Unfit(_))) && !attempt.is_lost(rank, membership);
+            // Its executor may also have ended, so a reserve, which surely has its copies, has the better claim to its seat.
+            let is_unfit = !has_free_reserve
+                && matches!(progress.trouble, Some(Trouble::Unfit(_)))
+                && !attempt.is_lost(rank, membership);
             if (is_unfit || ((is_kept_from_storage || is_only_slow) && !is_lost(rank)))
                 && self.bars.is_barred(worker)
                 && attempt.risks_checkpoint_without(record, is_out)
