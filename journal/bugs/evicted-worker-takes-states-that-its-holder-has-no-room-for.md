@@ -14,6 +14,6 @@ If that copy is refused, it is evicted all the same, and nothing brings its stat
 What is left to try is to seat such a worker beside its successor without partitions, so that the transfers at the start of the attempt take its states to
 their new owners, and to let it go then.
 
-**Test.** `an_unfit_worker_whose_holder_has_no_room_for_its_states_still_hands_them_on` runs that seed, and is expected to fail.
+**Test.** `an_unfit_worker_whose_holder_has_no_room_for_its_states_still_hands_them_on` aims that fault at a hundred runs, and is expected to fail.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ could use it, and each attempt ends after three failure timeouts of silence from
 **Fix.** None has been tried. More chances would help only with a request that has a time limit, and not with a dead mount. What is left to try is
 to make the essential calls to storage on a thread of their own, which the computing thread stops waiting for when its attempt is over. The simulator's driver must then do the same.
 
-**Test.** `a_worker_that_is_stuck_in_a_write_as_its_holder_dies_still_hands_its_copies_on` runs that seed, and is expected to fail.
+**Test.** `a_worker_that_is_stuck_in_a_write_as_its_holder_dies_still_hands_its_copies_on` aims that fault at a hundred runs, and is expected to fail.
 
 **Cost.** None.

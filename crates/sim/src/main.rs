@@ -48,6 +48,12 @@ struct Options {
     /// Also lose or damage a file of the output after its commit
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide"])]
     lost_parts: bool,
+    /// Hang one member's write of its part and kill its holder, which must not cost the checkpoint on the peers
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts"])]
+    hung_write: bool,
+    /// Kill a member and fill the scratch disks of the others, which must not cost that checkpoint either
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write"])]
+    full_disks: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -66,6 +72,8 @@ fn main() -> ExitCode {
         Options { outage: true, .. } => Scale::Outage,
         Options { lost_parts: true, .. } => Scale::LostParts,
         Options { restore: true, .. } => Scale::Restore,
+        Options { hung_write: true, .. } => Scale::HungWrite,
+        Options { full_disks: true, .. } => Scale::FullDisks,
         Options { divide: true, .. } => Scale::Divide,
         _ => Scale::Small,
     };

@@ -37,6 +37,10 @@ pub enum Scale {
     Outage,
     /// As peers, but the store is put back to an earlier copy in the middle of the job.
     Restore,
+    /// One job, in which a member is stuck in the write of its part as its holder dies.
+    HungWrite,
+    /// One job, which loses a member as the scratch disks of all its workers but one fill up.
+    FullDisks,
     /// One job that needs every worker, while each coordinator is cut off from some of them.
     Divide,
     /// One job on nine workers, of which one falls silent in some way.
@@ -98,6 +102,10 @@ pub enum Theme {
     Outage,
     /// See [`Scale::Divide`].
     Divide,
+    /// See [`Scale::HungWrite`].
+    HungWrite,
+    /// See [`Scale::FullDisks`].
+    FullDisks,
     /// See [`Scale::Restore`].
     Restore,
     /// See [`Scale::Wide`]. What the cluster asks of the coordinator and the store is bounded.
@@ -175,6 +183,8 @@ impl Scenario {
             }
             Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
             Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
+            Scale::HungWrite => Scenario::eviction(dice, Theme::HungWrite),
+            Scale::FullDisks => Scenario::eviction(dice, Theme::FullDisks),
             Scale::Divide => {
                 let mut scenario = Scenario { theme: Theme::Divide, ..Scenario::peers(dice) };
                 let (cluster, spec) = (&mut scenario.clusters[0], &mut scenario.jobs[0].spec);
@@ -313,6 +323,16 @@ impl Scenario {
         job.last_superstep = dice.among(10..=40) as u64;
         job.superstep_time = dice.pick(&[millis(100), millis(250)]);
         job.has_spare_memory = !dice.one_in(4);
+        scenario
+    }
+
+    /// The job has two spares, and a store so slow that its checkpoints are on the peers alone.
+    fn eviction(dice: &Dice, theme: Theme) -> Scenario {
+        let mut scenario = Scenario { theme, transfer_time: seconds(20), ..Scenario::peers(dice) };
+        let (cluster, job, members) = (&mut scenario.clusters[0], &mut scenario.jobs[0], dice.among(2..=4));
+        cluster.worker_machines = (0..members + 2).collect();
+        cluster.worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; members + 2];
+        (job.spec.workers, job.spec.checkpoint_every, job.prepared) = (Some(members as u32), Some(2), None);
         scenario
     }
 

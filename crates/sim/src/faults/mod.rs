@@ -2,6 +2,7 @@
 
 mod control_connections;
 mod divide;
+mod evictions;
 mod lasting;
 mod lost_parts;
 mod notice;
@@ -71,6 +72,8 @@ impl Saboteur {
             | Theme::Moves
             | Theme::Outage
             | Theme::Divide
+            | Theme::HungWrite
+            | Theme::FullDisks
             | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
             Theme::Sleeper => (dice.among(0..=1), 2),
@@ -99,6 +102,8 @@ impl Saboteur {
             Theme::Rift => self.open_rift().await,
             Theme::Divide => self.divide_coordinators().await,
             Theme::Outage => self.cause_outage().await,
+            Theme::HungWrite => self.hang_a_write().await,
+            Theme::FullDisks => self.fill_disks().await,
             Theme::Restore => self.restore_store().await,
             Theme::Storm => self.storm().await,
             Theme::Wide if world.scenario.has_one_silence => self.silence_a_member().await,

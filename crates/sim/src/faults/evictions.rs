@@ -1,0 +1,34 @@
+//! Faults for which a worker is evicted while it has the only copies of some states.
+
+use super::Saboteur;
+use crate::coverage::Seen;
+use crate::world::seconds;
+use crate::world::storage::{Ailment, Symptom};
+
+impl Saboteur {
+    /// A member's calls to storage hang from its last checkpoint on, and the other keeper of one of its states dies.
+    pub(super) async fn hang_a_write(&self) {
+        let world = self.world();
+        world.await_seeing(&self.process, Seen::MemberWriting, seconds(60)).await;
+        let keepers = self.workers_on(&world.checks.keepers_of_a_partition(self.dice()));
+        let [victim, holder] = &keepers[..] else { return };
+        let ailment = Ailment { symptom: Symptom::Slow(seconds(3600)), prefix: "/", host: Some(victim.host) };
+        world.storage.ailments.borrow_mut().push(ailment);
+        self.process.sleep(seconds(1)).await;
+        world.see(Seen::WorkerKilled);
+        holder.kill();
+    }
+
+    /// A member dies as all scratch disks fill up, so that copies are refused. Then a worker joins whose disk has room.
+    pub(super) async fn fill_disks(&self) {
+        let world = self.world();
+        let (latecomer, others) = self.workers().split_last().expect("there are several");
+        latecomer.kill();
+        world.await_seeing(&self.process, Seen::PeerCheckpointComplete, seconds(60)).await;
+        world.see(Seen::ScratchFull);
+        others.iter().for_each(|worker| worker.scratch_faults.set(1));
+        self.some_members(1)[0].kill();
+        world.await_seeing(&self.process, Seen::Rollback, seconds(60)).await;
+        latecomer.start();
+    }
+}
