@@ -10,7 +10,7 @@ computed them again. The input had changed by then, so the job failed and left t
 
 **Fix.** If every part is in the output and its seal shows it to be sound, the job renews its claim, stages a marker under a new name and
 logs a second commit of the same parts. The old name is not used again, since a sleeper could then mark a later output. After five markers of one
-job, a leader retracts as before. So it does [if a part was an upload](lost-marker-retracts-uploaded-parts.md).
+job, it fails and keeps its parts. [A later fix](lost-marker-retracts-uploaded-parts.md) covers parts that were uploads.
 
 The first version of this fix had two faults. It made the staging folder only once, so the job waited for ever if that was deleted again
 before the new marker was in it. Each try now makes it. And if a bucket finished a copy of the old marker late, the job took that for another's
@@ -22,5 +22,4 @@ and failed, although its output was whole. Once the parts have been checked, any
 `a_job_is_done_although_a_bucket_finishes_copying_its_lost_marker_while_that_is_being_replaced`,
 `a_leader_frozen_at_any_operation_of_replacing_a_marker_does_not_mark_a_later_output`, and the simulator's `--lost-parts`.
 
-**Cost.** The log may hold a second commit of a job, in the same format. Of two jobs with equal parts that hold one folder under two names, the one that is done may
-now be the one that did not publish them.
+**Cost.** The log may hold a second commit of a job, in the same format.

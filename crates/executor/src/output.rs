@@ -60,8 +60,7 @@ pub fn write(
                 sink.failure.take().unwrap_or_else(|| Error::fatal(format!("cannot encode {name}: {error}")))
             })?;
             let bytes = sink.writer.finish().map_err(failure::of_store)?;
-            let seal = seal(staging, &name, sink.hasher.digest()).map_err(failure::of_store)?;
-            Ok((Part { path: name, bytes, seal }, rows))
+            Ok((seal(staging, name, bytes, sink.hasher.digest()).map_err(failure::of_store)?, rows))
         })
     })?;
     Ok(Staged {
@@ -71,19 +70,21 @@ pub fn write(
     })
 }
 
-/// On a disk it reads the part back, so that the version is certainly that of what was written.
-pub fn seal(staging: &Store, path: &str, checksum: u64) -> lockstep_store::Result<Option<Seal>> {
-    if outputs::is_upload_record(path) {
-        return Ok(None);
+/// Describes a part that has been staged. On a disk it reads the part back, so that the version is certainly that of what
+/// was written.
+pub fn seal(staging: &Store, path: String, bytes: u64, checksum: u64) -> lockstep_store::Result<Part> {
+    let origin = staging.origin(&path)?;
+    if outputs::is_upload_record(&path) {
+        return Ok(Part { path, bytes, seal: None, origin });
     }
-    let part = staging.head(path)?;
+    let part = staging.head(&path)?;
     if staging.is_local() && staging.checksum(&part)? != checksum {
         return Err(lockstep_store::Error::Corrupt(format!(
             "{}/{path} is not as it was written",
             staging.url()
         )));
     }
-    Ok(Some(Seal { version: part.version, checksum }))
+    Ok(Part { path, bytes, seal: Some(Seal { version: part.version, checksum }), origin })
 }
 
 /// Tries `write` until it succeeds, each time in a folder of its own.

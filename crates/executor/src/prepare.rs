@@ -174,10 +174,7 @@ impl Preparer {
 
     fn seal(&self, part: Part) -> Result<Part> {
         let checksum = part.seal.as_ref().expect("a draft gives each file's checksum").checksum;
-        Ok(Part {
-            seal: output::seal(&self.staging, &part.path, checksum).map_err(failure::of_store)?,
-            ..part
-        })
+        output::seal(&self.staging, part.path, part.bytes, checksum).map_err(failure::of_store)
     }
 
     fn stage<T>(&self, assignment: &Assignment, mut write: impl FnMut(Draft) -> Result<T>) -> Result<T> {

@@ -83,12 +83,15 @@ pub struct Part {
     pub bytes: u64,
     /// The record of an upload has none.
     pub seal: Option<Seal>,
+    /// What tells its published copy from an equal file of another writer, if the storage keeps such a thing.
+    #[serde(default)]
+    pub origin: Option<String>,
 }
 
 /// Tells whether a staged part is still as it was written. Only a part of another version needs to be read for that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seal {
-    /// The version that its writer saw in the store.
+    /// The version that its writer saw in the store. A commit has the one that its leader found to be sound.
     pub version: String,
     /// XXH3 of its content.
     pub checksum: u64,

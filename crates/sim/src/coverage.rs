@@ -45,7 +45,7 @@ sightings! {
     MemberStopped, Moved, MovedToJoiner, MovedFromLeaver, MovedForSpeed, ResumedAfterMove, MoveFailed,
     // Other answers and ends.
     SubmitRetried, QueueFull, OutputRefused, Stopping, Cancelled, CancelCameTooLate, LostRaceForOutput,
-    LostRaceToPublish, UploadRecordRead, UploadWasSpent, OrphanAborted, Retracting, PartErased, Retracted,
+    LostRaceToPublish, UploadRecordRead, UploadWasSpent, OrphanAborted, Retracting, PartErased, Retracted, MarkerReplaced,
     FailedOnChangedInput, FailedForMemory, FailedForWorkers, FailedOnBreakdowns,
 }
 

@@ -32,8 +32,8 @@ const COPIES_AND_MOVES: [Seen; 18] = [
 ];
 
 /// And those of [`Scale::LostParts`].
-const LOST_PARTS: [Seen; 4] =
-    [Seen::CommittedPartSpoilt, Seen::Retracting, Seen::PartErased, Seen::Retracted];
+const LOST_PARTS: [Seen; 5] =
+    [Seen::CommittedPartSpoilt, Seen::Retracting, Seen::PartErased, Seen::Retracted, Seen::MarkerReplaced];
 
 #[test]
 fn every_promise_holds_in_five_hundred_runs() {

@@ -45,6 +45,7 @@ pub(crate) trait Backend: Send + Sync {
     fn unpublish(&self, eraser: &str, path: &str) -> Result<()>;
     fn put_labelled(&self, path: &str, label: &str) -> Result<()>;
     fn label(&self, path: &str) -> Result<Bytes>;
+    fn origin(&self, path: &str) -> Result<Option<String>>;
     fn list_uploads(&self, _folder: &str) -> Result<Vec<IncompleteUpload>> {
         Ok(Vec::new())
     }

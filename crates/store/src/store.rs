@@ -271,6 +271,13 @@ impl Store {
         self.call().label(self.checked(path)?)
     }
 
+    /// Gives what a staged object shares with its published copy, but not with an equal object that another write has made.
+    /// In a bucket that is a random id in the metadata, unless the server drops it. On a disk it is the version, which has the
+    /// time of the write.
+    pub fn origin(&self, path: &str) -> Result<Option<String>> {
+        self.call().origin(self.checked(path)?)
+    }
+
     /// Lists the uploads whose completion would put an object under a folder, whoever began them and whether or not
     /// their records still exist. Only S3 has any.
     pub fn list_uploads(&self, folder: &str) -> Result<Vec<IncompleteUpload>> {

@@ -62,6 +62,7 @@ pub enum StoreCall {
     },
     PutLabelled(String),
     Label,
+    Origin,
     ListUploads,
     AbortUpload {
         id: String,
@@ -78,6 +79,7 @@ pub enum Answer {
     Bytes(Bytes),
     Checksum(u64),
     Identity(String),
+    Origin(Option<String>),
     Objects(Vec<Object>),
     Names(Vec<String>),
     Uploads(Vec<IncompleteUpload>),

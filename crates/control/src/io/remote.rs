@@ -100,6 +100,16 @@ impl Remote {
         self.read(path, StoreCall::Label)
     }
 
+    pub fn origin(&self, path: &str) -> impl Future<Output = Result<Option<String>, Error>> + use<> {
+        let pending = self.start(path, StoreCall::Origin);
+        async {
+            match pending.await? {
+                Answer::Origin(origin) => Ok(origin),
+                other => panic!("the driver answered a request for an origin with {other:?}"),
+            }
+        }
+    }
+
     pub fn list_uploads(
         &self,
         folder: &str,

@@ -60,7 +60,7 @@ impl Precommit {
             output: output.clone(),
             keeper: Task::start(io, |io| claim::keep_staging(io, Tenure::of(config, record, output))),
             staging: None,
-            folder: Task::start(io, |io| commit::check_still_free(io, output.clone(), record.key)),
+            folder: Task::start(io, |io| commit::check_still_free(io, Tenure::of(config, record, output))),
             input: record.spec.checkup.as_ref().map(|_| Task::start(io, |_| async { Ok(()) })),
         }
     }
@@ -133,9 +133,9 @@ impl Recognition {
     pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Recognition {
         let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
         let (commit, is_retracting) = premise.clone();
-        let (output, key) = (output.clone(), record.key);
+        let (output, key, retracted) = (output.clone(), record.key, record.retracted_markers());
         let search = Task::start(io, |io| async move {
-            receipt::find(&io, &output, key, commit, is_retracting).await.ok().flatten()
+            receipt::find(&io, &output, key, commit, is_retracting, &retracted).await.ok().flatten()
         });
         Recognition { search, premise, failing_since: None }
     }
@@ -277,10 +277,10 @@ fn start_publishing(
                         .await
                         .map(JobEvent::Committed);
                 }
-                Err(Setback::Loss(loss) | Setback::NoMarker(loss)) if is_last_commit => {
+                Err(Setback::Loss(loss)) if !is_last_commit => Cause::Loss(loss),
+                Err(Setback::Loss(loss) | Setback::NoMarker(loss)) => {
                     return Err(commit::incomplete(&tenure.output, &loss));
                 }
-                Err(Setback::Loss(loss) | Setback::NoMarker(loss)) => Cause::Loss(loss),
             },
         };
         retraction::plan(&io, &tenure, &commit, cause).await.map(JobEvent::Retracting)

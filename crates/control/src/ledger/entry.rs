@@ -154,7 +154,7 @@ pub struct Retraction {
     pub reason: String,
     /// The folder in the staging without which nothing can be removed from the output.
     pub eraser: String,
-    /// A hash of the name and the version of each file in the output that has been found to be the commit's.
+    /// A hash of the name, the version and the origin of each file in the output that has been found to be the commit's.
     #[serde(default)]
     pub files: Vec<u64>,
 }

@@ -58,6 +58,8 @@ pub struct JobRecord {
     pub commit: Option<Commit>,
     /// How many commits have been taken back.
     pub retractions: u32,
+    /// The markers of all its commits, each with the number of retractions before it.
+    markers: Vec<(u32, String)>,
     /// Of the output, once it is whole.
     pub published: Option<Fingerprint>,
     pub tally: Tally,
@@ -211,6 +213,7 @@ impl JobRecord {
             checkpoints: Vec::new(),
             commit: None,
             retractions: 0,
+            markers: Vec::new(),
             published: None,
             tally: Tally { status, ..Tally::default() },
         }
@@ -254,6 +257,12 @@ impl JobRecord {
         matches!(self.stage, Stage::Active | Stage::Committed | Stage::Retracting(_))
     }
 
+    /// The markers of the commits that have been taken back. A server may still have been copying one.
+    pub(crate) fn retracted_markers(&self) -> Vec<String> {
+        let retracted = self.markers.iter().filter(|(before, _)| *before < self.retractions);
+        retracted.map(|(_, marker)| marker.clone()).collect()
+    }
+
     /// The workers that this job keeps from others, whether or not they are alive.
     pub fn seats(&self) -> &[Seat] {
         let keeps_them = |attempt: &&AttemptRecord| self.may_compute() && !attempt.has_yielded;
@@ -285,7 +294,10 @@ impl JobRecord {
                 self.checkpoints.drain(..self.checkpoints.len().saturating_sub(CHECKPOINTS_KEPT));
             }
             JobEvent::CheckpointDamaged(id) => self.checkpoints.retain(|checkpoint| checkpoint.id != id),
-            JobEvent::Committed(commit) => (self.stage, self.commit) = (Stage::Committed, Some(commit)),
+            JobEvent::Committed(commit) => {
+                self.markers.push((self.retractions, commit.marker.clone()));
+                (self.stage, self.commit) = (Stage::Committed, Some(commit));
+            }
             JobEvent::Retracting(retraction) => self.stage = Stage::Retracting(retraction),
             JobEvent::Retracted => {
                 let Stage::Retracting(retraction) = std::mem::replace(&mut self.stage, Stage::Active) else {
@@ -300,7 +312,7 @@ impl JobRecord {
             JobEvent::Ended => {
                 self.stage = Stage::Ended;
                 (self.attempt, self.commit) = (None, None);
-                (self.graph, self.checkpoints) = (Vec::new(), Vec::new());
+                (self.graph, self.checkpoints, self.markers) = Default::default();
             }
         }
     }

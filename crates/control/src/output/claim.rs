@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::commit::outlast;
 use super::retraction::each;
-use super::{Output, keys, witnesses};
+use super::{Output, keys, receipt, witnesses};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Answer, Io, Operation, ProcessName};
@@ -75,12 +75,42 @@ pub(crate) struct Tenure {
     claim: Claim,
     /// The identity of the folder in which the output was claimed.
     parent: String,
+    retracted_markers: Vec<String>,
 }
 
 impl Tenure {
     pub fn of(config: &Config, record: &JobRecord, output: &Output) -> Tenure {
         let (claim, parent) = (Claim::new(config, &record.id), record.started().output_parent.clone());
-        Tenure { output: output.clone(), key: record.key, claim, parent }
+        Tenure {
+            output: output.clone(),
+            key: record.key,
+            claim,
+            parent,
+            retracted_markers: record.retracted_markers(),
+        }
+    }
+
+    /// Whether the output's marker is that of a commit which has been taken back. Deleting its source stops no copy that a
+    /// server has begun, so it may have come at any time since.
+    pub(super) async fn has_late_marker(&self, io: &Io) -> Result<bool, Error> {
+        if self.retracted_markers.is_empty() {
+            return Ok(false);
+        }
+        let look = || async {
+            match receipt::read(io, &self.output).await {
+                Err(Error::NotFound(_)) => Ok(false),
+                label => Ok(label?.is_some_and(|(marker, _)| self.retracted_markers.contains(&marker))),
+            }
+        };
+        outlast(io, &self.output, look).await
+    }
+
+    /// Refuses unless the output is empty, or has nothing but a late marker, which the next commit's retraction removes.
+    pub(super) async fn check_empty(&self, io: &Io) -> Result<(), Error> {
+        let Err(refusal) = self.output.check_empty(io).await else { return Ok(()) };
+        let is_harmless =
+            self.has_late_marker(io).await? && io.persist(|| self.output.files(io)).await?.len() == 1;
+        if is_harmless { Ok(()) } else { Err(refusal) }
     }
 
     pub(super) async fn has_claim(&self, io: &Io) -> Result<bool, Error> {
@@ -242,7 +272,7 @@ async fn reclaim(io: &Io, tenure: &Tenure) -> Result<(), Error> {
         return Ok(());
     }
     check_unrivalled(io, &tenure.output, tenure.key).await?;
-    tenure.output.check_empty(io).await?;
+    tenure.check_empty(io).await?;
     tenure.renew(io).await
 }
 

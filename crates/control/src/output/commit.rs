@@ -42,14 +42,14 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(15 * 60);
 const LOSS_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The claim keeps other jobs out, but not other programs, and somebody may have removed it.
-pub(crate) async fn check_still_free(io: Io, output: Output, key: JobKey) -> Result<(), Error> {
-    claim::check_still_held(&io, &output, key).await?;
-    if output.check_empty(&io).await.is_ok() {
+pub(crate) async fn check_still_free(io: Io, tenure: Tenure) -> Result<(), Error> {
+    claim::check_still_held(&io, &tenure.output, tenure.key).await?;
+    if tenure.check_empty(&io).await.is_ok() {
         return Ok(());
     }
     // The refusal may be that of a mount which has turned read-only, and is worth waiting out.
-    stage_marker(&io, &output, key, None).await?;
-    output.check_empty(&io).await
+    stage_marker(&io, &tenure.output, tenure.key, None).await?;
+    tenure.check_empty(&io).await
 }
 
 /// Stages a file that can become `_SUCCESS`, and gives its name.
@@ -84,8 +84,8 @@ pub(crate) async fn prepare(
     receipt: Receipt,
     parts: Vec<Part>,
 ) -> Result<Result<Commit, Flaw>, Error> {
-    let commit = Commit { parts, marker: stage_marker(&io, &output, receipt.key, Some(&receipt)).await? };
-    Ok(find_flaw(&io, &output, receipt.key, &commit).await?.map_or(Ok(commit), Err))
+    let mut commit = Commit { parts, marker: stage_marker(&io, &output, receipt.key, Some(&receipt)).await? };
+    Ok(find_flaw(&io, &output, receipt.key, &mut commit).await?.map_or(Ok(commit), Err))
 }
 
 /// Gives a commit of the same parts with a new marker, to log in place of one that has lost its own.
@@ -118,8 +118,13 @@ pub(crate) enum Flaw {
     Part(String, String),
 }
 
-/// Compares the staging folder with what the members have written.
-async fn find_flaw(io: &Io, output: &Output, key: JobKey, commit: &Commit) -> Result<Option<Flaw>, Error> {
+/// Compares the staging folder with what the members have written. The seals of sound parts get the versions that it has seen.
+async fn find_flaw(
+    io: &Io,
+    output: &Output,
+    key: JobKey,
+    commit: &mut Commit,
+) -> Result<Option<Flaw>, Error> {
     let (store, staging) = (io.store(&output.parent_url), output.staging(key));
     let mut has_waited = false;
     loop {
@@ -135,11 +140,12 @@ async fn find_flaw(io: &Io, output: &Output, key: JobKey, commit: &Commit) -> Re
         };
         let mut flaw =
             find(&commit.marker).map_or(Some(Flaw::NoMarker), |_| commit.parts.iter().find_map(flaw_of));
-        for part in &commit.parts {
-            if let (None, Some(found)) = (&flaw, find(&part.path))
-                && outlast(io, output, || is_altered(io, output, found, part.seal.as_ref())).await?
-            {
-                flaw = Some(Flaw::Part(part.path.clone(), altered(output, found)));
+        for Part { path, seal, .. } in &mut commit.parts {
+            let (None, Some(found), Some(seal)) = (&flaw, find(path), seal) else { continue };
+            if outlast(io, output, || is_altered(io, output, found, Some(seal))).await? {
+                flaw = Some(Flaw::Part(path.clone(), altered(output, found)));
+            } else {
+                seal.version = found.version.clone();
             }
         }
         if flaw.is_none() || std::mem::replace(&mut has_waited, true) {
@@ -166,6 +172,25 @@ pub(super) async fn is_altered(
         }
     };
     io.persist(read).await
+}
+
+/// Whether a file in the output is the published copy of a part whose staged file is lost. Its content does not prove that,
+/// since another job may have the same answer. Only a part without an origin goes by its checksum.
+pub(super) async fn is_copy_of(io: &Io, output: &Output, found: &Object, part: &Part) -> Result<bool, Error> {
+    let Some(expected) = &part.origin else { return has_content_of(io, output, found, part).await };
+    // On a disk the origin is the version, which the writer and the leader may have seen differently.
+    let is_expected =
+        |it: String| it == *expected || part.seal.as_ref().is_some_and(|seal| seal.version == it);
+    match io.store(&output.parent_url).origin(&found.path).await {
+        // As for `is_altered`, the next listing shows that it has gone.
+        Err(Error::NotFound(_)) => Ok(true),
+        origin => Ok(origin?.is_some_and(is_expected)),
+    }
+}
+
+async fn has_content_of(io: &Io, output: &Output, found: &Object, part: &Part) -> Result<bool, Error> {
+    let Some(seal) = part.seal.as_ref().filter(|_| found.bytes == part.bytes) else { return Ok(false) };
+    Ok(!is_altered(io, output, found, Some(seal)).await?)
 }
 
 fn altered(output: &Output, found: &Object) -> String {
@@ -207,7 +232,7 @@ pub(crate) async fn withdraw(io: Io, output: Output, key: JobKey) -> Result<(), 
 pub(crate) enum Setback {
     /// One of its files is lost or damaged.
     Loss(Error),
-    /// Only its marker is lost: every part is in the output, and its seal shows it to be sound.
+    /// Only its marker is lost: every part is in the output, and is proven to be the commit's.
     NoMarker(Error),
     Failure(Error),
 }
@@ -250,7 +275,7 @@ pub(crate) async fn publish(
             }
             publication.check_seals(&found).await?;
             let is_proven = !found.contains_key(&publication.marker.to)
-                && publication.parts.iter().all(|part| part.seal.is_some());
+                && commit.parts.iter().all(|part| part.origin.is_some() || part.seal.is_some());
             match publication.copy_all(std::slice::from_ref(&publication.marker)).await {
                 Err(Setback::Loss(loss @ Error::NotFound(_))) if is_proven => {
                     return Err(Setback::NoMarker(loss));
@@ -282,7 +307,14 @@ struct Copy {
     from: String,
     to: String,
     bytes: u64,
-    seal: Option<Seal>,
+    /// The marker has none.
+    part: Option<Part>,
+}
+
+impl Copy {
+    fn seal(&self) -> Option<&Seal> {
+        self.part.as_ref()?.seal.as_ref()
+    }
 }
 
 /// Its steps give up only on proof that these files can never be a whole output, or after their [`PATIENCE`], since
@@ -306,11 +338,11 @@ impl<'a> Publication<'a> {
             from: format!("{staging}/{staged}"),
             to: to(name),
             bytes,
-            seal: None,
+            part: None,
         };
-        let part = |Part { path, bytes, seal }: &Part| Copy {
-            seal: seal.clone(),
-            ..copy(path, published_name(path), *bytes)
+        let part = |part: &Part| Copy {
+            part: Some(part.clone()),
+            ..copy(&part.path, published_name(&part.path), part.bytes)
         };
         let mut parts: Vec<Copy> = commit.parts.iter().map(part).collect();
         parts.sort_by(|a, b| a.to.cmp(&b.to));
@@ -319,23 +351,29 @@ impl<'a> Publication<'a> {
     }
 
     /// Gives this job's files that are in the folder. Fails if the folder holds what would spoil our answer.
-    async fn survey(&self) -> Result<BTreeMap<String, Object>, Error> {
+    async fn survey(&self) -> Result<BTreeMap<String, Object>, Setback> {
         let mut others = self.list(&self.output.name).await?;
         let own = self.parts.iter().chain([&self.marker]).filter_map(|copy| others.remove_entry(&copy.to));
         let own = BTreeMap::from_iter(own);
         let has_marker = own.contains_key(&self.marker.to);
+        let is_whole = own.len() == self.parts.len() + 1;
+        if has_marker && !is_whole && self.tenure.has_late_marker(self.io).await? {
+            let url = self.output.url_of(&self.marker.to);
+            return Err(Setback::Loss(Error::Corrupt(format!(
+                "{url} has come late, from an earlier commit"
+            ))));
+        }
         // Such a marker is not ours, and a reader would take it to mean that our first part is everything.
         if has_marker && own.len() == 1 && !self.parts.is_empty() {
-            return Err(self.intrusion(&self.marker.to));
+            return Err(self.intrusion(&self.marker.to).into());
         }
         // Readers skip hidden names, such as the claim of a job inside our output that is about to give up.
         // If an earlier leader has published everything, a reader may have put any file beside it since.
-        let is_whole = own.len() == self.parts.len() + 1;
         let is_harmless = |path: &str| {
             let inner = &path[self.output.name.len()..];
             inner.contains("/.") || (is_whole && !inner.starts_with("/part"))
         };
-        others.keys().find(|path| !is_harmless(path)).map_or(Ok(own), |path| Err(self.intrusion(path)))
+        others.keys().find(|path| !is_harmless(path)).map_or(Ok(own), |path| Err(self.intrusion(path).into()))
     }
 
     /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is
@@ -348,9 +386,7 @@ impl<'a> Publication<'a> {
         }
         for part in &self.parts {
             let differs = |found| {
-                outlast(self.io, self.output, move || {
-                    is_altered(self.io, self.output, found, part.seal.as_ref())
-                })
+                outlast(self.io, self.output, move || is_altered(self.io, self.output, found, part.seal()))
             };
             let found = &published[&part.to];
             let has_sound_source = match staged.get(&part.from) {
@@ -419,22 +455,27 @@ impl<'a> Publication<'a> {
             return Ok(failed);
         }
         let (found, mut unpublished) = (self.list(&self.output.name).await?, Vec::new());
+        let has_marker = found.contains_key(&self.marker.to);
         for (copy, error) in failed {
             let is_sound = || async {
                 let Some(found) = found.get(&copy.to).filter(|it| it.bytes == copy.bytes) else {
                     return Ok(false);
                 };
-                if copy.to == self.marker.to {
+                let Some(part) = &copy.part else {
                     return match receipt::read(self.io, self.output).await {
                         Err(Error::NotFound(_)) => Ok(false),
                         Ok(None) => Ok(matches!(error, Error::NotFound(_))),
                         // A server may have finished copying a marker that has been replaced since.
                         label => Ok(label?.is_some_and(|(_, receipt)| receipt.key == self.tenure.key)),
                     };
+                };
+                match (&part.origin, &part.seal) {
+                    // Only the absence of any sign against it speaks for such a file.
+                    (None, None) => Ok(!matches!(error, Error::AlreadyExists(_))),
+                    // A finished output may have been copied back from a backup. Its marker then says whose it is.
+                    (_, Some(_)) if has_marker => has_content_of(self.io, self.output, found, part).await,
+                    _ => is_copy_of(self.io, self.output, found, part).await,
                 }
-                // Without a seal, only the absence of any sign against it speaks for the file.
-                let is_foreign = copy.seal.is_none() && matches!(error, Error::AlreadyExists(_));
-                Ok(!is_foreign && !is_altered(self.io, self.output, found, copy.seal.as_ref()).await?)
             };
             if !(lacks_source(&error) && outlast(self.io, self.output, is_sound).await?) {
                 unpublished.push((copy, error));

@@ -45,9 +45,14 @@ pub(crate) async fn find(
     key: JobKey,
     commit: Option<Commit>,
     is_retracting: bool,
+    retracted_markers: &[String],
 ) -> Result<Option<(Receipt, Fingerprint)>, Error> {
     let (store, label) = (io.store(&output.parent_url), io.persist(|| read(io, output)).await?);
     let Some((marker, receipt)) = label.filter(|(_, receipt)| receipt.key == key) else { return Ok(None) };
+    // Such a marker has come late, and says nothing of the parts beside it.
+    if retracted_markers.contains(&marker) {
+        return Ok(None);
+    }
     // That commit's parts may be damaged, or its marker may not be durable yet.
     if commit.is_some_and(|commit| commit.marker == marker) {
         let staged = format!("{}/{marker}", output.staging(key));

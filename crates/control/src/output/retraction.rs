@@ -5,16 +5,17 @@
 //!
 //! Invariant: a file is removed from the output only [by way of](lockstep_store::Store::unpublish) an eraser that the log
 //! names, and that is deleted before the job goes on. So a sleeper removes nothing that is published later. The log also
-//! names the versions that have been found to be the commit's, and no other is removed.
+//! names the files that have been proven to be the commit's, by their sources or their origins, and no other is removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Part, abridged};
 use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::claim::Tenure;
-use super::commit::{MOST_COPIES_AT_ONCE, incomplete, intrusion, is_altered, out_of_sight, outlast};
+use super::commit::{MOST_COPIES_AT_ONCE, incomplete, intrusion, is_copy_of, out_of_sight, outlast};
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
 use crate::io::{Io, Pending};
@@ -38,6 +39,8 @@ pub(crate) async fn plan(
 ) -> Result<Retraction, Error> {
     let output = &tenure.output;
     let files = outlast(io, output, || output.visible_files(io)).await?;
+    // This comes before the checks, so it cannot name a file that has taken the place of a checked one.
+    let identities = outlast(io, output, || identify(io, output, commit, &files)).await?;
     let reason = match cause {
         Cause::Loss(loss) => {
             check_own(io, tenure, commit, &files, Some(&loss)).await?;
@@ -45,8 +48,10 @@ pub(crate) async fn plan(
         }
         Cause::Unfinished(earlier) => {
             let mut unknown = Vec::new();
-            for file in &files {
-                if !outlast(io, output, || is_left_by(io, output, commit, &earlier, file)).await? {
+            for (file, identity) in files.iter().zip(&identities) {
+                if !earlier.files.contains(identity)
+                    && !outlast(io, output, || is_left_by(io, output, commit, file)).await?
+                {
                     unknown.push(file.clone());
                 }
             }
@@ -54,22 +59,35 @@ pub(crate) async fn plan(
             earlier.reason
         }
     };
-    let files = files.iter().map(fingerprint::of_file).collect();
-    Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files })
+    Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files: identities })
 }
 
-/// Whether an earlier try has found the file to be the commit's, has put its eraser there, or was too late to fence it.
-async fn is_left_by(
-    io: &Io,
-    output: &Output,
-    commit: &Commit,
-    earlier: &Retraction,
-    file: &Object,
-) -> Result<bool, Error> {
+/// Gives a number for each file that no other of its name has. In a bucket, equal files have equal versions.
+async fn identify(io: &Io, output: &Output, commit: &Commit, files: &[Object]) -> Result<Vec<u64>, Error> {
+    let mut identities = Vec::from_iter(files.iter().map(fingerprint::of_file));
+    if commit.parts.iter().all(|part| part.origin.is_none()) {
+        return Ok(identities);
+    }
+    let store = io.store(&output.parent_url);
+    for (files, identities) in
+        files.chunks(MOST_COPIES_AT_ONCE).zip(identities.chunks_mut(MOST_COPIES_AT_ONCE))
+    {
+        let origins =
+            Vec::from_iter(files.iter().map(|it| store.origin(&format!("{}/{}", output.name, it.path))));
+        for (origin, identity) in origins.into_iter().zip(identities) {
+            *identity ^= match origin.await {
+                Err(Error::NotFound(_)) => 0,
+                origin => xxh3_64(origin?.unwrap_or_default().as_bytes()),
+            };
+        }
+    }
+    Ok(identities)
+}
+
+/// Whether an earlier try has put its eraser in the file's place, or was too late to fence it.
+async fn is_left_by(io: &Io, output: &Output, commit: &Commit, file: &Object) -> Result<bool, Error> {
     let look = async {
-        if earlier.files.contains(&fingerprint::of_file(file)) {
-            Ok(true)
-        } else if file.path == SUCCESS && file.bytes == 0 {
+        if file.path == SUCCESS && file.bytes == 0 {
             Ok(receipt::read(io, output).await?.is_some_and(|(name, _)| name == commit.marker))
         } else {
             let path = format!("{}/{}", output.name, file.path);
@@ -113,12 +131,16 @@ async fn check_own(
                 let publication = first_try.take().unwrap_or_else(|| store.publish(&from, file.path.clone()));
                 async {
                     match (publication.await, part) {
-                        (Ok(_) | Err(Error::Corrupt(_) | Error::Changed(_)), _) => Ok(true),
-                        (Err(Error::AlreadyExists(_)), _) | (Err(Error::NotFound(_)), None) => Ok(false),
-                        // A copy that has failed for want of its source is empty.
-                        (Err(Error::NotFound(_)), Some(part)) => Ok(file.bytes == 0
-                            || file.bytes == part.bytes
-                                && !is_altered(io, output, &file, part.seal.as_ref()).await?),
+                        (Ok(_), _) | (Err(Error::Corrupt(_)), None) => Ok(true),
+                        (Err(Error::AlreadyExists(_) | Error::NotFound(_)), None) => {
+                            tenure.has_late_marker(io).await
+                        }
+                        (Err(Error::AlreadyExists(_)), Some(_)) => Ok(false),
+                        // A copy that has failed is empty.
+                        (Err(Error::NotFound(_) | Error::Corrupt(_) | Error::Changed(_)), Some(part)) => {
+                            Ok(part.origin.is_none() && file.bytes == 0
+                                || is_copy_of(io, output, &file, part).await?)
+                        }
                         (Err(error), _) => Err(error),
                     }
                 }
@@ -180,7 +202,7 @@ async fn erase(io: &Io, tenure: &Tenure, commit: &Commit, retraction: &Retractio
     each(&uploads, |upload| store.abort_upload(upload)).await?;
 
     let (files, own) = (output.visible_files(io).await?, BTreeSet::from_iter(&retraction.files));
-    if !files.iter().all(|file| own.contains(&fingerprint::of_file(file))) {
+    if !identify(io, output, commit, &files).await?.iter().all(|identity| own.contains(identity)) {
         return Ok(());
     }
     let (marker, names): (Vec<_>, Vec<_>) =

@@ -2,7 +2,7 @@
 
 use lockstep_control::io::{Answer, Operation, Outcome, ProcessName, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Running};
-use lockstep_protocol::{JobSpec, Phase, Reply, Request};
+use lockstep_protocol::{CheckupSpec, JobSpec, Part, Phase, Reply, Request};
 use lockstep_store::Error;
 use lockstep_store::outputs::WITNESS_PREFIX;
 
@@ -863,75 +863,292 @@ fn a_retraction_removes_what_a_sleeper_has_published_since_it_began() {
     }
 }
 
-/// Gives a committed job that has published nothing and has lost its staged files. Its twin, a job of another cluster
-/// that knows the folder as `latest`, has published an equal first part there, and its second is held until the meddler is removed.
-fn committed_beside_a_twin() -> World {
+type Meddler = fn(&str, &StoreCall) -> Option<Outcome>;
+
+fn hold_if(is_held: bool) -> Option<Outcome> {
+    is_held.then(|| Err(Error::Unavailable("held".into())))
+}
+
+/// Gives a committed job and its committed twin, a job of another cluster that has the same answer and knows the folder as
+/// `latest`. Neither publishes anything until the meddler is removed.
+fn twins() -> World {
     let mut world = committed();
     world.storage.link = Some(("/data/latest", "/data/out"));
     add_other_cluster(&mut world);
     assert_eq!(world.submit("twin", spec("latest", 2)), Reply::Submitted);
-    world.storage.meddler = Some(|url, call| {
-        (url.starts_with("/data/.out.")
-            || is_copy_to(url, call, "/out/")
-            || is_copy_to(url, call, "/latest/part-00001"))
-        .then(|| Err(Error::Unavailable("held".into())))
-    });
+    world.storage.meddler =
+        Some(|url, call| hold_if(is_copy_to(url, call, "/out/") || is_copy_to(url, call, "/latest/")));
     for worker in 2..4 {
         let name = format!("part-{:05}.tsv", world.executor(worker).rank.0);
         world.write_part_as(worker, &name, "job".into());
     }
     world.run(2 * SECOND);
-    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
+    world
+}
+
+/// Gives a committed job that has published nothing and has lost its staged files. Its twin has published one part or both,
+/// and its next file is held until the meddler is removed.
+fn committed_beside_a_twin(parts: usize) -> World {
+    fn is_next<const PARTS: usize>(url: &str, call: &StoreCall) -> bool {
+        is_copy_to(url, call, ["/latest/part-00001", "/latest/_SUCCESS"][PARTS - 1])
+    }
+    fn meddlers<const PARTS: usize>() -> [Meddler; 2] {
+        [
+            |url, call| hold_if(is_copy_to(url, call, "/out/") || is_next::<PARTS>(url, call)),
+            |url, call| hold_if(is_next::<PARTS>(url, call)),
+        ]
+    }
+    let (mut world, [hold_both, hold_twin]) = (twins(), [meddlers::<1>(), meddlers::<2>()][parts - 1]);
+    world.storage.meddler = Some(hold_both);
+    world.run(2 * SECOND);
+    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv", "part-00001.tsv"][..parts]);
     world.storage.objects.retain(|url, _| !url.contains("/.out.lockstep/staging-"));
-    world.storage.meddler = Some(|url, call| {
-        is_copy_to(url, call, "/latest/part-00001").then(|| Err(Error::Unavailable("held".into())))
-    });
+    world.storage.meddler = Some(hold_twin);
     world
 }
 
 #[test]
 fn a_job_that_has_lost_its_staging_spares_the_equal_output_of_a_job_that_is_done() {
-    let mut world = committed_beside_a_twin();
-    (world.storage.meddler, world.freeze_after) = (None, Some(0));
-    world.run(3 * SECOND);
-    assert_eq!(world.status_of("twin").state, Done);
-    world.wake_coordinator(0);
-    world.run(3 * TIMEOUT);
-    assert_eq!(world.storage.under("/data/out"), ["_SUCCESS", "part-00000.tsv", "part-00001.tsv"]);
-    world.kill_coordinator(1);
-    world.assert_job(Failed, 1, "");
+    for parts in [1, 2] {
+        let mut world = committed_beside_a_twin(parts);
+        (world.storage.meddler, world.freeze_after) = (None, Some(0));
+        world.run(3 * SECOND);
+        assert_eq!(world.status_of("twin").state, Done);
+        world.wake_coordinator(0);
+        world.run(3 * TIMEOUT);
+        assert_eq!(world.storage.under("/data/out"), ["_SUCCESS", "part-00000.tsv", "part-00001.tsv"]);
+        world.kill_coordinator(1);
+        world.assert_job(Failed, 1, "");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug: a retraction has removed another job's parts")]
 fn a_retraction_spares_the_equal_parts_of_a_job_that_knows_the_folder_by_another_name() {
-    for operations in 0.. {
-        let mut world = committed_beside_a_twin();
-        world.freeze_after = Some(operations);
-        world.run(3 * SECOND);
-        if !world.coordinators[0].is_frozen {
-            return;
+    for parts in [1, 2] {
+        for operations in 0.. {
+            let mut world = committed_beside_a_twin(parts);
+            world.freeze_after = Some(operations);
+            world.run(3 * SECOND);
+            let was_frozen = world.coordinators[0].is_frozen;
+            world.freeze_after = None;
+            world.storage.meddler = None;
+            world.run(3 * SECOND);
+            assert_eq!(world.status_of("twin").state, Done, "frozen after {operations}");
+            if was_frozen {
+                world.wake_coordinator(0);
+            }
+            world.run(3 * TIMEOUT);
+            assert_eq!(
+                world.storage.under("/data/out"),
+                ["_SUCCESS", "part-00000.tsv", "part-00001.tsv"],
+                "frozen after {operations}"
+            );
+            assert_eq!(world.storage.published.len(), 3, "frozen after {operations}");
+            world.kill_coordinator(1);
+            world.assert_job(Failed, 1, "");
+            if !was_frozen {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_retraction_spares_an_equal_part_that_another_job_publishes_where_it_has_removed_its_own() {
+    let hold_twin: Meddler = |url, call| hold_if(is_copy_to(url, call, "/latest/"));
+    let mut world = twins();
+    world.storage.objects.retain(|url, _| !(url.contains("/.out.lockstep/") && url.contains("part-00001")));
+    world.storage.meddler = Some(|url, call| {
+        hold_if(
+            is_copy_to(url, call, "/latest/") || *call == StoreCall::DeleteFolder && url.contains("/eraser-"),
+        )
+    });
+    world.run(3 * SECOND);
+    assert_eq!((world.storage.published.len(), world.storage.under("/data/out").len()), (1, 0));
+    let (path, call) =
+        (staged(&world, ".latest.lockstep"), StoreCall::Publish { to: "out/part-00000.tsv".into() });
+    let path = format!("{}/1/part-00000.tsv", &path[6..path.rfind('/').unwrap()]);
+    world.storage.perform(Operation::Store { url: "/data".into(), path, call }).unwrap();
+    world.storage.meddler = Some(hold_twin);
+    world.run(3 * SECOND);
+    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    assert_eq!(world.status_of("twin").state, Done);
+}
+
+#[test]
+fn a_retraction_removes_no_file_that_stands_where_a_damaged_upload_belongs() {
+    let mut world = half_published();
+    world.storage.aborted_uploads.insert(staged(&world, "part-00001"));
+    world.storage.objects.insert("/data/out/part-00001.tsv".into(), "own".into());
+    world.storage.meddler = None;
+    world.run(25 * SECOND);
+    world.assert_job(Failed, 1, "was written by another job or program");
+    assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "own");
+}
+
+#[test]
+fn a_commit_whose_parts_have_no_origins_is_retracted_by_their_checksums() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/part-00001")));
+    for worker in 0..2 {
+        world.write_part(worker);
+        world.executor(worker).progress.staged.parts[0].origin = None;
+    }
+    world.run(2 * SECOND);
+    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
+    world.storage.objects.retain(|url, _| !url.contains("/staging-"));
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    assert_written_again(&mut world);
+}
+
+#[test]
+fn a_retraction_knows_its_parts_on_a_disk_whose_times_differ_between_the_writers_and_the_leader() {
+    let mut world = half_published();
+    let version = format!("{:?}", world.storage.objects["/data/out/part-00000.tsv"]);
+    assert_eq!(version, r#"b"job""#, "the version that the leader sees");
+    world.storage.objects.retain(|url, _| !url.contains("/staging-"));
+    world.storage.meddler =
+        Some(|_, call| (*call == StoreCall::Origin).then(|| Ok(Answer::Origin(Some(r#"b"job""#.into())))));
+    world.run(3 * SECOND);
+    assert_written_again(&mut world);
+}
+
+#[test]
+fn a_marker_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_marks_no_other_parts() {
+    for comes_in in ["attempt", "commit", "publication", "takeover"] {
+        let mut world = World::running(2, JobSpec { output: "s3://data/out".into(), ..spec("out", 2) });
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+        world.finish();
+        let marker = staged(&world, "success-");
+        // The server has read the marker, and finishes its copy at this call.
+        let land = |world: &mut World| {
+            world.storage.objects.insert(marker.clone(), Default::default());
+            let (url, path) = ("s3://data".into(), marker.replace("s3://data/", ""));
+            let call = StoreCall::Publish { to: "out/_SUCCESS".into() };
+            let meddler = world.storage.meddler.take();
+            world.storage.perform(Operation::Store { url, path, call }).unwrap();
+            world.storage.objects.remove(&marker);
+            world.storage.meddler = meddler;
+        };
+        world.kill_coordinator(0);
+        world.storage.objects.retain(|url, _| !url.ends_with("part-00001.tsv"));
+        world.add_coordinator();
+        world.run(3 * TIMEOUT);
+        assert_eq!((world.status().attempt.0, world.storage.under("s3://data/out").len()), (2, 0));
+
+        let holds: [Meddler; 3] = [
+            |url, call| hold_if(is_copy_to(url, call, "/out/")),
+            |url, call| hold_if(is_copy_to(url, call, "/out/part-00001")),
+            |url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")),
+        ];
+        match ["commit", "publication", "takeover"].iter().position(|it| *it == comes_in) {
+            Some(stage) => {
+                world.storage.meddler = Some(holds[stage]);
+                world.finish();
+                land(&mut world);
+            }
+            None => {
+                land(&mut world);
+                world.finish();
+            }
+        }
+        if comes_in == "takeover" {
+            // The marker's receipt fits these parts, but nobody has checked them for it.
+            world.storage.objects.insert("s3://data/out/part-00001.tsv".into(), "jab".into());
+            world.storage.objects.insert(staged(&world, "part-00001"), "jab".into());
+            world.kill_coordinator(1);
+            world.add_coordinator();
         }
         world.storage.meddler = None;
-        world.run(3 * SECOND);
-        assert_eq!(world.status_of("twin").state, Done, "frozen after {operations}");
-        world.wake_coordinator(0);
         world.run(3 * TIMEOUT);
+        // Parts that have joined the marker at once make it true.
+        if world.status().state != Done {
+            assert_eq!(
+                world.storage.under("s3://data/out"),
+                [""; 0],
+                "{comes_in}: {:?}",
+                world.status().reason
+            );
+            world.finish();
+        }
+        world.assert_job(Done, if comes_in == "publication" { 2 } else { 3 }, "");
+        assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT, "{comes_in}");
+        assert_eq!(world.storage.objects["s3://data/out/part-00001.tsv"], "job", "{comes_in}");
+    }
+}
+
+#[test]
+fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_keeps_its_parts() {
+    let mut world = half_published();
+    for _ in 0..5 {
+        world.storage.objects.remove(&staged(&world, "success-"));
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+        world.run(2 * SECOND);
+        world.storage.meddler = Some(|_, call| hold_if(matches!(call, StoreCall::PutLabelled(_))));
+        world.run(3 * SECOND);
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+        world.run(3 * SECOND);
+    }
+    world.assert_job(Failed, 1, "the output is incomplete");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
+}
+
+#[test]
+fn a_checkup_borrows_the_workers_of_a_job_whose_commit_is_retracted_and_the_job_then_writes_again() {
+    for (is_submitted_early, is_taken_over) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+        let executors = [0, 1].map(|worker| world.executor(worker).id);
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/part-00001")));
+        world.finish();
+        let submit_checkup = |world: &mut World| {
+            let checkup = CheckupSpec { exchange_bytes: Vec::new(), rounds: None, time_limit: DAY };
+            let spec =
+                JobSpec { min_workers: Some(1), checkup: Some(Box::new(checkup)), ..spec("checkup", 2) };
+            assert_eq!(world.submit("checkup", spec), Reply::Submitted);
+        };
+        if is_submitted_early {
+            submit_checkup(&mut world);
+        }
+        world.kill_worker(2);
+        world.storage.objects.remove(&staged(&world, "part-00001"));
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        if !is_submitted_early {
+            submit_checkup(&mut world);
+        }
+        world.run(12 * TIMEOUT);
+        assert_eq!(world.status_of("checkup").state, Running);
+        if is_taken_over {
+            world.kill_coordinator(0);
+            world.add_coordinator();
+        }
+        world.add_worker();
+        world.run(3 * TIMEOUT);
+        world.assert_job(Paused, 1, "once a checkup has tried its workers");
+        assert_eq!(world.storage.under("/data/out"), [""; 0]);
+        world.send(is_taken_over.into(), Request::Cancel(id("checkup")));
+        world.run(2 * TIMEOUT);
         assert_eq!(
-            world.storage.under("/data/out"),
-            ["_SUCCESS", "part-00000.tsv", "part-00001.tsv"],
-            "known bug: a retraction has removed another job's parts, frozen after {operations}"
+            [0, 1].map(|worker| world.executor(worker).id),
+            executors,
+            "they hold the last checkpoint"
         );
+        world.finish();
+        world.assert_job(Done, 2, "");
+        assert_eq!(world.storage.under("/data/out").len(), 4);
     }
 }
 
 /// Has a job finish, and puts its store back to the commit. Its marker has been removed by then, and its input has changed.
-fn restored_to_the_commit(has_seals: bool) -> World {
+fn restored_to_the_commit(describe: fn(&mut Part)) -> World {
     let mut world = World::running(2, spec("out", 2));
     world.storage.meddler =
         Some(|url, call| is_copy_to(url, call, "/out/").then(|| Err(Error::Unavailable("held".into()))));
     (0..2).for_each(|worker| world.write_part(worker));
-    world.executor(1).progress.staged.parts[0].seal.take_if(|_| !has_seals);
+    describe(&mut world.executor(1).progress.staged.parts[0]);
     world.run(SECOND);
     world.assert_job(Paused, 1, "held");
     let mut backup = world.storage.objects.clone();
@@ -954,22 +1171,21 @@ fn restored_to_the_commit(has_seals: bool) -> World {
 
 #[test]
 fn a_job_whose_store_goes_back_to_its_commit_keeps_its_sound_parts_although_the_marker_has_been_removed() {
-    let mut world = restored_to_the_commit(true);
+    let mut world = restored_to_the_commit(|_| {});
     world.assert_job(Done, 1, "");
     assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a retraction has removed a whole answer")]
 fn a_job_that_has_lost_only_its_marker_keeps_its_parts_although_one_was_an_upload() {
-    let mut world = restored_to_the_commit(false);
-    let status = world.status();
-    assert!(status.state.has_ended(), "{status:?}");
-    assert!(
-        WHOLE_OUTPUT[1..].iter().all(|part| world.storage.objects.contains_key(&format!("/data/{part}"))),
-        "known bug: a retraction has removed a whole answer: {:?}",
-        status.reason
-    );
+    let mut world = restored_to_the_commit(|part| part.seal = None);
+    world.assert_job(Done, 1, "");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+
+    // Nothing proves whose such a part is, so it is neither marked nor removed.
+    let mut world = restored_to_the_commit(|part| (part.seal, part.origin) = (None, None));
+    world.assert_job(Failed, 1, "");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
 }
 
 #[test]

@@ -136,6 +136,10 @@ impl Storage {
                 let label = self.sources.get(&url).and_then(|source| self.labels.get(source));
                 return content.map(|_| Answer::Bytes(label.cloned().unwrap_or_default().into()));
             }
+            StoreCall::Origin => {
+                let origin = |content: Bytes| self.sources.get(&url).map(|source| origin(source, &content));
+                return content.map(origin).map(Answer::Origin);
+            }
             StoreCall::Unpublish { eraser } => {
                 self.objects.get(&format!("{root}/{eraser}")).ok_or(Error::NotFound(eraser))?;
                 self.objects.remove(&url);
@@ -204,6 +208,11 @@ impl Storage {
             Ok(Answer::Done)
         }
     }
+}
+
+/// It has the content too, since a test may put another in a published file's place.
+pub fn origin(staged_url: &str, content: &[u8]) -> String {
+    format!("{staged_url} {content:?}")
 }
 
 fn forged_graph() -> PreparedGraph {

@@ -70,9 +70,14 @@ impl<'a> Draft<'a> {
         self.part(&file.name, file.bytes, file.checksum)
     }
 
-    /// Its seal has no version yet.
+    /// It has no origin yet, and its seal no version.
     fn part(self, name: &str, bytes: u64, checksum: u64) -> Part {
-        Part { path: self.path_of(name), bytes, seal: Some(Seal { version: String::new(), checksum }) }
+        Part {
+            path: self.path_of(name),
+            bytes,
+            seal: Some(Seal { version: String::new(), checksum }),
+            origin: None,
+        }
     }
 
     /// In the store.

@@ -158,6 +158,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             output::check_new_marker(world, job, &commit)?;
             job.committed_paths = output::staged(world, job, &commit).into_iter().collect();
             job.commit = Some(commit);
+            world.see(Seen::MarkerReplaced);
         }
         JobEvent::Committed(commit) => {
             ensure!(!job.must_notice_input, "the job is committed although its input changed while it ran");

@@ -281,8 +281,9 @@ impl Executor {
                 version: String::new(),
                 checksum: xxhash_rust::xxh3::xxh3_64(&state.encode()),
             });
+            let origin = Some(format!("{}/{name}", job.staging_url));
             Ok(Staged {
-                parts: vec![Part { path: name, bytes: state.encode().len() as u64, seal }],
+                parts: vec![Part { path: name, bytes: state.encode().len() as u64, seal, origin }],
                 partitions: state.partitions(),
                 rows: state.vertices.len() as u64,
             })

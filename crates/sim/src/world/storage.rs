@@ -205,6 +205,7 @@ impl Request {
                     | StoreCall::Peek { .. }
                     | StoreCall::Head
                     | StoreCall::Label
+                    | StoreCall::Origin
                     | StoreCall::Checksum
                     | StoreCall::SampleNames { .. }
                     | StoreCall::List
@@ -321,6 +322,7 @@ impl Request {
                 let label = through_link()?.source.and_then(|it| storage.labels.borrow().get(&it).cloned());
                 return Ok(Answer::Bytes(label.unwrap_or_default().into()));
             }
+            StoreCall::Origin => return through_link().map(|it| Answer::Origin(it.source)),
             StoreCall::PutLabelled(label) => {
                 storage.labels.borrow_mut().insert(path.to_owned(), label.clone());
                 self.change(path, Some(Bytes::new()), None);

@@ -249,6 +249,14 @@ impl Backend for Bucket {
         RUNTIME.block_on(self.remote(path)?.label())
     }
 
+    fn origin(&self, path: &str) -> Result<Option<String>> {
+        let remote = self.remote(path)?;
+        if pending::is_record(path) {
+            return RUNTIME.block_on(pending::origin(&remote)).map(Some);
+        }
+        Ok(write_id(&RUNTIME.block_on(remote.head())?).map(str::to_owned))
+    }
+
     fn list_uploads(&self, folder: &str) -> Result<Vec<IncompleteUpload>> {
         let Some(s3) = &self.root.client.s3 else { return Ok(Vec::new()) };
         let remote = self.remote(folder)?;

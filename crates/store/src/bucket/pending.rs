@@ -94,6 +94,11 @@ pub(crate) fn is_record(path: &str) -> bool {
     path.rsplit('/').nth(1) == Some(RECORDS)
 }
 
+/// Gives the write id that the upload whose record is at `place` will have.
+pub(super) async fn origin(place: &Remote) -> Result<String> {
+    Ok(Record::read(place).await?.write_id)
+}
+
 /// Completing this writes the upload's record, and leaves the upload itself incomplete.
 pub(super) struct PendingUpload {
     s3: AmazonS3,

@@ -228,6 +228,10 @@ impl Backend for Folder {
         }
     }
 
+    fn origin(&self, path: &str) -> Result<Option<String>> {
+        Ok(Some(self.head(path)?.version))
+    }
+
     fn delete(&self, path: &str) -> Result<()> {
         let file = self.file(path);
         self.root.check()?;

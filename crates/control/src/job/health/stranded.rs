@@ -13,6 +13,7 @@ use crate::io::{Io, Task};
 use crate::job::staffing::Prospects;
 use crate::job::{LiveAttempt, input};
 use crate::ledger::JobRecord;
+use crate::output::claim::Tenure;
 use crate::output::{Output, commit};
 
 /// At the default failure timeout, this outlasts a request that was sent into an outage that has since ended.
@@ -108,9 +109,9 @@ fn try_storage(
     if attempt.furthest_phase() == Phase::Loading {
         return Task::start(io, |io| input::Original::of(config, record).check_unchanged(io));
     }
-    let (output, key) = (output.clone(), record.key);
+    let tenure = Tenure::of(config, record, output);
     Task::start(io, |io| async move {
-        commit::stage_marker(&io, &output, key, None).await?;
-        commit::check_still_free(io, output, key).await
+        commit::stage_marker(&io, &tenure.output, tenure.key, None).await?;
+        commit::check_still_free(io, tenure).await
     })
 }

@@ -89,6 +89,54 @@ fn an_output_that_loses_a_part_after_the_commit_is_written_again_from_the_last_c
 }
 
 #[test]
+fn a_job_that_has_lost_its_staging_removes_the_part_that_it_has_published_but_no_equal_one() {
+    in_each_case(on_each_storage([true, false]), |rig, is_replaced| {
+        rig.start("", 2);
+        rig.coordinator_tap.hold_writes("results/out/part-00016");
+        let question = rig.question("out");
+        let job = rig.cluster.submit(&format!("{question} --workers 2 --repeatable"));
+        rig.release_brake();
+        rig.coordinator_tap.await_struck("results/out/part-00016");
+        let first = format!("results/out/{}", rig.paths_in("results/out")[0]);
+        if is_replaced {
+            rig.volume.put(&first, rig.volume.get(&first).unwrap()).unwrap();
+        }
+        rig.volume.delete_folder(COMPANIONS).unwrap();
+        rig.coordinator_tap.heal();
+        if is_replaced {
+            let wait = rig.cluster.lockstep(&format!("wait {job}"));
+            wait.exited_with(1, &["was written by another job or program"]);
+            assert_eq!(rig.paths_in("results/out").len(), 1);
+        } else {
+            assert!(rig.cluster.await_done(&job).attempt.0 > 1);
+            rig.cluster.site.lockstep(&format!("verify {question}")).succeeded();
+        }
+    });
+}
+
+#[test]
+fn a_job_that_is_put_back_to_its_commit_marks_its_parts_again_and_needs_no_worker() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("", 2);
+        let question = rig.question("out");
+        let job = rig.cluster.submit(&format!("{question} --workers 2"));
+        rig.hold_publishing();
+        let log = rig.paths_in("store/log");
+        rig.coordinator_tap.heal();
+        rig.cluster.await_done(&job);
+        rig.kill_everything();
+        rig.volume.delete_folder("store/coordinators").unwrap();
+        for entry in rig.paths_in("store/log").into_iter().filter(|entry| !log.contains(entry)) {
+            rig.volume.delete(&format!("store/log/{entry}")).unwrap();
+        }
+        rig.volume.delete("results/out/_SUCCESS").unwrap();
+        rig.start("", 0);
+        rig.cluster.await_done(&job);
+        rig.cluster.site.lockstep(&format!("verify {question}")).succeeded();
+    });
+}
+
+#[test]
 fn a_published_part_that_another_program_replaces_with_one_of_its_size_gets_no_marker() {
     in_each([FOLDER, BUCKET], |rig| {
         rig.start("", 2);
