@@ -173,17 +173,6 @@ fn check_that_no_holder_is_left_out(scale: Scale) {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-/// This too needs another seed if a change to the dice takes the fault out of the run.
-#[test]
-#[should_panic(expected = "known bug: two paused jobs wait for each other")]
-fn a_paused_job_gets_the_worker_that_it_has_evicted_back_from_a_younger_paused_job() {
-    let failures =
-        Vec::from_iter(run(952_004_032, Scale::Small, None).failures.iter().map(ToString::to_string));
-    let hang = failures.iter().find(|it| it.contains("a job has not ended"));
-    assert!(hang.is_none(), "known bug: two paused jobs wait for each other: {hang:?}");
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-}
-
 #[test]
 fn the_lead_settles_on_the_coordinator_that_reaches_most_workers() {
     let summary = run_all(0..100, Scale::Divide);

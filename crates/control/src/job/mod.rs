@@ -66,6 +66,7 @@ const QUEUES_TURN_TIMEOUTS: u32 = 2;
 const RESERVE_TIMEOUTS: u32 = 12;
 
 /// What jobs share in one step. Each job in turn takes from it.
+#[derive(Clone)]
 pub(crate) struct Context<'a> {
     pub config: &'a Config,
     pub membership: &'a Membership,
@@ -569,12 +570,9 @@ impl Job {
             staffing =
                 Staffing::Pause("the job lets younger ones go first, and will then be tried again".into());
         }
-        let has_its_turn = !self.keeps_workers
+        let needs_only_busy_workers = matches!(staffing, Staffing::Pause(_))
             && !gives_way
-            && self.monitor.has_stalled()
-            && prospects.could_retry_on_busy_workers(self.io.now());
-        let needs_only_busy_workers =
-            matches!(staffing, Staffing::Pause(_)) && prospects.needs_only_busy_workers();
+            && self.vacancies.need_only_busy_workers(&self.io, &prospects, &self.meter);
         if let Staffing::FallBack(_) = staffing {
             self.meter.fall_back(attempt);
         }
@@ -603,7 +601,7 @@ impl Job {
                 let (membership, timeout) = (context.membership, context.config.failure_timeout);
                 let are_returning = record.started().build == context.config.build
                     && !membership.arrivals_have_stopped(WAVE_GAP);
-                if needs_only_busy_workers || are_returning || has_its_turn {
+                if needs_only_busy_workers || are_returning {
                     context.ahead.get_or_insert_with(|| self.id.clone());
                 }
                 let is_in_the_way = context.older_needs_workers

@@ -14,6 +14,7 @@ mod memory;
 mod moves;
 mod outages;
 mod output;
+mod queue;
 mod recovery;
 mod restores;
 mod resubmission;

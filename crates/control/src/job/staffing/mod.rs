@@ -22,7 +22,6 @@ use self::shortage::Shortage;
 use self::team::Team;
 pub(super) use self::vacancies::Vacancies;
 use super::{Context, LiveAttempt};
-use crate::Tick;
 use crate::coordinator::membership::Standing;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
 
@@ -108,16 +107,6 @@ impl<'a> Prospects<'a> {
         self.team(|worker| !is_unwanted(worker) && self.bars.on(worker).is_none()).is_ok()
     }
 
-    /// Whether a next attempt could begin if other jobs gave their workers up.
-    pub fn needs_only_busy_workers(&self) -> bool {
-        self.could_staff_with_busy(|worker| self.bars.on(worker).is_none())
-    }
-
-    /// The same, for an attempt that may have evicted workers which have served their time.
-    pub fn could_retry_on_busy_workers(&self, now: Tick) -> bool {
-        self.could_staff_with_busy(|worker| self.bars.is_served(worker, now))
-    }
-
     /// Whether the store has the checkpoint from which the members would resume, so that letting them go costs no superstep.
     pub fn has_all_in_store(&self) -> bool {
         let logged = self.record.attempt.as_ref().map(|logged| logged.first_superstep());
@@ -128,14 +117,15 @@ impl<'a> Prospects<'a> {
         newest.unwrap_or(0) <= self.record.newest_checkpoint().map_or(0, |id| id.superstep)
     }
 
-    fn could_staff_with_busy(&self, is_eligible: impl Fn(&WorkerInfo) -> bool) -> bool {
+    /// Gives the context as it would be if other jobs gave their workers up.
+    fn context_without_other_jobs(&self) -> Context<'a> {
         let membership = self.context.membership;
         let is_own = |worker: &WorkerInfo| {
             !self.record.seats().is_empty() && self.attempt.rank_of(worker.incarnation).is_some()
         };
         let others =
             membership.joined().filter(|it| !is_own(it) && membership.standing(it) != Standing::Leaving);
-        self.team_from(others.collect(), false, is_eligible).is_ok()
+        Context { free: others.collect(), ..self.context.clone() }
     }
 
     /// A job that has not said how many workers it wants may have all of the cluster's.

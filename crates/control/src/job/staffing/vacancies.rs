@@ -116,6 +116,12 @@ impl Vacancies {
         }
     }
 
+    /// Whether [`Self::fill`] would find a team if other jobs gave their workers up.
+    pub fn need_only_busy_workers(&self, io: &Io, prospects: &Prospects, meter: &Meter) -> bool {
+        let prospects = Prospects { context: &prospects.context_without_other_jobs(), ..*prospects };
+        best_team(io, &prospects, |_| true).is_ok() || self.fall_back(io, &prospects, meter).is_some()
+    }
+
     fn note_fit(&mut self, attempt: &LiveAttempt) {
         let workers = || attempt.seats().iter().map(|seat| &seat.worker);
         if attempt.ran_out_of_memory() {
