@@ -133,7 +133,7 @@ impl Recognition {
     pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Recognition {
         let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
         let (commit, is_retracting) = premise.clone();
-        let (output, key, retracted) = (output.clone(), record.key, record.retracted_markers());
+        let (output, key, retracted) = (output.clone(), record.key, record.retracted_files.clone());
         let search = Task::start(io, |io| async move {
             receipt::find(&io, &output, key, commit, is_retracting, &retracted).await.ok().flatten()
         });

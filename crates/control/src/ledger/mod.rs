@@ -58,8 +58,10 @@ pub struct JobRecord {
     pub commit: Option<Commit>,
     /// How many commits have been taken back.
     pub retractions: u32,
-    /// The markers of all its commits, each with the number of retractions before it.
-    markers: Vec<(u32, String)>,
+    /// The markers' names and the parts' origins of those, since a server may still have been copying such a file.
+    pub retracted_files: BTreeSet<String>,
+    /// The markers that the present commit has lost.
+    replaced_markers: Vec<String>,
     /// Of the output, once it is whole.
     pub published: Option<Fingerprint>,
     pub tally: Tally,
@@ -213,7 +215,8 @@ impl JobRecord {
             checkpoints: Vec::new(),
             commit: None,
             retractions: 0,
-            markers: Vec::new(),
+            retracted_files: BTreeSet::new(),
+            replaced_markers: Vec::new(),
             published: None,
             tally: Tally { status, ..Tally::default() },
         }
@@ -257,12 +260,6 @@ impl JobRecord {
         matches!(self.stage, Stage::Active | Stage::Committed | Stage::Retracting(_))
     }
 
-    /// The markers of the commits that have been taken back. A server may still have been copying one.
-    pub(crate) fn retracted_markers(&self) -> Vec<String> {
-        let retracted = self.markers.iter().filter(|(before, _)| *before < self.retractions);
-        retracted.map(|(_, marker)| marker.clone()).collect()
-    }
-
     /// The workers that this job keeps from others, whether or not they are alive.
     pub fn seats(&self) -> &[Seat] {
         let keeps_them = |attempt: &&AttemptRecord| self.may_compute() && !attempt.has_yielded;
@@ -295,15 +292,18 @@ impl JobRecord {
             }
             JobEvent::CheckpointDamaged(id) => self.checkpoints.retain(|checkpoint| checkpoint.id != id),
             JobEvent::Committed(commit) => {
-                self.markers.push((self.retractions, commit.marker.clone()));
-                (self.stage, self.commit) = (Stage::Committed, Some(commit));
+                self.replaced_markers.extend(self.commit.replace(commit).map(|earlier| earlier.marker));
+                self.stage = Stage::Committed;
             }
             JobEvent::Retracting(retraction) => self.stage = Stage::Retracting(retraction),
             JobEvent::Retracted => {
                 let Stage::Retracting(retraction) = std::mem::replace(&mut self.stage, Stage::Active) else {
                     panic!("a retraction ends only after it has begun")
                 };
-                (self.commit, self.retractions) = (None, self.retractions + 1);
+                let Commit { parts, marker } = self.commit.take().expect("only a commit is retracted");
+                let origins = parts.into_iter().filter_map(|part| part.origin);
+                self.retracted_files.extend(origins.chain(self.replaced_markers.drain(..)).chain([marker]));
+                self.retractions += 1;
                 let attempt = self.attempt_mut();
                 (attempt.paused_for, attempt.is_retracted) = (Some(retraction.reason), true);
             }
@@ -312,7 +312,7 @@ impl JobRecord {
             JobEvent::Ended => {
                 self.stage = Stage::Ended;
                 (self.attempt, self.commit) = (None, None);
-                (self.graph, self.checkpoints, self.markers) = Default::default();
+                (self.graph, self.checkpoints, self.retracted_files) = Default::default();
             }
         }
     }

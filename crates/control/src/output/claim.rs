@@ -75,7 +75,7 @@ pub(crate) struct Tenure {
     claim: Claim,
     /// The identity of the folder in which the output was claimed.
     parent: String,
-    retracted_markers: Vec<String>,
+    retracted_files: BTreeSet<String>,
 }
 
 impl Tenure {
@@ -86,31 +86,43 @@ impl Tenure {
             key: record.key,
             claim,
             parent,
-            retracted_markers: record.retracted_markers(),
+            retracted_files: record.retracted_files.clone(),
         }
     }
 
-    /// Whether the output's marker is that of a commit which has been taken back. Deleting its source stops no copy that a
-    /// server has begun, so it may have come at any time since.
-    pub(super) async fn has_late_marker(&self, io: &Io) -> Result<bool, Error> {
-        if self.retracted_markers.is_empty() {
+    /// Whether the output's file of this name is from a commit that has been taken back. Deleting its source stops no copy
+    /// that a server has begun, so it may have come at any time since.
+    pub(super) async fn is_late(&self, io: &Io, name: &str) -> Result<bool, Error> {
+        if self.retracted_files.is_empty() {
             return Ok(false);
         }
+        let output = &self.output;
         let look = || async {
-            match receipt::read(io, &self.output).await {
+            let trace = match name {
+                SUCCESS => receipt::read(io, output).await.map(|label| label.map(|(marker, _)| marker)),
+                _ => io.store(&output.parent_url).origin(&format!("{}/{name}", output.name)).await,
+            };
+            match trace {
                 Err(Error::NotFound(_)) => Ok(false),
-                label => Ok(label?.is_some_and(|(marker, _)| self.retracted_markers.contains(&marker))),
+                trace => Ok(trace?.is_some_and(|it| self.retracted_files.contains(&it))),
             }
         };
-        outlast(io, &self.output, look).await
+        outlast(io, output, look).await
     }
 
-    /// Refuses unless the output is empty, or has nothing but a late marker, which the next commit's retraction removes.
+    /// Refuses unless the output is empty, or has only late files, which the retraction of the next commit removes.
     pub(super) async fn check_empty(&self, io: &Io) -> Result<(), Error> {
-        let Err(refusal) = self.output.check_empty(io).await else { return Ok(()) };
-        let is_harmless =
-            self.has_late_marker(io).await? && io.persist(|| self.output.files(io)).await?.len() == 1;
-        if is_harmless { Ok(()) } else { Err(refusal) }
+        let outcome = self.output.check_empty(io).await;
+        if outcome.is_ok() || self.retracted_files.is_empty() {
+            return outcome;
+        }
+        self.output.check_folder(io).await?;
+        for file in io.persist(|| self.output.files(io)).await? {
+            if !self.is_late(io, &file.path).await? {
+                return outcome;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn has_claim(&self, io: &Io) -> Result<bool, Error> {

@@ -357,15 +357,12 @@ impl<'a> Publication<'a> {
         let own = BTreeMap::from_iter(own);
         let has_marker = own.contains_key(&self.marker.to);
         let is_whole = own.len() == self.parts.len() + 1;
-        if has_marker && !is_whole && self.tenure.has_late_marker(self.io).await? {
-            let url = self.output.url_of(&self.marker.to);
-            return Err(Setback::Loss(Error::Corrupt(format!(
-                "{url} has come late, from an earlier commit"
-            ))));
+        if has_marker && !is_whole {
+            self.check_not_late(&self.marker.to).await?;
         }
         // Such a marker is not ours, and a reader would take it to mean that our first part is everything.
         if has_marker && own.len() == 1 && !self.parts.is_empty() {
-            return Err(self.intrusion(&self.marker.to).into());
+            return Err(intrusion(self.output, &self.marker.to).into());
         }
         // Readers skip hidden names, such as the claim of a job inside our output that is about to give up.
         // If an earlier leader has published everything, a reader may have put any file beside it since.
@@ -373,7 +370,9 @@ impl<'a> Publication<'a> {
             let inner = &path[self.output.name.len()..];
             inner.contains("/.") || (is_whole && !inner.starts_with("/part"))
         };
-        others.keys().find(|path| !is_harmless(path)).map_or(Ok(own), |path| Err(self.intrusion(path).into()))
+        let Some(path) = others.keys().find(|path| !is_harmless(path)) else { return Ok(own) };
+        self.check_not_late(path).await?;
+        Err(intrusion(self.output, path).into())
     }
 
     /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is
@@ -415,7 +414,8 @@ impl<'a> Publication<'a> {
             let find = |fits: fn(&Error) -> bool| failed.iter().find(|(_, error)| fits(error));
             let Some((_, error)) = find(is_refusal).or(failed.first()) else { return Ok(()) };
             if let Some((copy, _)) = find(|it| matches!(it, Error::AlreadyExists(_))) {
-                return Err(self.intrusion(&copy.to).into());
+                self.check_not_late(&copy.to).await?;
+                return Err(intrusion(self.output, &copy.to).into());
             }
             let mut error = error.clone();
             if find(|it| matches!(it, Error::NotFound(_))).is_some() {
@@ -515,8 +515,13 @@ impl<'a> Publication<'a> {
         failed
     }
 
-    fn intrusion(&self, path: &str) -> Error {
-        intrusion(self.output, path)
+    /// Only a retraction can remove a late file.
+    async fn check_not_late(&self, path: &str) -> Result<(), Setback> {
+        if !self.tenure.is_late(self.io, &path[self.output.name.len() + 1..]).await? {
+            return Ok(());
+        }
+        let url = self.output.url_of(path);
+        Err(Setback::Loss(Error::Corrupt(format!("{url} has come late, from an earlier commit"))))
     }
 }
 

@@ -3,6 +3,8 @@
 //! An output holds nothing but parts and an empty `_SUCCESS`, so the receipt is that marker's
 //! [label](lockstep_store::Store::put_labelled). It appears in one step with the marker, and lasts as long.
 
+use std::collections::BTreeSet;
+
 use lockstep_protocol::{JobKey, JobStatus, Part};
 use lockstep_store::Error;
 use lockstep_store::outputs::SUCCESS;
@@ -45,12 +47,12 @@ pub(crate) async fn find(
     key: JobKey,
     commit: Option<Commit>,
     is_retracting: bool,
-    retracted_markers: &[String],
+    retracted_files: &BTreeSet<String>,
 ) -> Result<Option<(Receipt, Fingerprint)>, Error> {
     let (store, label) = (io.store(&output.parent_url), io.persist(|| read(io, output)).await?);
     let Some((marker, receipt)) = label.filter(|(_, receipt)| receipt.key == key) else { return Ok(None) };
     // Such a marker has come late, and says nothing of the parts beside it.
-    if retracted_markers.contains(&marker) {
+    if retracted_files.contains(&marker) {
         return Ok(None);
     }
     // That commit's parts may be damaged, or its marker may not be durable yet.

@@ -102,7 +102,7 @@ async fn is_left_by(io: &Io, output: &Output, commit: &Commit, file: &Object) ->
     }
 }
 
-/// Fails unless each of these files came from this commit. A marker whose source is gone may have been there for long.
+/// Fails unless each of these files came from this commit, or late from an earlier one. A marker whose source is gone may have been there for long.
 async fn check_own(
     io: &Io,
     tenure: &Tenure,
@@ -115,6 +115,9 @@ async fn check_own(
     for files in files.chunks(MOST_COPIES_AT_ONCE) {
         let mut checks = Vec::new();
         for file in files {
+            if tenure.is_late(io, &file.path).await? {
+                continue;
+            }
             let (part, to) = (parts.get(file.path.as_str()), format!("{}/{}", output.name, file.path));
             let source = part.map(|part| &part.path).or((file.path == SUCCESS).then_some(&commit.marker));
             let from = format!("{staging}/{}", source.ok_or_else(|| intrusion(output, &to))?);
@@ -132,10 +135,7 @@ async fn check_own(
                 async {
                     match (publication.await, part) {
                         (Ok(_), _) | (Err(Error::Corrupt(_)), None) => Ok(true),
-                        (Err(Error::AlreadyExists(_) | Error::NotFound(_)), None) => {
-                            tenure.has_late_marker(io).await
-                        }
-                        (Err(Error::AlreadyExists(_)), Some(_)) => Ok(false),
+                        (Err(Error::AlreadyExists(_)), _) | (Err(Error::NotFound(_)), None) => Ok(false),
                         // A copy that has failed is empty.
                         (Err(Error::NotFound(_) | Error::Corrupt(_) | Error::Changed(_)), Some(part)) => {
                             Ok(part.origin.is_none() && file.bytes == 0

@@ -1081,6 +1081,42 @@ fn a_marker_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_mar
 }
 
 #[test]
+fn a_part_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_fails_no_job() {
+    for (has_namesake, is_committed) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut world = World::running(2, JobSpec { output: "s3://data/out".into(), ..spec("out", 2) });
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/part-00001")));
+        world.finish();
+        let part = staged(&world, "part-00001");
+        let content = world.storage.objects.remove(&part).unwrap();
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        if !has_namesake {
+            world.kill_worker(1);
+            world.run(6 * TIMEOUT);
+        }
+        if is_committed {
+            world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/")));
+            world.finish();
+            world.storage.meddler = None;
+        }
+        // The server had read the part before it was lost.
+        world.storage.objects.insert(part.clone(), content);
+        let (url, path) = ("s3://data".into(), part.replace("s3://data/", ""));
+        let call = StoreCall::Publish { to: "out/part-00001.tsv".into() };
+        world.storage.perform(Operation::Store { url, path, call }).unwrap();
+        world.storage.objects.remove(&part);
+        if !is_committed {
+            world.finish();
+        }
+        world.run(3 * SECOND);
+        assert_eq!(world.storage.under("s3://data/out"), [""; 0], "{:?}", world.status().reason);
+        world.finish();
+        assert_eq!(world.status().state, Done, "{:?}", world.status().reason);
+        assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT[..2 + usize::from(has_namesake)]);
+    }
+}
+
+#[test]
 fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_keeps_its_parts() {
     let mut world = half_published();
     for _ in 0..5 {
