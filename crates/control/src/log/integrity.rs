@@ -131,7 +131,11 @@ fn find_written(
 }
 
 /// Starts a get at once. An object that does not exist gives `None`.
-fn find(io: &Io, store_url: &str, path: &str) -> impl Future<Output = Result<Option<Bytes>, Error>> + use<> {
+pub(super) fn find(
+    io: &Io,
+    store_url: &str,
+    path: &str,
+) -> impl Future<Output = Result<Option<Bytes>, Error>> + use<> {
     let get = io.store(store_url).get(path);
     async {
         match get.await {

@@ -76,7 +76,8 @@ impl Cursor {
                 return Ok(Link { checksum, entries });
             }
             Ok(_) => format!(
-                "does not follow the entry before it, so one of the two is from another store; {REMEDY}"
+                "does not follow the entry before it, so one of the two is from another store, or has taken the \
+                 place of an entry that was lost; {REMEDY}"
             ),
             Err(Unreadable::Damaged) => format!("is damaged, truncated or misplaced; {REMEDY}"),
             Err(Unreadable::Unversioned) => format!(

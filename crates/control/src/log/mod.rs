@@ -8,7 +8,8 @@
 //! regularly after that, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
 //! cannot be taken back. Any fault that it finds ends the process.
 //!
-//! Nothing is appended that cannot be read back, and an entry counts only if the store still has the one before it.
+//! Nothing is appended that cannot be read back. An entry counts only if the store still has the one before it, and has none
+//! after it that follows another.
 
 pub mod foreign;
 mod integrity;
@@ -165,16 +166,30 @@ impl Log {
         let may_be_a_hole = self.may_be_behind || entries.iter().any(is_irrevocable);
         self.is_appending = true;
         self.begin(|io| async move {
-            if may_be_a_hole {
-                outlast(&io, || integrity::check_not_a_hole(&io, &at.store_url, at.position)).await?;
-            }
-            // The check runs beside the create, so that it costs no time.
             let check_last = || integrity::check_last(&io, &at.store_url, at.last());
+            if may_be_a_hole {
+                let look = || async {
+                    let last = check_last();
+                    integrity::check_not_a_hole(&io, &at.store_url, at.position).await?;
+                    last.await
+                };
+                outlast(&io, look).await?;
+            }
+            // These checks run beside the create, so that they cost no time.
             let first_check = check_last();
+            let find_next = || integrity::find(&io, &at.store_url, &path(at.position + 1));
+            let first_look = find_next();
             let link = append(&io, &at, entries).await?;
             if first_check.await.is_err() {
                 outlast(&io, check_last).await?;
             }
+            let next = match first_look.await {
+                Err(_) => outlast(&io, find_next).await?,
+                Ok(next) => next,
+            };
+            let mut after = at.clone();
+            after.advance(&link);
+            next.map(|bytes| after.verify(&bytes)).transpose()?;
             Ok(vec![link])
         });
     }

@@ -246,3 +246,25 @@ fn a_leader_that_is_replaced_while_awake_does_not_write_where_its_successors_ent
     assert!(world.exits[&0].contains(&format!("{} is missing", url(hole))), "{:?}", world.exits);
     assert!(!world.storage.objects.contains_key(&url(hole)));
 }
+
+#[test]
+fn an_attempt_or_a_saved_graph_does_not_count_in_the_place_of_a_successors_lost_entry() {
+    let decisions: [fn(&mut World); 2] = [|world| world.kill_executor(0), |world| world.save_graph(0)];
+    for decide in decisions {
+        let mut world = World::running(1, spec("out", 1));
+        let hole = length(&world);
+        world.coordinators[0].is_frozen = true;
+        for successor in [1, 2] {
+            world.cut_from_workers.push(successor);
+            world.add_coordinator_with(|config| config.address = "0".into());
+            world.kill_coordinator(successor);
+        }
+        assert_eq!(length(&world), hole + 2);
+        world.storage.objects.remove(&url(hole));
+        world.wake_coordinator(0);
+        decide(&mut world);
+        world.run(TIMEOUT);
+        assert!(world.exits[&0].contains(&format!("{} does not follow", url(hole + 1))), "{:?}", world.exits);
+        assert_eq!(world.coordinators[0].machine.ledger().length, hole);
+    }
+}

@@ -85,6 +85,15 @@ fn a_leader_confirms_nothing_once_its_store_has_gone_back() {
     }
 }
 
+#[test]
+fn a_submission_leaves_no_entry_in_a_store_that_was_emptied_under_its_leader() {
+    let mut world = World::with_workers(1);
+    world.storage.objects.clear();
+    world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION));
+    world.run(SECOND);
+    assert!(world.exits.contains_key(&0) && world.storage.under("/store/log").is_empty());
+}
+
 /// Gives the status of a job that was done, once its log has gone back to each earlier length that still has the job.
 fn statuses_after_losing_the_end(meanwhile: fn(&mut World)) -> Vec<JobStatus> {
     let done = || {
