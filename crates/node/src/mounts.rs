@@ -3,11 +3,15 @@
 //! A mount that is gone leaves a folder that is just like a new one, so the evidence must lie elsewhere. A coordinator
 //! leaves a *note* in its user's home of the mount point under its store, and `/etc/fstab` may name it too.
 
+use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use lockstep_control::log;
 use lockstep_store::{Error, Result, Store, calls, real_url};
+
+/// Nothing tells a mount that is gone for good from one that is missing, so the oldest notes give way.
+const MOST_NOTES: usize = 256;
 
 pub(crate) struct Mounts {
     /// The places at which something is mounted now.
@@ -40,7 +44,7 @@ impl Mounts {
             return Ok(());
         }
         let (url, real) = (store.url(), PathBuf::from(real_url(store.url())?));
-        let is_missing = |point: &Path| !self.present.iter().any(|it| it == point);
+        let is_missing = |point: &Path| real.starts_with(point) && !self.present.iter().any(|it| it == point);
         let by_note = self.note_of(url).and_then(|note| {
             let (point, _) = read_note(&note).filter(|(point, _)| is_missing(point))?;
             Some((point, format!("delete {}", note.display())))
@@ -49,8 +53,7 @@ impl Mounts {
         let is_bare = |point: &Path| fs::read_dir(point).is_ok_and(|mut names| names.next().is_none());
         let by_table = || {
             let _call = calls::begin_if_folder(&url.into());
-            let point =
-                self.expected.iter().find(|it| real.starts_with(it) && is_missing(it) && is_bare(it))?;
+            let point = self.expected.iter().find(|it| is_missing(it) && is_bare(it))?;
             Some((point.clone(), "take it out of /etc/fstab".to_owned()))
         };
         match by_note.or_else(by_table) {
@@ -74,9 +77,12 @@ impl Mounts {
             return fs::remove_file(note).ok();
         }
         fs::create_dir_all(folder).ok()?;
-        for other in fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()) {
-            if read_note(&other).is_some_and(|(it, url)| it == *point && matches!(fs::exists(url), Ok(false)))
-            {
+        let mut others = Vec::from_iter(fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()));
+        others.retain(|other| *other != note);
+        others.sort_by_cached_key(|other| Reverse(fs::metadata(other).and_then(|it| it.modified()).ok()));
+        let is_deleted = |(it, url)| it == *point && matches!(fs::exists(url), Ok(false));
+        for (newer, other) in others.into_iter().enumerate() {
+            if newer + 1 >= MOST_NOTES || read_note(&other).is_some_and(is_deleted) {
                 fs::remove_file(other).ok();
             }
         }
@@ -155,6 +161,35 @@ mod tests {
         fs::remove_dir_all(store.url()).unwrap();
         mounted.note(&other).unwrap();
         assert!(!note.exists());
+    }
+
+    #[test]
+    fn a_note_does_not_hold_up_a_store_whose_link_no_longer_leads_to_the_mount() {
+        let site = tempfile::tempdir().unwrap();
+        let (point, link) = (site.path().canonicalize().unwrap().join("disk"), site.path().join("link"));
+        std::os::unix::fs::symlink(&point, &link).unwrap();
+        let store = Store::open(link.join("store").to_str().unwrap()).unwrap();
+        let notes = Some(site.path().join("notes"));
+        let mounts = |present| Mounts { present, expected: Vec::new(), notes: notes.clone() };
+        mounts(table(&[&point])).note(&store).unwrap();
+        outage(mounts(table(&[])).check(&store));
+        fs::remove_file(link).unwrap();
+        mounts(table(&[])).check(&store).unwrap();
+    }
+
+    #[test]
+    fn the_oldest_notes_give_way() {
+        let site = tempfile::tempdir().unwrap();
+        let (point, notes) = (site.path().canonicalize().unwrap(), site.path().join("notes"));
+        fs::create_dir(&notes).unwrap();
+        for age in 0..MOST_NOTES as u64 {
+            let written = std::time::UNIX_EPOCH + std::time::Duration::from_secs(100_000 - age);
+            fs::File::create(notes.join(age.to_string())).unwrap().set_modified(written).unwrap();
+        }
+        let mounts = Mounts { present: table(&[&point]), expected: Vec::new(), notes: Some(notes.clone()) };
+        mounts.note(&Store::open(point.join("store").to_str().unwrap()).unwrap()).unwrap();
+        assert_eq!(fs::read_dir(&notes).unwrap().count(), MOST_NOTES);
+        assert!(!notes.join((MOST_NOTES - 1).to_string()).exists());
     }
 
     /// A pipe that nobody writes to stands in for a note in a home that hangs.
