@@ -73,7 +73,8 @@ impl Store {
     /// [`Error::Unavailable`] while the root is missing, as it is when its mount has vanished.
     ///
     /// A mount may also leave an empty root behind. So if `marks` names some small objects that never change, at
-    /// least one of them must be there, as it was when this store first read it.
+    /// least one of them must be there, as it was when this store first read it. Nothing that such a store makes can be
+    /// written to by all users.
     pub fn anchored(&self, marks: &[&str]) -> Store {
         if !self.is_local() {
             return self.clone();

@@ -25,6 +25,10 @@ impl Anchor {
         Anchor { marks: marks.iter().map(|&mark| mark.to_owned()).collect(), known }
     }
 
+    pub fn has_marks(&self) -> bool {
+        !self.marks.is_empty()
+    }
+
     /// Without marks, it is enough that the directory exists.
     pub fn check(&self, root: &Path) -> Result<()> {
         let is_there = if self.marks.is_empty() { is_directory(root)? } else { self.recognises(root) };

@@ -73,7 +73,7 @@ impl Directories {
             let outer_is_alive =
                 || outer.and_then(|outer| outer.metadata().ok()).is_some_and(|it| it.nlink() > 0);
             let is_private = self.is_parent_private && directory == self.parent;
-            let mode = if is_private { trust::private_mode() } else { 0o777 };
+            let mode = if is_private { trust::private_mode() } else { self.root.restrict(0o777) };
             match DirBuilder::new().mode(mode).create(directory) {
                 Ok(()) => self.made.push(directory.into()),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}

@@ -61,6 +61,11 @@ impl Root {
         self.anchor.as_ref().map_or(Ok(()), |anchor| anchor.check(&self.path))
     }
 
+    /// Gives the mode for a new file or directory. A cluster trusts no store that all can write to, whatever the umask.
+    fn restrict(&self, mode: u32) -> u32 {
+        if self.anchor.as_ref().is_some_and(Anchor::has_marks) { mode & !0o002 } else { mode }
+    }
+
     /// What a call has not found, or may not touch, says nothing about the store if the root is gone.
     fn vouch_for<T>(&self, outcome: Result<T>) -> Result<T> {
         self.check().and(outcome)
@@ -101,7 +106,7 @@ impl Folder {
     fn start_upload(&self, path: &str) -> Result<FileUpload> {
         let file = self.file(path);
         let directories = self.directories_above(&file)?;
-        FileUpload::start(file, directories, ORDINARY_MODE)
+        FileUpload::start(file, directories, self.root.restrict(ORDINARY_MODE))
     }
 }
 

@@ -76,6 +76,21 @@ fn a_new_store_is_private_whichever_command_comes_first() {
 }
 
 #[test]
+fn a_cluster_trusts_what_it_has_made_itself_without_a_umask() {
+    let (site, folder) = (site(), tempfile::tempdir_in("/dev/shm").unwrap());
+    fs::set_permissions(folder.path(), PermissionsExt::from_mode(0o755)).unwrap();
+    let store = folder.path().to_str().unwrap();
+    for output in ["first", "second"] {
+        let run = format!("run wcc --input edges.tsv --output {output} --workers 1 --store {store}");
+        let mut command = site.program("sh");
+        command.args(["-c", &format!("umask 0; exec \"$0\" {run}"), env!("CARGO_BIN_EXE_lockstep")]);
+        Process::spawn(command).finish().succeeded();
+    }
+    let mode = |path| fs::metadata(folder.path().join(path)).unwrap().permissions().mode() & 0o777;
+    assert_eq!(["log", "log/000000000000"].map(mode), [0o775, 0o664]);
+}
+
+#[test]
 fn a_store_that_every_user_can_write_to_is_refused_and_one_for_a_group_is_not() {
     let (site, folder) = (site(), tempfile::tempdir_in("/dev/shm").unwrap());
     let store = folder.path().to_str().unwrap();
