@@ -11,6 +11,8 @@ use object_store::{Error as Cause, RetryError};
 use super::manners::NoCredentials;
 use crate::{Error, mask_credentials};
 
+pub(super) const LIST: &str = "list";
+
 /// Codes whose status misleads: a 409 that wrote nothing, a 403 for a wrong clock, and a 400 for a request that
 /// was cut short or damaged, or for an upload that must be begun again.
 const PASSING: [&str; 12] = [
@@ -30,15 +32,27 @@ const PASSING: [&str; 12] = [
 const EXPIRED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 const DENIED: [&str; 2] = ["AccessDenied", "403"];
-const REJECTED_STATUSES: [u16; 5] = [405, 411, 413, 414, 501];
+const REJECTED_STATUSES: [u16; 8] = [402, 405, 407, 411, 413, 414, 451, 501];
 
 /// The library gives these no type or status. Each ends its message.
 const LASTING: [&str; 2] = ["incorrectly configured region", "non-partial response when range requested"];
 
+/// How the TLS library begins its complaint about a server that speaks plain HTTP, or whose certificate is not trusted or
+/// is another host's. One that has expired may be renewed, or be judged by a wrong clock.
+const WRONG_SERVER: [&str; 4] = [
+    "received corrupt message of type InvalidContentType",
+    "invalid peer certificate: UnknownIssuer",
+    "invalid peer certificate: Other",
+    "invalid peer certificate: certificate not valid for name",
+];
+
 /// `has_fixed_token` says that the session token is from the environment, and so is never renewed.
 pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool) -> Error {
     let detail = cause.to_string();
-    let message = format!("cannot {action} {url}: {}", mask_credentials(&detail));
+    // The library's words for a request that has got no reply leave out why.
+    let origin = causes(&cause).last().map(ToString::to_string).unwrap_or_default();
+    let whole = if detail.contains(&origin) { detail.clone() } else { format!("{detail}: {origin}") };
+    let message = format!("cannot {action} {url}: {}", mask_credentials(&whole));
     let denied = || Error::Refused(format!("{message}; check the credentials in the environment"));
     let reply = find::<RetryError>(&cause);
     let (status, body) =
@@ -47,17 +61,26 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
     let code_of_one_key = || detail.strip_suffix(')')?.rsplit_once("(code: ").map(|(_, code)| code);
     let code = if reply.is_some() { body.and_then(code_in) } else { code_of_one_key() };
     let is_one_of = |codes: &[&str]| code.is_some_and(|code| codes.contains(&code));
-    let is_unsendable =
-        find::<HttpError>(&cause).is_some_and(|it| it.kind() == HttpErrorKind::InvalidRequest);
+    let failure = find::<HttpError>(&cause).map(HttpError::kind);
+    let is_unsendable = failure == Some(HttpErrorKind::InvalidRequest);
+    let is_wrong_server =
+        failure == Some(HttpErrorKind::Connect) && WRONG_SERVER.iter().any(|start| origin.starts_with(start));
     match cause {
         _ if find::<NoCredentials>(&cause).is_some() => denied(),
         _ if is_unsendable => Error::Refused(format!("{message}; check the endpoint in the environment")),
+        _ if is_wrong_server => Error::Refused(format!(
+            "{message}; check the endpoint's host and whether it takes https://, and that this machine trusts its certificate"
+        )),
         _ if is_one_of(&PASSING) => Error::Unavailable(message),
         _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
         _ if is_one_of(&EXPIRED) => Error::Unavailable(message),
         _ if is_one_of(&NO_BUCKET) => {
             Error::Refused(format!("cannot {action} {url}: its bucket does not exist; create it first"))
         }
+        // A folder that does not exist has an empty listing, so this reply is a proxy's or another service's.
+        _ if status == Some(404) && code.is_none() && action == LIST => Error::Refused(format!(
+            "{message}; check the endpoint in the environment, and that the bucket exists"
+        )),
         Cause::NotFound { .. } => Error::not_found(url),
         Cause::AlreadyExists { .. } | Cause::Precondition { .. } => Error::already_exists(url),
         // Only ranges within the listed size are asked for, so the object has shrunk.
@@ -76,7 +99,11 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
 }
 
 fn find<T: std::error::Error + 'static>(cause: &Cause) -> Option<&T> {
-    successors(Some(cause as &dyn std::error::Error), |error| error.source()).find_map(|it| it.downcast_ref())
+    causes(cause).find_map(|it| it.downcast_ref())
+}
+
+fn causes(cause: &Cause) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    successors(Some(cause as &dyn std::error::Error), |error| error.source())
 }
 
 /// All three providers give it in XML, where a name that the reply quotes cannot hold a tag.

@@ -92,7 +92,7 @@ impl Bucket {
             let mut listing = remote.client.api.list(Some(&remote.key));
             let mut objects = Vec::new();
             while objects.len() < most
-                && let Some(meta) = remote.ask("list", listing.try_next()).await?
+                && let Some(meta) = remote.ask(errors::LIST, listing.try_next()).await?
             {
                 // Consoles mark a folder with an empty object of its name, which is not under it.
                 if let Some(rest) = meta.location.as_ref().strip_prefix(&key_prefix) {

@@ -91,6 +91,27 @@ fn a_mistake_that_no_waiting_mends_is_refused() {
 }
 
 #[test]
+fn an_endpoint_that_speaks_no_tls_or_a_proxy_that_wants_a_login_is_refused_and_a_closed_port_is_named() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let plain = format!("https://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            socket.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").ok();
+            io::copy(&mut socket, &mut io::sink()).ok();
+        }
+    });
+    assert_fails!(s3(&plain, &[]).unwrap().get("a"), Refused, "whether it takes https://");
+    assert_fails!(s3(&always("407 Log In", ""), &[]).unwrap().get("a"), Refused, "407");
+    assert_fails!(s3("http://127.0.0.1:9", &[]).unwrap().get("a"), Unavailable, "Connection refused");
+}
+
+#[test]
+fn a_proxy_that_has_lost_its_server_does_not_say_that_a_folder_is_gone() {
+    let proxy = serve(|_| ("404 Not Found".to_owned(), "no route".to_owned()));
+    assert_fails!(s3(&proxy, &[]).unwrap().list("edges"), Refused, "check the endpoint");
+}
+
+#[test]
 fn a_machine_without_credentials_is_told_so() {
     // Nothing listens on the first, and the second is the service of a machine that has no role.
     for service in ["http://127.0.0.1:9", &always("404 Not Found", "")] {
