@@ -8,8 +8,8 @@ bit in it also failed a job that had lost no worker and had computed its whole a
 **Cause.** The list was the one saved file that nothing made again.
 
 **Fix.** The log has a fingerprint of the listed files. Without the list, the check before the commit compares the input with that. A member that cannot read
-the list says so, and the coordinator lists the input again, writes the list if the fingerprint is the same, and begins another attempt. The job still
-fails if the input has changed too, or if a file has been added to it, since a fingerprint does not say which files were the job's.
+the list says so, and the coordinator lists the input again, writes the list if the fingerprint is the same, and begins another attempt. A fingerprint
+does not say which files were the job's, so [the list also has a copy](lost-list-of-input-files-and-an-added-file-fail-the-job.md).
 
 **Test.** `a_damaged_or_missing_list_of_input_files_is_made_again_for_a_rebuild`,
 `a_damaged_or_missing_list_of_input_files_does_not_keep_a_job_from_its_commit` and

@@ -48,6 +48,7 @@ impl Owned {
             Owned::Job { .. } => &[
                 "code/lockstep-%%",
                 "input-%.$",
+                "input-%-copy.$",
                 "graph/#-#~.$",
                 "checkpoints/#-#/#~.$",
                 "checkpoints/#-#/#-#~.$",
@@ -126,6 +127,7 @@ mod tests {
             "checkpoints/1-0/15",
             "checkpoints/1-0/2-15.70",
             "input-0123456789abcdef",
+            "input-0123456789abcdef-copy",
         ] {
             let (own, anothers) = (format!("{name}.0000000000000abc"), format!("{name}.0000000000000abd"));
             assert!(job.has_file(&own) && !job.has_folder(&own), "{own}");

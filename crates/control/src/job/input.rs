@@ -1,7 +1,7 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
 use lockstep_protocol::{InputSpec, JobKey, JobSpec, MOST_PARTITIONS, PreparedGraph, Reading};
-use lockstep_store::{Error, Object};
+use lockstep_store::{Bytes, Error, Object};
 
 use crate::coordinator::Config;
 use crate::fingerprint;
@@ -67,6 +67,10 @@ pub(super) async fn list(
     }
     let (store, path) = (io.store(&store_url), key.mark(&format!("{job_folder}/input-{:016x}", io.nonce())));
     io.persist(|| store.put(&path, listing.clone())).await?;
+    if spec.checkup.is_none() {
+        let copy = copy_of(&path);
+        io.persist(|| store.put(&copy, listing.clone())).await?;
+    }
     let is_undirected = input.undirected || prepared.is_some_and(|graph| graph.is_undirected);
     Ok(Listed {
         path,
@@ -77,7 +81,13 @@ pub(super) async fn list(
     })
 }
 
-/// The input as a job first listed it. The log's fingerprint stands in for a listing that the store has lost or damaged.
+/// Where the store has a second copy of the listing, which is the only record of which files are the job's.
+fn copy_of(path: &str) -> String {
+    let (name, key) = path.rsplit_once('.').unwrap_or((path, ""));
+    format!("{name}-copy.{key}")
+}
+
+/// The input as a job first listed it. The log's fingerprint stands in if the store has lost or damaged both copies of the listing.
 pub(super) struct Original {
     store_url: String,
     path: String,
@@ -100,8 +110,11 @@ impl Original {
     }
 
     pub async fn check_unchanged(self, io: Io) -> Result<(), Error> {
-        let Some(loss) = self.check_by_listing(&io).await? else { return Ok(()) };
-        match io.persist(|| io.start(Operation::FindInput(self.input.clone()))).await? {
+        let Err(loss) = self.check_by_listing(&io, &self.path).await? else { return Ok(()) };
+        if self.check_by_listing(&io, &copy_of(&self.path)).await?.is_ok() {
+            return Ok(());
+        }
+        match outlast_refusals(&io, || io.start(Operation::FindInput(self.input.clone()))).await? {
             Answer::Objects(files) if files.is_empty() => Ok(()),
             Answer::Objects(files) => self.recognise(&files, &loss),
             other => panic!("the driver answered a listing with {other:?}"),
@@ -110,7 +123,16 @@ impl Original {
 
     /// The same files give the same listing, so it does no harm if a deposed coordinator writes it too.
     pub async fn restore_listing(self, io: Io) -> Result<(), Error> {
-        let Some(loss) = self.check_by_listing(&io).await? else { return Ok(()) };
+        let Err(loss) = self.check_by_listing(&io, &self.path).await? else { return Ok(()) };
+        let listing = match self.check_by_listing(&io, &copy_of(&self.path)).await? {
+            Ok(copy) => copy,
+            Err(_) => self.list_again(&io, &loss).await?,
+        };
+        let store = io.store(&self.store_url);
+        outlast_refusals(&io, || store.put(&self.path, listing.clone())).await.map(drop)
+    }
+
+    async fn list_again(&self, io: &Io, loss: &str) -> Result<Bytes, Error> {
         if !self.is_of_this_build {
             return Err(Error::Refused(format!(
                 "{loss}, and the coordinator has another build than the job"
@@ -122,40 +144,52 @@ impl Original {
         let Answer::Input { listing, files, .. } = answer else {
             panic!("the driver answered a listing with {answer:?}")
         };
-        self.recognise(&files, &loss)?;
-        let store = io.store(&self.store_url);
-        io.persist(|| store.put(&self.path, listing.clone())).await.map(drop)
+        self.recognise(&files, loss).map(|()| listing)
     }
 
-    /// Gives what has happened to the listing, if it is of no use.
-    async fn check_by_listing(&self, io: &Io) -> Result<Option<String>, Error> {
+    /// Gives the listing at this path, or what has happened to it if it is of no use.
+    async fn check_by_listing(&self, io: &Io, path: &str) -> Result<Result<Bytes, String>, Error> {
         let store = io.store(&self.store_url);
-        let listing = match io.persist(|| store.get(&self.path)).await {
+        let listing = match outlast_refusals(io, || store.get(path)).await {
             Err(Error::NotFound(why)) => {
-                return Ok(Some(format!("the job's list of input files is gone: {why}")));
+                return Ok(Err(format!("the job's list of input files is gone: {why}")));
             }
             listing => listing?,
         };
-        let (mut retries, mut deadline) = (io.retries(), None);
-        loop {
-            let why = match io.persist(|| io.start(Operation::CheckInput(listing.clone()))).await {
-                Ok(Answer::Denied(why)) => why,
-                Err(Error::Corrupt(why)) => return Ok(Some(why)),
-                outcome => return outcome.map(|_| None),
-            };
-            // The right may be restored, and a standby may have it.
-            let refusal =
-                Error::Refused(format!("{why}; the coordinator must see that the input has not changed"));
-            if io.now() > *deadline.get_or_insert(io.now() + PATIENCE) {
-                return Err(refusal);
+        let check = || async {
+            match io.start(Operation::CheckInput(listing.clone())).await {
+                Ok(Answer::Denied(why)) => Err(Error::Refused(format!(
+                    "{why}; the coordinator must see that the input has not changed"
+                ))),
+                Err(outage @ Error::Unavailable(_)) => Err(outage),
+                outcome => Ok(outcome),
             }
-            retries.after(&refusal).await;
+        };
+        match outlast_refusals(io, check).await? {
+            Err(Error::Corrupt(why)) => Ok(Err(why)),
+            outcome => outcome.map(|_| Ok(listing)),
         }
     }
 
     fn recognise(&self, files: &[Object], loss: &str) -> Result<(), Error> {
         let changed = || Error::Refused(format!("{loss}, and the input has changed since the job listed it"));
         (fingerprint::of(files) == self.fingerprint).then_some(()).ok_or_else(changed)
+    }
+}
+
+/// A job that has done work is not given up at the first refusal. The right may be restored, and a standby may have it.
+async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
+    io: &Io,
+    try_once: impl Fn() -> F,
+) -> Result<T, Error> {
+    let (mut retries, mut deadline) = (io.retries(), None);
+    loop {
+        match io.persist(&try_once).await {
+            Err(refusal @ Error::Refused(_)) if io.now() <= *deadline.get_or_insert(io.now() + PATIENCE) => {
+                retries.after(&refusal).await
+            }
+            outcome => return outcome,
+        }
     }
 }
 

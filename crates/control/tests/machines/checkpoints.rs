@@ -1,7 +1,8 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{JobSpec, Reply, Request, Trouble};
+use lockstep_protocol::{JobSpec, JobState, Reply, Request, Trouble};
+use lockstep_store::Object;
 
 use crate::world::*;
 
@@ -309,4 +310,22 @@ fn a_store_that_cannot_list_a_jobs_files_holds_up_no_checkpoint() {
     world.checkpoint(2);
     world.run(SECOND);
     assert_eq!(world.status().checkpoint_superstep, Some(2));
+}
+
+#[test]
+fn a_job_that_has_lost_its_list_of_input_files_still_ignores_files_that_were_added() {
+    for rebuilds in [false, true] {
+        let mut world = World::running(2, spec("out", 2));
+        let list = format!("/store/{}", world.executor(0).setup.as_ref().unwrap().listing);
+        world.storage.objects.remove(&list).unwrap();
+        let (path, version) = ("/edges/added".into(), String::new());
+        world.storage.input_files.push(Object { path, bytes: 1, version, modified_unix_seconds: 0 });
+        if rebuilds {
+            world.complain(0, Trouble::ListingDamaged("it is gone".into()));
+            world.run(TIMEOUT);
+            assert!(world.storage.objects.contains_key(&list));
+        }
+        world.finish();
+        world.assert_job(JobState::Done, 1 + u32::from(rebuilds), "");
+    }
 }

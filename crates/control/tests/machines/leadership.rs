@@ -318,6 +318,18 @@ fn a_standby_finishes_a_job_whose_output_only_the_leader_cannot_reach() {
 }
 
 #[test]
+fn a_standby_makes_the_list_of_input_files_again_if_only_the_leader_cannot_reach_the_input() {
+    let mut world = with_standby();
+    world.stale_mounts.push(0);
+    world.storage.objects.retain(|url, _| !url.contains("/input-"));
+    world.complain(0, lockstep_protocol::Trouble::ListingDamaged("it is gone".into()));
+    world.run(7 * TIMEOUT);
+    world.assert_job(Paused, 1, "stale file handle");
+    world.run(4 * TIMEOUT);
+    world.assert_job(Running, 2, "");
+}
+
+#[test]
 fn a_new_job_fails_for_a_read_only_output_only_if_no_standby_can_write_there() {
     for (standbys, read_only_mounts, timeouts, state) in [
         (1, vec![0], 12, Running),

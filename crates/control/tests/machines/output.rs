@@ -478,6 +478,19 @@ fn a_job_whose_input_no_coordinator_may_look_at_any_more_waits_and_fails_in_the_
 }
 
 #[test]
+fn a_finished_job_outlasts_a_store_that_refuses_its_list_of_input_files_for_a_while() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler =
+        Some(|url, _| url.contains("/input-").then(|| Err(Error::Refused("denied".into()))));
+    world.finish();
+    world.run(60 * SECOND);
+    world.assert_job(Paused, 1, "denied");
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
 fn a_part_that_is_missing_or_short_before_the_commit_is_written_again() {
     for rest in [None, Some(""), Some("jo")] {
         let mut world = World::running(2, spec("out", 2));

@@ -25,6 +25,8 @@ pub struct Storage {
     /// Objects that a get does not find until their folder is listed, as when an NFS client has cached a miss.
     pub cached_misses: BTreeSet<String>,
     pub input_has_changed: bool,
+    /// What a listing of the input finds.
+    pub input_files: Vec<Object>,
     pub denies_input: bool,
     pub dead_pids: Vec<u32>,
     /// The targets of all copies into outputs that took effect, in order.
@@ -75,12 +77,12 @@ impl Storage {
             }
             Operation::ListInput(input) => Ok(Answer::Input {
                 listing: Bytes::new(),
-                files: Vec::new(),
+                files: self.input_files.clone(),
                 estimated_edges: 1000,
                 prepared: (input.edges == "/forged").then(forged_graph),
                 reading: Box::default(),
             }),
-            Operation::FindInput(_) => Ok(Answer::Objects(Vec::new())),
+            Operation::FindInput(_) => Ok(Answer::Objects(self.input_files.clone())),
             Operation::CheckInput(_) if self.denies_input => Ok(Answer::Denied("denied".into())),
             Operation::CheckInput(_) if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))

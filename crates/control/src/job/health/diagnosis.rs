@@ -79,7 +79,7 @@ impl Diagnosis {
         attempt: &LiveAttempt,
         (handover, slow_links, silences): (Handover, &SlowLinks, &Silences),
         (bars, backoff): (&mut Bars, &mut Backoff),
-        (context, meter): (&Context, &Meter),
+        (context, meter): (&Context, &mut Meter),
     ) -> Health {
         let computed = meter.tally().status.seconds.compute;
         self.note_progress(record, attempt, computed);
@@ -99,8 +99,10 @@ impl Diagnosis {
         }
         if attempt.troubles().any(|(_, it)| matches!(it, Trouble::ListingDamaged(_))) {
             let restore = |io| input::Original::of(context.config, record).restore_listing(io);
-            match self.relisting.get_or_insert_with(|| Task::start(io, restore)).poll() {
+            let relisting = self.relisting.get_or_insert_with(|| Task::start(io, restore));
+            match relisting.poll() {
                 None => {
+                    meter.obstruct(relisting.obstacle());
                     return Health::Failing("the job's list of input files is being made again".to_owned());
                 }
                 Some(Err(error)) => return Health::Hopeless(error.to_string()),

@@ -279,6 +279,9 @@ impl World {
             {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
             }
+            Operation::ListInput(_) | Operation::CheckInput(_) if self.stale_mounts.contains(&index) => {
+                Err(lockstep_store::Error::Unavailable("stale file handle".into()))
+            }
             Operation::Store { url, call: StoreCall::Put { .. }, .. }
                 if url.starts_with("/data") && self.read_only_mounts.contains(&index) =>
             {

@@ -156,7 +156,13 @@ fn a_checkpoint_still_fits_when_the_whole_saved_graph_is_lost() {
 }
 
 fn damage_list_of_input_files(rig: &StorageRig, how: Damage) {
-    let name = rig.paths_in("store/jobs/job").into_iter().find(|name| name.starts_with("input-")).unwrap();
+    let mut names = rig.paths_in("store/jobs/job");
+    names.retain(|name| name.starts_with("input-"));
+    assert_eq!(names.len(), 2);
+    names.iter().for_each(|name| damage_copy_of_the_list(rig, name, how));
+}
+
+fn damage_copy_of_the_list(rig: &StorageRig, name: &str, how: Damage) {
     let path = format!("store/jobs/job/{name}");
     let mut listing = rig.volume.get(&path).unwrap().to_vec();
     // The size of the file follows its name. Believing a smaller one would drop edges.
