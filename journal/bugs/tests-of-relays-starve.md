@@ -8,6 +8,6 @@
 
 **Fix.** The member of the first test stays until the others have returned. A member now gives a link up only after it has used 0.1 s of processor time itself and still heard nothing. It cannot get that much before the other threads on its cores have had their turns. Using it on one core only made the failure rarer, because one of the two cores had up to nine times as many threads waiting as the other. So it takes a part on each core that it may use. Side by side on two cores, with 32 copies and 12 busy loops, the second test failed 9 of 48 runs without this and none of 48 with it.
 
-**Test.** `a_member_that_waits_for_a_core_while_it_holds_a_link_is_not_accused_of_silence` and `a_link_whose_making_waits_for_a_core_is_not_given_up`. With ten or more threads waiting for each of 32 cores, the tests of links passed 16 runs of 16 with twelve at once, as `scripts/test` runs them. With 32 at once the second test of relays still failed 4 of 16, and giving the new tests' busy threads a low priority did not help.
+**Test.** `a_member_that_waits_for_a_core_while_it_holds_a_link_is_not_accused_of_silence` and `a_link_whose_making_waits_for_a_core_is_not_given_up`. With ten or more threads waiting for each of 32 cores, the tests of links passed 16 runs of 16 with twelve at once, as `scripts/test` runs them. With 32 at once the second test of relays still failed 4 of 16, which had [another cause](tests-of-links-freeze-each-other.md).
 
 **Cost.** A link that has really failed is given up 0.1 s later, and later still on overloaded cores. At first that [grew with the number of members](outage-makes-members-queue-for-cores.md).

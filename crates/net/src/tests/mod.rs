@@ -3,9 +3,10 @@ mod replacement;
 
 use std::net::TcpListener;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::{Attempt, Exchange, JobKey, Rank, Tls};
@@ -41,6 +42,22 @@ fn a_barrier_opens_only_on_every_frame_once() {
 fn frames_of_an_older_attempt_count_for_nothing() {
     assert_eq!(opens_after(&frames(1)), Ok(false));
     assert_eq!(opens_after(&[frames(1), frames(2)].concat()), Ok(true));
+}
+
+/// Runs the calling test again in a child process, unless this is that child.
+///
+/// A test with a short failure timeout needs that. Threads of one process share the kernel's lock on its memory map, and
+/// on a busy host hundreds of other tests' threads can keep it from a member for seconds, which freezes that member.
+fn has_passed_in_a_process_of_its_own() -> bool {
+    const IS_CHILD: &str = "LOCKSTEP_TEST_IS_ALONE";
+    if env::var_os(IS_CHILD).is_some() {
+        return false;
+    }
+    let mut child = Command::new(env::current_exe().unwrap());
+    child.args(["--exact", thread::current().name().unwrap()]).env(IS_CHILD, "1");
+    let report = String::from_utf8(child.output().unwrap().stdout).unwrap();
+    assert!(report.contains("ok. 1 passed"), "{report}");
+    true
 }
 
 fn clear_and_encrypted(test: impl Fn(Tls) + Sync) {
@@ -182,6 +199,9 @@ fn a_stalled_receiver_stops_its_sender_and_its_relay_instead_of_making_them_grow
 
 #[test]
 fn a_peer_that_is_only_slow_is_waited_for() {
+    if has_passed_in_a_process_of_its_own() {
+        return;
+    }
     clear_and_encrypted(|tls| {
         let gathered = on_each(tls, (2, Direct), Duration::from_secs(1), |mesh| {
             thread::sleep(Duration::from_secs(3) * mesh.rank().0);
@@ -206,6 +226,9 @@ fn a_peer_that_falls_silent_is_named() {
 
 #[test]
 fn a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it() {
+    if has_passed_in_a_process_of_its_own() {
+        return;
+    }
     clear_and_encrypted(|tls| {
         let returned = AtomicU64::new(0);
         let passed = on_each(tls, (4, Relayed), Duration::from_secs(1), |mesh| {
@@ -238,6 +261,9 @@ fn a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it() {
 
 #[test]
 fn a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed() {
+    if has_passed_in_a_process_of_its_own() {
+        return;
+    }
     clear_and_encrypted(|tls| {
         let last = Rank(4);
         let received = on_each(tls, (5, Relayed), Duration::from_secs(1), |mesh| {
@@ -263,6 +289,9 @@ fn a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_
 
 #[test]
 fn a_call_that_is_never_answered_leaves_time_for_a_slow_second_one() {
+    if has_passed_in_a_process_of_its_own() {
+        return;
+    }
     let (timeout, identity) = (Duration::from_secs(4), Identity::of(&Secret::random(), Tls::Auto));
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();

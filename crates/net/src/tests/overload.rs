@@ -13,7 +13,7 @@ use lockstep_security::{Identity, Secret, Stream};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{A, frames};
+use super::{A, frames, has_passed_in_a_process_of_its_own};
 use crate::frame::Path;
 use crate::{Error, Mesh, MeshOptions, fair_share};
 
@@ -62,6 +62,9 @@ fn overloaded(
 
 #[test]
 fn a_member_that_waits_for_a_core_while_it_holds_a_link_is_not_accused_of_silence() {
+    if has_passed_in_a_process_of_its_own() {
+        return;
+    }
     let cores = keep_to_one_core();
     let meshes = Mesh::on_loopback(2, Direct, FAILURE_TIMEOUT).unwrap();
     let hold_the_link = || {
@@ -79,6 +82,9 @@ fn a_member_that_waits_for_a_core_while_it_holds_a_link_is_not_accused_of_silenc
 
 #[test]
 fn a_link_whose_making_waits_for_a_core_is_not_given_up() {
+    if has_passed_in_a_process_of_its_own() {
+        return;
+    }
     let cores = keep_to_one_core();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
