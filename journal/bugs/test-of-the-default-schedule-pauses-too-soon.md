@@ -6,7 +6,7 @@
 
 **Cause.** The test held the job as soon as a status showed a copy, which it does once one member has ended that copy. The intervals of the others then began only after the pause, so each copy took two pauses and six supersteps.
 
-**Fix.** The test lets the job end one more superstep before it pauses. The workload and the assertions are unchanged.
+**Fix.** The test lets the job end one more superstep before it pauses. That left it only a few supersteps to spare, and a pause that was too short would use those up. So the pause now follows from the members' own clocks, which late reports cannot shorten, and the path is long enough for over 20 supersteps, of which the test needs seven. The assertions are unchanged.
 
 **Test.** The same test.
 

@@ -1,6 +1,6 @@
 //! `lockstep doctor`, on clusters that are sound and on ones that are not.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_protocol::{Exchange, JobState, MachineFault, Measurements, Problem};
 use lockstep_testkit::{Direction, Proxy, S3Server};
@@ -234,18 +234,12 @@ fn a_checkup_outlives_its_coordinator() {
     assert_eq!(healthy(doctor).workers, 3);
 }
 
-/// Waits until the exchange is past its first timed rounds, and the doctor has said so.
-fn await_exchanging(doctor: &Process) {
-    doctor.await_log("timing an exchange of 1.00 MiB (step 3 of 5, round ");
-}
-
-/// Two workers whose link is so slow that [`SLOW_EXCHANGES`] cannot be finished within its time limit.
-fn start_slow_pair(cluster: &mut Cluster) -> [Proxy; 2] {
+/// Gives the proxies in front of two workers.
+fn start_pair(cluster: &mut Cluster) -> [Proxy; 2] {
     cluster.add_coordinator("--failure-timeout 60s");
     let fronts = ["w0", "w1"].map(|name| {
         let address = private_address();
         let front = Proxy::to(address);
-        front.throttle(4_000_000);
         cluster.add_worker(name, &format!("--threads 1 --listen {address} --advertise {}", front.address()));
         front
     });
@@ -253,7 +247,25 @@ fn start_slow_pair(cluster: &mut Cluster) -> [Proxy; 2] {
     fronts
 }
 
-const SLOW_EXCHANGES: &str = "doctor --json --rounds 200 --exchange-bytes 1MiB 2MiB --time-limit 10s";
+/// Gives a doctor that is past the first timed rounds of an exchange and has half of its time left, on a link that is
+/// too slow for it to finish. Where a busy host lets none get that far in time, the next has twice as long.
+fn start_slow_exchange(cluster: &Cluster, fronts: &[Proxy; 2]) -> Process {
+    for seconds in [10, 20, 40, 80] {
+        fronts.iter().for_each(|front| front.throttle(40_000_000 / seconds));
+        let line = format!("doctor --json --rounds 200 --exchange-bytes 1MiB 2MiB --time-limit {seconds}s");
+        let (began, doctor) = (Instant::now(), cluster.spawn(&line));
+        while began.elapsed() < Duration::from_secs(seconds / 2) {
+            if doctor.log().contains("timing an exchange of 1.00 MiB (step 3 of 5, round ") {
+                return doctor;
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        signal(doctor.pid(), Signal::INT);
+        doctor.finish();
+        await_no_job(cluster.site);
+    }
+    panic!("no doctor has come to the exchange");
+}
 
 fn await_no_job(site: &Site) {
     site.await_cluster("store", |status| {
@@ -267,9 +279,8 @@ fn at_its_time_limit_the_doctor_reports_the_finished_rounds_and_leaves_no_job_wh
     side_by_side(["nothing", "worker", "coordinator", "doctor"], |hanging| {
         let site = Site::new();
         let mut cluster = Cluster::new(&site, "store");
-        let fronts = start_slow_pair(&mut cluster);
-        let doctor = cluster.spawn(SLOW_EXCHANGES);
-        await_exchanging(&doctor);
+        let fronts = start_pair(&mut cluster);
+        let doctor = start_slow_exchange(&cluster, &fronts);
         let (frozen, phrase) = match hanging {
             "nothing" => (None, "ran out while timing an exchange of 1.00 MiB (step 3 of 5, round "),
             "worker" => (Some(&cluster.workers["w1"]), "waiting for w1;"),

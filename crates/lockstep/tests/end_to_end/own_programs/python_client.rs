@@ -11,7 +11,7 @@ fn the_python_client_uses_a_cluster_whose_store_is_a_bucket() {
     pytest.env("LOCKSTEP_TEST_STORE", S3Server::shared().new_bucket_url() + "/cluster");
     let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/tests/test_cluster.py");
     pytest.args(["-m", "pytest", "--quiet", tests]);
-    Process::spawn(pytest).finish().succeeded();
+    Process::spawn(pytest).finish_in_steps().succeeded();
 }
 
 #[test]

@@ -97,7 +97,7 @@ fn files_with_large_windows_are_read_one_at_a_time_or_refused() {
     let site = Site::new();
     let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
     encoder.window_log(27).unwrap();
-    let comments = ("#".repeat(999) + "\n").repeat(1000);
+    let comments = format!("# {}\n", "-".repeat(997)).repeat(1000);
     for edge in 0..140 {
         write!(encoder, "{edge} {}\n{comments}", edge + 1).unwrap();
     }

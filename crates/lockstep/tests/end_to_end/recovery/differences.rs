@@ -1,7 +1,7 @@
 //! A holder is sent only what has changed since the checkpoint before, and its copy is as good as a whole one.
 
 use std::os::unix::fs::FileExt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, thread};
 
 use lockstep_protocol::{JobState, JobStatus};
@@ -13,18 +13,15 @@ use crate::support::{graphs, side_by_side};
 
 const DEFAULT_SCHEDULE: &str = "";
 const EVERY_SUPERSTEP: &str = "--checkpoint-every 1";
-/// A copy may have begun this long before a status shows it.
-const REPORT_LAG: Duration = Duration::from_millis(100);
 
 /// Stops the job at its `count`th checkpoint on the peers, and gives that status.
 ///
 /// The default schedule spends a twelfth of the time on checkpoints, so the job stands still for longer than twelve of
 /// them take. It must not do so in a copy, whose cost would put the next one off.
 fn linger_through_copies(job: &Job, count: usize) -> JobStatus {
-    job.step_until(usize::MAX, |status| status.superstep >= 1);
-    let began = Instant::now();
     let mut status = job.step_until(usize::MAX, |status| status.peer_checkpoint_superstep.is_some());
-    let (mut copies, pause) = (1, 15 * (began.elapsed() + REPORT_LAG));
+    // The members' own time for the supersteps includes the first copy, however late their reports are.
+    let (mut copies, pause) = (1, 15 * Duration::from_secs_f64(status.phases.supersteps));
     while copies < count {
         // A status shows a copy once one member has ended it. The intervals of the others may not have begun by then.
         let held = job.step_until(usize::MAX, |it| Some(it.superstep) > status.peer_checkpoint_superstep);
@@ -67,19 +64,20 @@ fn lose_a_worker_after_many_copies(schedule: &str) {
 
 #[test]
 fn paths_and_components_that_may_settle_resume_from_an_incremental_checkpoint() {
-    lose_a_worker_of_a_short_job(EVERY_SUPERSTEP);
+    lose_a_worker_of_a_short_job(EVERY_SUPERSTEP, 300);
 }
 
 #[test]
 fn on_the_default_schedule_paths_and_components_resume_from_an_incremental_checkpoint() {
-    lose_a_worker_of_a_short_job(DEFAULT_SCHEDULE);
+    // The third copy is of superstep 7 at the earliest. With this path both jobs take over 20.
+    lose_a_worker_of_a_short_job(DEFAULT_SCHEDULE, 2400);
 }
 
-fn lose_a_worker_of_a_short_job(schedule: &str) {
+fn lose_a_worker_of_a_short_job(schedule: &str, path_edges: u64) {
     side_by_side([("sssp --source 0", ""), WCC], |program| {
         let mut rig = NetworkRig::with_timeout(Bucket, 3, FAILURE_TIMEOUT);
         // Most edges stay within their partitions, and one path crosses between them at almost every step.
-        let path = graphs::chain(300).renamed(|place| place * 3371 % 9001);
+        let path = graphs::chain(path_edges).renamed(|place| place * 3371 % 9001);
         rig.put_edges(graphs::self_loops(9001).and(path).tsv());
         block_saving(&rig);
         let mut job = rig.submit("job", program, [2, 3], schedule);

@@ -111,6 +111,21 @@ impl Process {
         self.await_exit()
     }
 
+    /// Gives the process the usual time for each thing that it prints, and not for all of its work.
+    #[track_caller]
+    pub fn finish_in_steps(mut self) -> Outcome {
+        while !self.has_exited() {
+            let before = contents(&self.stdout);
+            eventually(|| {
+                let has_advanced = self.has_exited() || contents(&self.stdout) != before;
+                has_advanced
+                    .then_some(())
+                    .ok_or_else(|| format!("{} is silent after {before}", self.description))
+            });
+        }
+        self.finish()
+    }
+
     #[track_caller]
     pub fn await_exit(&mut self) -> Outcome {
         let status = eventually(|| {
