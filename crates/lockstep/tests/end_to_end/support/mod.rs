@@ -23,6 +23,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+
 pub use cluster::Cluster;
 pub use process::{Outcome, Process, signal};
 pub use recorder::StatusRecorder;
@@ -65,13 +67,25 @@ pub fn private_address() -> SocketAddr {
 }
 
 /// Runs cases at the same time, since they mostly wait. A failure names its case.
+///
+/// At most one runs for each core. Each has a cluster, and too many of those keep each other's processes from running
+/// for a failure timeout, which is a fault that no case means to deal.
 pub fn side_by_side<Case: std::fmt::Debug + Send>(
     cases: impl IntoIterator<Item = Case>,
     run: impl Fn(Case) + Sync,
 ) {
+    let waiting = Mutex::new(Vec::from_iter(cases).into_iter());
+    let next = || waiting.lock().next();
+    let run_in_turn = || {
+        while let Some(case) = next() {
+            thread::scope(|scope| {
+                thread::Builder::new().name(format!("{case:?}")).spawn_scoped(scope, || run(case)).unwrap();
+            });
+        }
+    };
     thread::scope(|scope| {
-        for case in cases {
-            thread::Builder::new().name(format!("{case:?}")).spawn_scoped(scope, || run(case)).unwrap();
+        for _ in 0..thread::available_parallelism().unwrap().get() {
+            scope.spawn(run_in_turn);
         }
     });
 }

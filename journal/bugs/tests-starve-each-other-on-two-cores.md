@@ -1,0 +1,13 @@
+# On two cores the fault tests ran so many clusters at once that they starved
+
+**Harm:** test. **Status:** fixed.
+
+**How it showed.** Found during the fixes. On two cores of a busy host, 7 of the first 16 end-to-end tests failed. Workers were silent for a whole failure timeout, and the S3 server gave no answer in 6 s.
+
+**Cause.** Eight tests ran at once, and most of them run all their cases at once, each on a cluster of its own. About 90 threads waited for the two cores. With four tests at once, 8 of about 70 still failed.
+
+**Fix.** A test runs at most one case for each core at a time, and on fewer than four cores `scripts/test` runs two tests for each. No case's limits, timing or workload has changed, and nothing changes on 16 cores or more.
+
+**Test.** The end-to-end tests, on two cores.
+
+**Cost.** On a small machine the tests whose cases only wait take longer.
