@@ -107,3 +107,11 @@ The benchmarks' scripts that deal faults are now tested only by `--long`.
 
 The `webgraph` crate and what only it needs (`sux`, `combine`, `sysinfo`) take about 30 s to build. It stays, since the alternative is a decoder of our own.
 The whole was not timed again on two quiet cores.
+
+## Ten minutes on 16 cores
+
+After the fixes it took 10 to 12 minutes on 32 cores with eight tests at once: 2 to build, 6.5 for the end-to-end tests, and 3 for the rest.
+
+- **Python's tests took 168 s by themselves,** one at a time, after the end-to-end tests. On 16 cores or more they now run beside those.
+- **The end-to-end tests were built twice,** for 18 s. They read `PATH` when they were compiled, and a Python that pyenv starts has another.
+- **17 more tests moved to `--long`,** unchanged. They took a quarter of the end-to-end tests' time, and of their processor time.

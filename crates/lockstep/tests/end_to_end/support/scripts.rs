@@ -13,7 +13,8 @@ pub fn shell(site: &Site, script: &str) -> Process {
     let binaries = Path::new(env!("CARGO_BIN_EXE_lockstep")).parent().unwrap();
     // Setting PATH on the command itself would have it started by a fork.
     let mut command = site.program("env");
-    command.arg(format!("PATH={}:{}", binaries.display(), env!("PATH"))).args(["sh", "-ec", script]);
+    let path = std::env::var("PATH").unwrap();
+    command.arg(format!("PATH={}:{path}", binaries.display())).args(["sh", "-ec", script]);
     Process::spawn(command)
 }
 
