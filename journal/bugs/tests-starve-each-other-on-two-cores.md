@@ -6,7 +6,7 @@
 
 **Cause.** Eight tests ran at once, and most of them run all their cases at once, each on a cluster of its own. About 90 threads waited for the two cores. With four tests at once, 8 of about 70 still failed.
 
-**Fix.** A test runs at most one case for each core at a time, and on fewer than four cores `scripts/test` runs two tests for each. No case's limits, timing or workload has changed, and nothing changes on 16 cores or more.
+**Fix.** A test runs at most one case for each core at a time, and on fewer than four cores `scripts/test` runs two tests for each. No case's limits, timing or workload has changed.
 
 **Test.** The end-to-end tests, on two cores.
 
