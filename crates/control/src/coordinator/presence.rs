@@ -4,7 +4,8 @@
 //! leader carries on the running attempts.
 //!
 //! A leader that lacks workers looks for standbys that have workers without a leader, and has its own connect to those. A standby
-//! bids only if it reaches more workers than follow the leader, so the lead stops moving once the network stops changing.
+//! bids only if it reaches more workers than follow the leader, so the lead stops moving once the network stops changing. The exception
+//! is a worker that hears standbys and follows no leader, for whose sake each coordinator tries again at long intervals.
 //!
 //! A leader that storage holds up may have a bad mount of its own. Only a try can tell, so a standby takes a turn. Each
 //! coordinator waits twice as long for its next turn at the same job, so an outage for all costs few elections, and a call

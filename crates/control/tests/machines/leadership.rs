@@ -370,6 +370,37 @@ fn a_worker_that_hears_standbys_but_no_leader_does_not_make_them_take_turns() {
     assert!(world.coordinators[1].machine.ledger().term() <= Term(3));
 }
 
+/// The lead goes to coordinator 1 and back, while worker 3 follows neither. Then only coordinator 1 reaches all workers.
+fn move_the_lead_there_and_back(world: &mut World) {
+    for (leader, cut_pairs) in [(1, vec![(0, 1), (0, 2), (0, 3)]), (0, vec![(0, 3), (1, 0), (1, 1)])] {
+        world.cut_pairs = cut_pairs;
+        world.run(8 * TIMEOUT);
+        assert!(world.coordinators[leader].machine.is_leading());
+    }
+    world.cut_pairs = vec![(0, 3)];
+}
+
+#[test]
+fn a_standby_takes_over_for_a_worker_that_could_not_hear_it_when_it_last_led() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
+    world.add_coordinator();
+    world.delay_directives(3, move_the_lead_there_and_back);
+    world.workers[3].inbox.clear();
+    world.run(12 * TIMEOUT);
+    assert_eq!(world.status().state, Running);
+}
+
+#[test]
+fn a_standby_tries_again_in_the_end_for_a_worker_that_heard_it_and_did_not_follow() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
+    world.add_coordinator();
+    world.loses_directives = Some(3);
+    move_the_lead_there_and_back(&mut world);
+    world.loses_directives = None;
+    world.run(64 * TIMEOUT);
+    assert_eq!(world.status().state, Running);
+}
+
 #[test]
 fn a_new_leader_knows_how_long_a_job_has_been_paused_or_queued_whatever_its_clock_says() {
     for (clock, tolerance) in

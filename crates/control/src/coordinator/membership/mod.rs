@@ -36,6 +36,9 @@ pub(crate) const WAVE_GAP: Duration = Duration::from_secs(5);
 /// A wave that lasts this long without making the cluster larger is a worker that keeps restarting.
 const LONGEST_WAVE: Duration = Duration::from_secs(60);
 
+/// A worker that has failed to follow this coordinator may have been cut off just then, so it counts again after this long.
+const ALOOF_TIMEOUTS: u32 = 64;
+
 /// The pause before a second probe of a worker's port. Each further pause is twice as long.
 const FIRST_PROBE_PAUSE: Duration = Duration::from_millis(20);
 
@@ -63,8 +66,9 @@ pub(crate) struct Membership {
     log: LogEnd,
     predecessors: Vec<(CoordinatorId, u64)>,
     standbys: Vec<(CoordinatorId, String)>,
-    /// The workers that were connected when this coordinator last took the lead, and have followed no leader since.
+    /// The workers that heard this coordinator when it last took the lead, and have followed no leader since.
     aloof: BTreeSet<Incarnation>,
+    took_lead_at: Tick,
     contacts: BTreeMap<ConnectionId, Contact>,
     by_name: BTreeMap<String, ConnectionId>,
     by_incarnation: FxHashMap<Incarnation, ConnectionId>,
@@ -123,6 +127,7 @@ impl Membership {
             predecessors: Vec::new(),
             standbys: Vec::new(),
             aloof: BTreeSet::new(),
+            took_lead_at: io.now(),
             contacts: BTreeMap::new(),
             by_name: BTreeMap::new(),
             by_incarnation: FxHashMap::default(),
@@ -142,7 +147,8 @@ impl Membership {
         self.stand_by();
         (self.term, self.predecessors) = (Some(ledger.term()), ledger.predecessors.clone());
         (self.last_arrival, self.wave_began) = (self.io.now(), self.io.now());
-        self.aloof = self.by_incarnation.keys().copied().collect();
+        let hearers = self.contacts.values().filter(|contact| contact.hears_us);
+        (self.aloof, self.took_lead_at) = (hearers.map(|it| it.worker.incarnation).collect(), self.io.now());
         self.most_workers = self.most_workers.max(ledger.most_workers);
         for seat in ledger.open_records().flat_map(|job| job.seats()) {
             self.expect(&seat.worker, self.search_deadline(), None);
@@ -304,6 +310,9 @@ impl Membership {
             outbox.push_back(Action::Close(connection));
         }
         self.forget_old_refusals();
+        if self.io.now() - self.took_lead_at > self.failure_timeout * ALOOF_TIMEOUTS {
+            self.aloof.clear();
+        }
         // Of many workers, some always have a slow answer from the store.
         let extended = |deadline: Tick| self.returns_end.clamp(deadline, deadline + self.failure_timeout);
         self.dead.retain(|_, found_at| self.io.now() - *found_at < self.failure_timeout);
@@ -389,7 +398,7 @@ impl Membership {
             as u32
     }
 
-    /// Gives how many workers would follow this standby. One that has failed to do so before does not count, or the lead
+    /// Gives how many workers would follow this standby. One that has lately failed to do so does not count, or the lead
     /// would keep moving for its sake.
     pub fn reach(&self) -> u32 {
         let would_follow = |it: &&Contact| it.hears_us && !self.aloof.contains(&it.worker.incarnation);
