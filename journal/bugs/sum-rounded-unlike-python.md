@@ -11,6 +11,6 @@ of NumPy's floats or an int beyond 64 bits. From 3.14 on it keeps that for ints 
 floats other than those of its messages or edges, and an int that would end the compensation fails the job.
 
 **Test.** `test_a_sum_that_numpys_float_would_make_less_exact_is_refused`, `test_sums_of_messages_and_of_ints_serve_beside_numpys_float` and
-`test_ints_in_a_sum_of_floats_are_rounded_as_in_python_or_fail`. They set the compiler's switches for those versions. They were run on 3.11 only.
+`test_ints_in_a_sum_of_floats_are_rounded_as_in_python_or_fail`. They set the compiler's switches for those versions. They pass on 3.11, 3.12 and 3.13.
 
 **Cost.** Such a program needs `float()` around its constant, where that is defined.

@@ -467,3 +467,40 @@ def test_ints_in_a_sum_of_floats_are_rounded_as_in_python_or_fail(compensates_in
     call, _ = compiled(lambda case, _: Case(0, x=sum((case.x, case.id, case.y, -case.x))), tmp_path)
     assert call(Case(0, 3, x=1e100, y=1.5)).x == 1.5 + 3 * compensates_ints
     assert str(call(Case(0, 2**63, x=1e100, y=1.5))).startswith("OverflowError") != compensates_ints
+
+
+class Length(float):
+    pass
+
+
+MILE = Length(1.5)
+
+
+@pytest.mark.parametrize(
+    "function, reason",
+    [
+        (lambda case, _: Case(0, x=sum((case.x, case.y), start=case.n > 0)), "on its start"),
+        (lambda case, _: Case(0, x=sum((case.x, case.y), start=case.n or True)), "on its start"),
+        (lambda case, _: Case(0, x=sum((case.x, case.y), start=Phase.FIRST)), "on its start"),
+        (lambda case, _: Case(0, x=sum((Phase.FIRST, case.x, case.y))), "make Phase.FIRST a plain int"),
+        (lambda case, _: Case(0, x=sum((case.x, MILE, case.y))), "make MILE a plain float"),
+    ],
+)
+def test_a_sum_that_a_bool_or_a_subclass_would_make_less_exact_is_refused(
+    function, reason, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", True)
+    with pytest.raises(CompileError, match=reason):
+        compiled(function, tmp_path)
+
+
+def sums_with_a_start(case, _weight):
+    floats = case.x, case.y, -case.x
+    count = sum((Phase.FIRST, case.n), start=case.n > 0)
+    return Case(0, n=count, x=sum(floats, start=-1), y=sum(floats, start=case.y))
+
+
+def test_a_sum_may_start_at_a_float_or_a_constant_and_one_of_ints_anywhere(tmp_path, monkeypatch):
+    monkeypatch.setattr(functions, "SUM_IS_COMPENSATED", True)
+    call, _ = compiled(sums_with_a_start, tmp_path)
+    assert call(Case(0, n=3, x=1e100, y=1.5)) == Case(0, n=5, x=1.5, y=3.0)

@@ -6,6 +6,7 @@ import sys
 import warnings
 from typing import Any
 
+import numpy
 from numba.core import compiler, errors, registry
 
 from ..definition import Program
@@ -15,7 +16,7 @@ from .containers import bind, signature_of
 from .emitter import Emitter, Operation, Refusal, Value, check_plain
 from .functions import FUNCTIONS
 from .host import Host
-from .translate import Translation, has_numpy_float
+from .translate import Translation
 
 
 class Compiler:
@@ -26,6 +27,7 @@ class Compiler:
         )
         self.context.refresh()
         self.context.numpy_float = numpy_float
+        self.context.subclassed = {}
         self.library = self.context.codegen().create_library("program")
         self.host = Host(program, self.operation_for)
         self.aggregator = self.host.aggregator
@@ -33,6 +35,16 @@ class Compiler:
         """The constants that are, as the source names them."""
         self.operations: dict[Any, Operation | None] = {}
         """For the user's functions. None while one is being translated."""
+
+    def note_constant(self, datum: Any, name: str) -> None:
+        """Keeps the names of numbers whose class makes a difference in Python."""
+        if isinstance(datum, tuple):
+            for item in datum:
+                self.note_constant(item, name)
+        elif isinstance(datum, numpy.float64):
+            self.numpy_floats.append(name)
+        elif isinstance(datum, int | float) and type(datum) not in (bool, int, float):
+            self.context.subclassed.setdefault(int if isinstance(datum, int) else float, name)
 
     def operation_for(self, function: Any) -> Operation:
         name = getattr(function, "__name__", repr(function))
@@ -49,8 +61,8 @@ class Compiler:
             raise Refusal(f"{name} cannot be called like this in a compiled program; see docs/programs.md")
         if function not in self.operations:
             self.operations[function] = None
-            parameters = signature_of(function).parameters.values()
-            self.numpy_floats += [it.name for it in parameters if has_numpy_float(it.default)]
+            for parameter in signature_of(function).parameters.values():
+                self.note_constant(parameter.default, parameter.name)
             source, outside = syntax.definition_of(function), syntax.surroundings_of(function)
             translation = Translation(self, source, Place.of(function).file, outside)
             self.operations[function] = self.operation_from(translation)

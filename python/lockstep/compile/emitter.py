@@ -118,6 +118,8 @@ class Emitter:
         self.context, self.builder, self.place = context, builder, place
         self.numpy_float: str | None = context.numpy_float
         """The name of a constant of the program's that is NumPy's float. Any other float may come from it."""
+        self.subclassed: dict[type, str] = context.subclassed
+        """For `int` and `float`, the name of a constant that is of some other subclass, such as an enum."""
 
     def constant(self, datum: Any) -> Value:
         if datum is None:

@@ -128,6 +128,11 @@ def rounding_error(emitter: Emitter, total: Value, item: Value) -> Value:
     builder, sides = emitter.builder, [plain(emitter, total), plain(emitter, item)]
     if not SUM_IS_COMPENSATED or all(side.type not in (FLOAT, NUMBER) for side in sides):
         return emitter.constant(0.0)
+    if sides[1].type == NUMBER and (name := emitter.subclassed.get(int)):
+        raise Refusal(
+            "`sum` rounds in another way after a subclass of int; use float() on its items, "
+            f"or make {name} a plain int"
+        )
     (is_int, whole, one), (is_int_too, whole_too, other) = (parts_of(emitter, side) for side in sides)
     # An int beyond a word ends the compensation, unless it is an item and ints are compensated too.
     for number in [whole] if SUM_COMPENSATES_INTS else [whole, whole_too]:
@@ -147,14 +152,18 @@ def checked_sum(emitter: Emitter, total: Value, items: Value | None = None) -> V
     is_plain = (
         total.type not in (FLOAT, NUMBER) or items and (is_a(items, "messages") or is_a(items, "edges"))
     )
-    if SUM_IS_COMPENSATED and emitter.numpy_float and not is_plain:
-        raise Refusal(f"`sum` rounds NumPy's floats in another way; make {emitter.numpy_float} a plain float")
+    name = emitter.numpy_float or emitter.subclassed.get(float)
+    if SUM_IS_COMPENSATED and name and not is_plain:
+        raise Refusal(f"`sum` rounds in another way after a subclass of float; make {name} a plain float")
     return total
 
 
-def compensated(emitter: Emitter, total: Value, lost: Value) -> Value:
+def compensated(emitter: Emitter, total: Value, lost: Value, start: Value | None = None) -> Value:
+    """`start` is given unless it is known to be a plain int. Any other int may be a bool."""
     if total.type not in (FLOAT, NUMBER):
         return total
+    if SUM_IS_COMPENSATED and start and emitter.present(start).type != FLOAT:
+        raise Refusal("`sum` rounds floats in another way if it starts at a bool; use float() on its start")
     counts = emitter.builder.and_(truth(emitter, lost).ir, beside_infinity("<", emitter, lost).ir)
     return emitter.select(counts, binary("+", emitter, total, lost), total)
 

@@ -128,7 +128,8 @@ def extreme(symbol: str, if_empty: str) -> tuple[str, str, str]:
 
 def summing(start: str) -> tuple[str, str, str]:
     turn = "lost += rounding_error(total, item)\ntotal += item"
-    return f"total = {start}\nlost = 0.0", turn, "return compensated(total, lost)"
+    last = "return compensated(total, lost, given)" if start == "given" else "return compensated(total, lost)"
+    return f"total = {start}\nlost = 0.0", turn, last
 
 
 EMPTY = "raise ValueError('there is nothing to choose from; give a default')"

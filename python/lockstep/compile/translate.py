@@ -10,8 +10,6 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, NoReturn, Protocol
 
-import numpy
-
 from ..folds import Fold
 from ..source import CompileError, Place
 from . import arithmetic, containers, syntax
@@ -40,8 +38,8 @@ class Compiler(Protocol):
     """What a translation needs from the rest of the program."""
 
     context: Any
-    numpy_floats: list[str]
 
+    def note_constant(self, datum: Any, name: str) -> None: ...
     def aggregator(self, fold: Fold[Any], name: str) -> Value: ...
     def operation_for(self, function: Any) -> Operation: ...
     def operation_from(self, translation: "Translation") -> Operation: ...
@@ -62,10 +60,6 @@ def flag_of(variable: str) -> str:
 
 def field(of: ast.expr, nth: int) -> ast.expr:
     return ast.Subscript(of, ast.Constant(nth), ast.Load())
-
-
-def has_numpy_float(datum: Any) -> bool:
-    return any(map(has_numpy_float, datum)) if isinstance(datum, tuple) else isinstance(datum, numpy.float64)
 
 
 class Translation:
@@ -258,8 +252,7 @@ class Translation:
         if isinstance(known, Fold):
             aggregator = self.compiler.aggregator(known, ast.unparse(node))
             return self.apply(node, lambda _: aggregator)
-        if has_numpy_float(known):
-            self.compiler.numpy_floats.append(ast.unparse(node))
+        self.compiler.note_constant(known, ast.unparse(node))
         return self.apply(node, lambda emitter: emitter.constant(known))
 
     def condition(self, node: ast.expr) -> ast.expr:
@@ -401,7 +394,10 @@ class Translation:
             self.refuse(
                 node, f"assign `{ast.unparse(given[0])}` to a variable first, before or after the list"
             )
-        body = syntax.spell_out((syntax.OF_A_LIST if is_list else syntax.REDUCTIONS)[kind], over, node)
+        steps = (syntax.OF_A_LIST if is_list else syntax.REDUCTIONS)[kind]
+        if kind == (sum, "start") and type(start := self.known(given[0])) is int:
+            steps = syntax.summing(str(start))
+        body = syntax.spell_out(steps, over, node)
         read, is_of_items_alone = [], not given
         if isinstance(over, syntax.Comprehension):
             own = [name for clause in over.generators for name in syntax.variables_of(clause)]
