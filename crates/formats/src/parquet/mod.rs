@@ -20,6 +20,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use parquet::basic::Type;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::reader::ChunkReader;
 use parquet::schema::types::ColumnDescriptor;
 
 use self::group::Group;
@@ -53,11 +54,23 @@ impl Footer {
     pub(crate) fn read(file: &InputFile, first_bytes: Vec<u8>) -> Result<Footer> {
         let first_bytes = Bytes::from(first_bytes);
         let window = Window::new(file.clone(), first_bytes.clone());
-        let metadata = window.guarded(|| {
+        let top = window.ending_at(file.object.bytes);
+        let (metadata, is_joined) = window.guarded(|| {
             window.prefetch(file.object.bytes.saturating_sub(TAIL_BYTES)..file.object.bytes)?;
             check_nesting(&window)?;
-            ParquetMetaDataReader::new().parse_and_finish(&window)
+            let mut reader = ParquetMetaDataReader::new();
+            reader.try_parse(&window)?;
+            let start = file.object.bytes - reader.metadata_size().unwrap_or_default() as u64;
+            let metadata = reader.finish()?;
+            let is_joined = is_joined(&top, &metadata, start)?;
+            Ok((metadata, is_joined))
         })?;
+        if is_joined {
+            return Err(Error::BadInput(format!(
+                "{} is several Parquet files that were joined; keep them in a folder instead",
+                file.url
+            )));
+        }
         Ok(Footer { metadata, first_bytes })
     }
 
@@ -93,6 +106,35 @@ impl Footer {
             })
             .ok_or_else(|| window.blame("its counts of rows disagree"))
     }
+}
+
+/// Whether another file lies before the one whose footer is at `footer_start`. The footer's offsets would then lead
+/// to that file's pages, which are read without an error if they are laid out alike.
+///
+/// The last file starts as many bytes in as its footer leaves undescribed, less any that its writer put in a gap.
+fn is_joined(
+    window: &Window,
+    metadata: &ParquetMetaData,
+    footer_start: u64,
+) -> parquet::errors::Result<bool> {
+    const SEAM: &[u8] = b"PAR1PAR1";
+    const MAGIC_BYTES: u64 = 4;
+    const MOST_GAP_BYTES: u64 = 64 << 10;
+    let ends = metadata.row_groups().iter().flat_map(RowGroupMetaData::columns).flat_map(|column| {
+        let others = [
+            column.column_index_offset().zip(column.column_index_length()),
+            column.offset_index_offset().zip(column.offset_index_length()),
+            column.bloom_filter_offset().zip(column.bloom_filter_length()),
+        ];
+        let pages = column.dictionary_page_offset().unwrap_or(column.data_page_offset());
+        let others = others.into_iter().flatten().map(|(start, bytes)| start.saturating_add(bytes.into()));
+        others.chain([pages.saturating_add(column.compressed_size())])
+    });
+    let described = ends.filter_map(|end| u64::try_from(end).ok()).fold(MAGIC_BYTES, u64::max);
+    let end = footer_start.saturating_sub(described) + MAGIC_BYTES;
+    let start = end.saturating_sub(MOST_GAP_BYTES);
+    let bytes = window.ending_at(end).get_bytes(start, (end - start) as usize)?;
+    Ok(memchr::memmem::find(&bytes, SEAM).is_some())
 }
 
 pub(crate) fn read_initial(

@@ -123,6 +123,9 @@ fn a_file_that_is_a_copy_or_holds_no_edges_is_refused_among_edge_files() {
         ("links.snappy.parquet", "twice"),
         ("links.csv~", "twice"),
         ("links.csv.bak", "twice"),
+        ("more.csv._COPYING_", "unfinished"),
+        ("more.csv.gz.part", "unfinished"),
+        ("more.crdownload", "unfinished"),
         ("README", "documentation"),
         ("notes.md", "documentation"),
         ("nodes.csv", "--vertices"),
@@ -135,6 +138,7 @@ fn a_file_that_is_a_copy_or_holds_no_edges_is_refused_among_edge_files() {
     }
     for names in [
         ["links.1", "links.2"],
+        ["0.part", "1.part"],
         ["a/links.csv", "b/links.csv.gz"],
         ["nodes-1.csv", "nodes-2.csv"],
         ["links.csv", "edges-of-new-nodes.csv"],

@@ -42,6 +42,33 @@ duckdb.from_arrow(table).write_parquet('duckdb')"
 }
 
 #[test]
+fn files_that_were_joined_are_refused_and_not_read_as_one_of_them() {
+    let folder = Folder::new();
+    folder.python(&format!(
+        "{TABLE}
+table = table.drop_columns('weight')
+plain = dict(compression='none', use_dictionary=False, write_statistics=False)
+writers = dict(
+    plain=lambda part: pq.write_table(part, 'part', **plain),
+    indexed=lambda part: pq.write_table(part, 'part', write_page_index=True, **plain),
+    polars=lambda part: pl.from_arrow(part).write_parquet('part'),
+    duckdb=lambda part: duckdb.from_arrow(part).write_parquet('part'),
+)
+for name, write in writers.items():
+    for rows in [0, 30_000]:
+        with open(f'{{name}}-{{rows}}', 'wb') as joined:
+            for part in table.slice(0, 30_000), table.slice(30_000, rows):
+                write(part)
+                joined.write(open('part', 'rb').read())"
+    ));
+    for writer in ["plain", "indexed", "polars", "duckdb"] {
+        for name in [0, 30_000].map(|rows| format!("{writer}-{rows}")) {
+            assert_bad_input(read(&folder.input(&name), Weights::Any, 3), &[&name, "joined"]);
+        }
+    }
+}
+
+#[test]
 fn splits_share_the_rows_evenly_however_they_are_grouped() {
     let folder = Folder::new();
     folder.python(&format!(

@@ -1,4 +1,4 @@
-//! Files that do not belong with the others, as their names show: copies, documentation and lists of vertices.
+//! Files that do not belong with the others, as their names show: copies, unfinished files, documentation and lists of vertices.
 
 use std::collections::HashMap;
 use std::fs;
@@ -13,7 +13,9 @@ use crate::listing::find::{FileSet, open};
 use crate::{Error, Result};
 
 const ADVICE: &str = "move it elsewhere, or select the other files with a glob";
-const COPY_ENDINGS: [&str; 7] = ["~", ".bak", ".old", ".orig", ".tmp", ".crdownload", "._COPYING_"];
+const COPY_ENDINGS: [&str; 5] = ["~", ".bak", ".old", ".orig", ".tmp"];
+/// Chrome, WinSCP and Hadoop name a file so until it is complete.
+const UNFINISHED_ENDINGS: [&str; 3] = [".crdownload", ".filepart", "._COPYING_"];
 const DATA_ENDINGS: [&str; 7] = [".csv", ".tsv", ".txt", ".mtx", ".gr", ".snappy.parquet", ".parquet"];
 const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
 const DOCUMENTATION_ENDINGS: [&str; 7] = [".md", ".rst", ".pdf", ".yaml", ".yml", ".md5", ".sha256"];
@@ -23,6 +25,10 @@ pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
     let refuse = |file: &Object, why: String| Err(Error::BadInput(format!("{} {why}", set.url_of(file))));
     if let Some(file) = files.iter().find(|file| is_documentation(&file.path)) {
         return refuse(file, format!("seems to be documentation, but would be read as data; {ADVICE}"));
+    }
+    if let Some(file) = set.files.iter().find(|file| is_unfinished(&file.path)) {
+        let why = "seems to be an unfinished copy or download, so rows may be missing";
+        return refuse(file, format!("{why}; wait for it, or {ADVICE}"));
     }
     // A vertex that is listed twice is still one vertex.
     if role == Role::Vertices {
@@ -88,6 +94,12 @@ fn stem(path: &str) -> &str {
         endings.iter().find_map(|ending| path.strip_suffix(ending)).unwrap_or(path)
     }
     strip(Encoding::strip_compression(strip(path, &COPY_ENDINGS)), &DATA_ENDINGS)
+}
+
+/// Firefox adds `.part` to a whole name, whereas Dask's `0.part` is finished.
+fn is_unfinished(path: &str) -> bool {
+    UNFINISHED_ENDINGS.iter().any(|ending| path.ends_with(ending))
+        || path.strip_suffix(".part").is_some_and(|name| stem(name) != name)
 }
 
 fn is_documentation(path: &str) -> bool {
