@@ -7,6 +7,7 @@
 **Cause.** An evicted worker was recalled only after a loss in a later attempt. When both came in one attempt, the next began without either.
 
 **Fix.** A member that is evicted for its trouble with storage is let off, if the next team would otherwise risk the checkpoint. That attempt makes the copies again before it uses storage.
+[Donors](worker-stuck-in-a-write-takes-the-only-copies.md) have since replaced this fix.
 
 **Test.** `a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_made_again`, and `a_worker_that_storage_refuses_as_its_holder_has_notice_is_not_left_out_together_with_it`.
 

@@ -7,6 +7,7 @@
 **Cause.** Each worker had that chance once in a job's life, so that the job could not try it for ever.
 
 **Fix.** It has the chance again whenever the attempt has lost a member or a member's executor. That cannot repeat without new faults.
+[Donors](worker-stuck-in-a-write-takes-the-only-copies.md) have since replaced this fix.
 
 **Test.** `a_worker_that_was_kept_for_its_copies_once_is_kept_again_when_its_next_holder_dies`.
 

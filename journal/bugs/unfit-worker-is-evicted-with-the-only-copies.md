@@ -9,6 +9,7 @@ is unfit as its holder is lost or leaves. The next attempt has neither, and goes
 
 **Fix.** An unfit worker that may have the only copies is kept for one attempt, which begins by copying them. It gets that chance once, so it cannot hold the job up for good.
 At first it got it [even if a reserve needed its seat](unfit-worker-keeps-a-reserves-seat.md).
+[Donors](worker-stuck-in-a-write-takes-the-only-copies.md) have since replaced this fix.
 
 **Test.** `a_worker_whose_scratch_disk_fills_as_its_holder_dies_stays_for_one_attempt_to_hand_its_copies_on`
 

@@ -8,6 +8,7 @@ rank, and it comes back as a reserve. Before its states have been copied again, 
 **Cause.** [An earlier fix](unfit-worker-is-evicted-with-the-only-copies.md) keeps an unfit worker for one more attempt. The team is then full, and a reserve is recalled only to a newcomer's seat.
 
 **Fix.** An unfit worker is not kept while the job has a reserve that is free and under no bar.
+[Donors](worker-stuck-in-a-write-takes-the-only-copies.md) have since replaced this fix.
 
 **Test.** `a_worker_that_was_given_up_is_recalled_when_its_holder_turns_unfit`
 

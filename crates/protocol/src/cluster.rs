@@ -120,6 +120,8 @@ pub struct Work {
     pub attempt_age: Duration,
     /// For how long the executor has said nothing, while the worker was running.
     pub executor_silence: Duration,
+    /// Whether the executor has ended, and taken all that it held with it.
+    pub has_lost_executor: bool,
     /// Counts the times that the executor has stopped wanting a permit.
     pub transfer: u32,
     pub permit: Option<Permit>,

@@ -92,7 +92,7 @@ pub struct AttemptPlan {
     pub rows: u32,
     /// Of the workers that this member has links to.
     pub addresses: BTreeMap<Rank, String>,
-    /// Indexed by [`PartitionId`]. Every member owns at least one.
+    /// Indexed by [`PartitionId`]. The members that own none are donors, and have the last ranks.
     #[serde(with = "crate::runs")]
     pub owners: Arc<[Rank]>,
     /// The files that hold any of this member's partitions, oldest first. A partition that is in none of
@@ -100,6 +100,23 @@ pub struct AttemptPlan {
     pub graph: Vec<SavedFile>,
     /// With only the files that hold any of this member's partitions. `None` starts from superstep 0.
     pub restore: Option<Checkpoint>,
+}
+
+impl AttemptPlan {
+    /// A donor is a worker that the job goes on without, but that may have the only copies of some states. An attempt that has
+    /// donors does nothing but bring the states to their owners.
+    pub fn first_donor(&self) -> Option<Rank> {
+        Some(Rank(count_owners(&self.owners) as u32)).filter(|rank| rank.0 < self.members)
+    }
+
+    pub fn is_donor(&self, rank: Rank) -> bool {
+        rank.index() >= count_owners(&self.owners)
+    }
+}
+
+/// Gives the number of members that own any partition, from the owner of each.
+pub fn count_owners(owners: &[Rank]) -> usize {
+    owners.iter().max().map_or(0, |last| last.index() + 1)
 }
 
 /// A durable object in the store. Its path has the writer's attempt, that attempt's author and the writer's rank or first

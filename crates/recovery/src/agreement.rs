@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Attempt, AttemptPlan, CheckpointId, PartitionId, Rank};
+use lockstep_protocol::{Attempt, AttemptPlan, CheckpointId, PartitionId, Rank, count_owners};
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::{self, Inventory};
@@ -113,7 +113,7 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     };
     let with_survey = members().filter(|(_, it)| numbering.is_some() && it.numbering == numbering);
     let senders = Vec::from_iter(with_survey.map(|(rank, _)| rank));
-    let without_survey = members().filter(|(_, inventory)| inventory.numbering.is_none());
+    let without_survey = members().take(count_owners(&plan.owners)).filter(|(_, it)| it.numbering.is_none());
     for ((to, _), &from) in without_survey.zip(senders.iter().cycle()) {
         agreement.transfers.push(Transfer { item: Item::Survey, from, to });
     }

@@ -23,6 +23,8 @@ pub struct Kept<D: Data> {
     pub has_failed_to_rebuild: bool,
     /// How many of this member's graph files the store has lost.
     pub lost_files: u32,
+    /// Whether a task has some states in hand to verify them, so that an inventory would lack them.
+    pub is_adopting: bool,
     pub progress: Progress,
     /// Whether the progress has changed in a way that should not wait for the next regular report.
     pub is_urgent: bool,
@@ -38,6 +40,7 @@ impl<D: Data> Kept<D> {
             final_checkpoint: None,
             has_failed_to_rebuild: false,
             lost_files: 0,
+            is_adopting: false,
             progress: Progress::default(),
             is_urgent: false,
         }
@@ -52,6 +55,7 @@ impl<D: Data> Kept<D> {
     /// Takes from an event what is of use whichever attempt is current: partitions, their states, and the files that
     /// hold the graph.
     pub fn take_in(&mut self, attempt: Attempt, event: &mut Event<D>) {
+        self.is_adopting &= !matches!(event, Event::Adopted { .. } | Event::GaveUp(_));
         match event {
             Event::Adopted { numbering, partitions, states } => {
                 self.take_up_survey(*numbering);

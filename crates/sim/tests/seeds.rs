@@ -155,21 +155,19 @@ fn an_outage_of_the_whole_network_never_costs_the_checkpoint_on_the_peers() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a worker was left out with the only copies")]
 fn a_worker_that_is_stuck_in_a_write_as_its_holder_dies_still_hands_its_copies_on() {
     check_that_no_holder_is_left_out(Scale::HungWrite);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a worker was left out with the only copies")]
 fn an_unfit_worker_whose_holder_has_no_room_for_its_states_still_hands_them_on() {
     check_that_no_holder_is_left_out(Scale::FullDisks);
 }
 
 fn check_that_no_holder_is_left_out(scale: Scale) {
-    let failures = Vec::from_iter(run_all(0..100, scale).failures.iter().map(ToString::to_string));
-    let loss = failures.iter().find(|it| it.contains("was complete, and the sound executors"));
-    assert!(loss.is_none(), "known bug: a worker was left out with the only copies: {loss:?}");
+    let summary = run_all(0..100, scale);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
+    assert!(summary.coverage.count(Seen::DonorSeated) > 50, "{}", summary.coverage);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 

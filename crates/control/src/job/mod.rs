@@ -393,10 +393,10 @@ impl Job {
         let attempt = self.committed_attempt.take().unwrap_or_else(begin);
         let is_move = logged.moved.is_some();
         self.mover.begin_attempt(&attempt, is_move);
+        self.monitor.begin_attempt(attempt.owner_seats());
         self.attempt = Some(attempt);
         self.meter.begin_attempt(record, is_inherited);
         self.pace.begin_attempt();
-        self.monitor.begin_attempt(&logged.seats);
         self.holdup = Holdup::default();
         self.pacer.begin_attempt(is_move);
         self.roll_call = RollCall::default();
@@ -462,7 +462,8 @@ impl Job {
         }
         // A checkup is to name a fault, not to get round it.
         let may_change = matches!(health, Health::Sound) && record.spec.checkup.is_none();
-        let moved = self.step_moves(record, may_change, context);
+        let may_move = may_change && !attempt.has_donors();
+        let moved = self.step_moves(record, may_move, context);
         let attempt = self.attempt.as_mut().expect("the caller has checked");
 
         let is_retracted = record.attempt.as_ref().is_some_and(|logged| logged.is_retracted);
@@ -544,9 +545,6 @@ impl Job {
         if attempt.risks_checkpoint_without(record, |rank| attempt.is_lost(rank, context.membership)) {
             self.reserves.workers().for_each(|worker| self.monitor.let_off(worker));
         }
-        let is_free = |worker| context.free.contains(&worker) && !self.monitor.bars().is_barred(worker);
-        let has_free_reserve = self.reserves.workers().any(is_free);
-        self.monitor.reprieve_holders(record, attempt, context.membership, has_free_reserve);
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
         let prospects = Prospects { record, attempt, bars, footprint, context };
         let (measures, has_given_leavers_up) =

@@ -107,7 +107,7 @@ pub struct Start {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
-    /// Indexed by rank.
+    /// Indexed by rank. The last may be donors, which own no partition.
     pub seats: Vec<Seat>,
     /// Indexed by partition.
     #[serde(with = "lockstep_protocol::runs")]

@@ -63,6 +63,28 @@ fn one_workers_breakdowns_do_not_fail_a_job_whose_only_spare_is_too_small_and_on
 }
 
 #[test]
+fn beside_a_small_spare_neither_a_neighbours_one_breakdown_nor_one_small_disk_fails_the_job() {
+    for is_overflow in [false, true] {
+        let mut world = World::on_machines(1, 2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        world.add_worker_with(|config| config.memory_bytes = 20 << 20);
+        let footprint = Some(Footprint { fixed_bytes: 0, partition_bytes: 5 << 20 });
+        world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = footprint);
+        world.checkpoint_on_peers(7);
+        if is_overflow {
+            keep_overflowing(&mut world, |_| vec![1]);
+        } else {
+            world.kill_executor(0);
+            world.run(SECOND);
+            keep_crashing(&mut world, &[1]);
+        }
+        assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
+        world.add_worker();
+        world.run(SECOND);
+        assert_eq!(world.status().state, Running);
+    }
+}
+
+#[test]
 fn a_crash_that_follows_a_partition_fails_the_job_in_a_few_attempts_on_any_cluster() {
     for (machines, workers, min_workers) in
         [(1, 1, 1), (1, 4, 2), (1, 4, 4), (2, 2, 2), (2, 6, 3), (8, 8, 4), (8, 8, 8)]

@@ -21,6 +21,13 @@ fn executor_ids(world: &World) -> Vec<(usize, u64)> {
     world.executors.iter().map(|(&worker, executor)| (worker, executor.id.0)).collect()
 }
 
+/// Gives those of the newest attempt, each with its executor's id.
+fn donors(world: &World) -> Vec<(usize, u64)> {
+    let plan = world.plan();
+    let is_donor = |it: &Executor| it.progress.attempt == plan.attempt && plan.is_donor(it.rank);
+    executor_ids(world).into_iter().filter(|(worker, _)| is_donor(&world.executors[worker])).collect()
+}
+
 #[test]
 fn spares_do_not_replace_members_that_come_back_from_an_outage_a_little_later() {
     let mut world = with_copies(12, 8);
@@ -274,13 +281,83 @@ fn a_worker_whose_scratch_disk_fills_as_its_holder_dies_stays_for_one_attempt_to
 fn a_worker_that_was_kept_for_its_copies_once_is_kept_again_when_its_next_holder_dies() {
     let mut world = with_copies(6, 4);
     let executor = world.executor(1).id;
+    world.complain(1, Trouble::Refused("read-only file system".into()));
     for (attempt, kill) in (2..).zip([World::kill_worker, World::kill_worker, World::kill_executor]) {
         let holder = world.member_names()[2][1..].parse().unwrap();
-        world.complain(1, Trouble::Refused("read-only file system".into()));
         kill(&mut world, holder);
         world.run(SECOND);
         assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, attempt));
-        world.checkpoint_on_peers(50 + u64::from(attempt));
+    }
+}
+
+#[test]
+fn an_unfit_worker_hands_its_states_on_each_time_that_it_has_the_only_copies() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 3) });
+    for (superstep, third) in [(50, 2), (60, 3)] {
+        world.checkpoint_on_peers(superstep);
+        let (executor, attempt) = (world.executor(1).id, world.plan().attempt.0);
+        world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
+        let others = Vec::from_iter(world.executors.keys().copied().filter(|&worker| worker != 1));
+        others.into_iter().for_each(|worker| world.kill_executor(worker));
+        world.run(SECOND);
+        assert_eq!(donors(&world), [(1, executor.0)]);
+
+        world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(superstep));
+        world.run(SECOND);
+        world.assert_job(Running, attempt + 2, "");
+        assert_eq!(world.member_names(), ["w0".to_owned(), format!("w{third}")]);
+
+        // The job takes it back once it cannot do without it.
+        world.checkpoint_on_peers(superstep);
+        world.kill_worker(third);
+        world.run(4 * TIMEOUT);
+        world.add_worker();
+        world.run(SECOND);
+    }
+}
+
+#[test]
+fn an_evicted_worker_hands_its_states_on_when_the_executor_of_their_holder_ends_in_the_recovery() {
+    let mut world = with_copies(2, 2);
+    let (executor, attempt) = (world.executor(0).id, world.plan().attempt);
+    (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
+    world.complain(0, Trouble::Refused("read-only file system".into()));
+    world.run(SECOND);
+    world.kill_executor(1);
+    world.run(SECOND);
+    assert_eq!(donors(&world), [(0, executor.0)]);
+}
+
+#[test]
+fn a_worker_whose_holder_has_had_no_room_since_a_recovery_hands_its_states_on_when_it_is_evicted() {
+    let mut world = with_copies(6, 4);
+    world.last_stop = Some(CheckpointId { attempt: world.plan().attempt, superstep: 50 });
+    world.kill_worker(3);
+    world.run(SECOND);
+    world.advance_to(55);
+    let executor = world.executor(1).id;
+    world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
+    world.run(SECOND);
+    assert_eq!(donors(&world), [(1, executor.0)]);
+}
+
+#[test]
+fn a_donor_that_an_owner_cannot_reach_is_given_up_if_the_job_cannot_do_without_that_owner() {
+    for [reporter, named] in [[0, 1], [1, 0]] {
+        let mut world = World::running(4, JobSpec { min_workers: Some(3), ..spec("out", 4) });
+        world.checkpoint_on_peers(50);
+        world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
+        world.kill_executor(2);
+        world.run(SECOND);
+        assert_eq!(donors(&world).len(), 1);
+        for _ in 0..10 {
+            if !donors(&world).is_empty() {
+                let named = world.executor(named).rank;
+                world.complain(reporter, Trouble::Unreachable(named));
+            }
+            world.run(TIMEOUT);
+        }
+        assert_eq!((world.status().state, donors(&world)), (Running, Vec::new()));
     }
 }
 

@@ -87,6 +87,12 @@ impl Loader {
 
     /// Performs one of the tasks between linking and planning.
     pub fn perform(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
+        let outcome = self.perform_task(assignment, task);
+        assignment.share_survey(self.survey.clone());
+        outcome
+    }
+
+    fn perform_task(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
         let read = match task {
             Task::Adopt(copies) => return Ok(self.adopt(copies)),
             Task::Transfer(outgoing) => {
@@ -306,7 +312,7 @@ pub fn agree_on_plan(
     Ok(plan)
 }
 
-fn numbering_of(survey: &Survey) -> Numbering {
+pub fn numbering_of(survey: &Survey) -> Numbering {
     Numbering(survey.renumbering.map(|renumbering| renumbering.0))
 }
 

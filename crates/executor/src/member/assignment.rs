@@ -15,6 +15,7 @@ use lockstep_store::Pace;
 use super::data::{Event, Member, Task, Upload};
 use super::line::Line;
 use super::whereabouts;
+use crate::load::Survey;
 
 pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
@@ -86,6 +87,11 @@ impl Assignment {
     /// Returns what this member last worked out that it needs, in this attempt or an earlier one.
     pub fn footprint(&self) -> Option<Footprint> {
         self.line.state.lock().member.progress().own.footprint
+    }
+
+    /// Leaves the survey where a donor's thread finds it, since the states are of no use without it.
+    pub fn share_survey(&self, survey: Option<Arc<Survey>>) {
+        self.line.state.lock().survey = survey;
     }
 
     pub fn count_input(&self, bytes: u64) {

@@ -23,8 +23,9 @@ use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::data::Member;
-use super::{Assignment, Event, whereabouts};
+use super::{Assignment, Event, donor, whereabouts};
 use crate::code::succession;
+use crate::load::Survey;
 use crate::memory;
 use crate::storage::watch::Watch;
 
@@ -53,10 +54,11 @@ pub struct State {
     pub member: Member,
     /// What the computation is doing, and up to when that is counted in the progress.
     pub activity: Option<(Activity, Instant)>,
+    pub survey: Option<Arc<Survey>>,
     /// Goes with the next report, whatever attempt that is of, and ends the process.
     last_words: Option<Trouble>,
     current: Option<Arc<Assignment>>,
-    /// Whether the computation has turned to `current`.
+    /// Whether a thread has turned to `current`.
     taken: bool,
     /// Calls from peers that have heard of an attempt before this executor has.
     early_calls: Vec<(Call, TcpStream)>,
@@ -107,6 +109,7 @@ impl Line {
         let state = State {
             member: Member::new(job),
             activity: None,
+            survey: None,
             last_words: None,
             current: None,
             taken: false,
@@ -147,19 +150,26 @@ impl Line {
     /// Calls `run` for each attempt, and reports how it failed, if it did.
     pub fn run_attempts(&self, mut run: impl FnMut(&Arc<Assignment>) -> Result<(), Error>) -> ! {
         loop {
-            let assignment = self.next_assignment();
-            whereabouts::enter_attempt(&assignment.plan);
-            let panicked = |panic: Box<_>| Err(Error::unwound(&self.place(), &*panic));
-            let outcome = catch_unwind(AssertUnwindSafe(|| run(&assignment))).unwrap_or_else(panicked);
-            assignment.turn_to(None);
-            let trouble = match outcome {
-                Ok(()) | Err(Error::Interrupted) => continue,
-                Err(Error::Trouble(trouble)) => trouble,
-                Err(Error::Unavailable(why)) => Trouble::Broken(why),
-            };
-            tracing::debug!(?trouble, "gave the attempt up");
-            assignment.tell(Event::GaveUp(trouble));
+            self.run_attempt(&self.next_assignment(), &mut run);
         }
+    }
+
+    fn run_attempt(
+        &self,
+        assignment: &Arc<Assignment>,
+        run: impl FnOnce(&Arc<Assignment>) -> Result<(), Error>,
+    ) {
+        whereabouts::enter_attempt(&assignment.plan);
+        let panicked = |panic: Box<_>| Err(Error::unwound(&self.place(), &*panic));
+        let outcome = catch_unwind(AssertUnwindSafe(|| run(assignment))).unwrap_or_else(panicked);
+        assignment.turn_to(None);
+        let trouble = match outcome {
+            Ok(()) | Err(Error::Interrupted) => return,
+            Err(Error::Trouble(trouble)) => trouble,
+            Err(Error::Unavailable(why)) => Trouble::Broken(why),
+        };
+        tracing::debug!(?trouble, "gave the attempt up");
+        assignment.tell(Event::GaveUp(trouble));
     }
 
     fn start_threads(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
@@ -258,6 +268,7 @@ impl Line {
             older.mesh.abandon();
         }
         state.activity = Some((Activity::Link, Instant::now()));
+        let is_donor = plan.is_donor(rank);
         let options = MeshOptions {
             job: job.key,
             attempt: plan.attempt,
@@ -269,16 +280,25 @@ impl Line {
             failure_timeout: job.failure_timeout,
             identity: state.identity().clone(),
             replaces_connections: job.spec.checkup.is_none(),
-            is_ready: state.is_successor || succession::binary_of(job).is_none(),
+            is_ready: is_donor || state.is_successor || succession::binary_of(job).is_none(),
         };
-        match Mesh::start(options) {
-            Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),
-            Err(error) => {
-                let trouble = Trouble::Unfit(format!("cannot make links: {error}"));
-                state.member.handle(self.now(), plan.attempt, Event::GaveUp(trouble));
-            }
+        let started =
+            Mesh::start(options).map_err(|error| format!("cannot make links: {error}")).and_then(|mesh| {
+                let assignment = Arc::new(Assignment::new(plan.clone(), mesh, self.clone()));
+                state.current = Some(assignment.clone());
+                if is_donor {
+                    let (line, survey) = (self.clone(), state.survey.clone());
+                    let donate =
+                        move || line.run_attempt(&assignment, |it| donor::run(it, survey.as_deref()));
+                    let thread = thread::Builder::new().name("donor".into()).spawn(donate);
+                    thread.map_err(|error| format!("cannot start a thread: {error}"))?;
+                }
+                Ok(())
+            });
+        if let Err(why) = started {
+            state.member.handle(self.now(), plan.attempt, Event::GaveUp(Trouble::Unfit(why)));
         }
-        state.taken = false;
+        state.taken = is_donor;
         self.to_tell.notify_one();
     }
 

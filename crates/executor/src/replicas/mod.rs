@@ -20,7 +20,7 @@ use self::frames::{TakeChange, TakePiece};
 use self::holdings::Arrivals;
 pub use self::holdings::{Holdings, Replica, Room};
 use crate::load::Survey;
-use crate::member::{Base, Event, Outgoing, State};
+use crate::member::{Base, Data, Event, Outgoing, State};
 use crate::memory::{self, Budget};
 
 /// Performs [`lockstep_recovery::Task::Copy`].
@@ -55,6 +55,17 @@ pub fn transfer(
     }
 }
 
+/// The same for a donor, which is sent nothing. It leaves the pool of threads alone, since they may all be stuck.
+pub fn donate(mesh: &Mesh, survey: Option<&Survey>, outgoing: Vec<Outgoing>) -> Result<Event> {
+    let (round, mut damaged) = (mesh.round(&|_, _, _| Err(Error::malformed_frame())), Vec::new());
+    for Outgoing { item, to, source } in outgoing {
+        damaged
+            .extend(encode(item, source, survey, false, &mut Vec::new(), &mut |it| round.send(to, 0, it))?);
+    }
+    round.finish()?;
+    Ok(Event::Received { copies: Vec::new(), has_kept_all: true, damaged, sent_bytes: 0 })
+}
+
 /// Performs [`lockstep_recovery::Task::Spill`].
 pub fn spill(holdings: &Holdings, states: Vec<(Item, State)>) -> Result<Event> {
     let mut arrivals = holdings.spillway();
@@ -76,6 +87,35 @@ pub fn spill(holdings: &Holdings, states: Vec<(Item, State)>) -> Result<Event> {
         );
     }
     Ok(Event::Spilled(have_fitted.then_some(states)))
+}
+
+/// Hands `send` the frames of an item, or gives the item back if its source is damaged.
+fn encode(
+    item: Item,
+    source: Source<Data>,
+    survey: Option<&Survey>,
+    has_base: bool,
+    buffer: &mut Vec<u8>,
+    send: &mut dyn FnMut(Vec<u8>) -> Result<()>,
+) -> Result<Option<Item>> {
+    match source {
+        Source::Survey => {
+            let bytes = survey.expect("the inventory said that there is one").to_bytes();
+            frames::encode(item, |take| take(Change::Piece(&bytes)), send)?;
+        }
+        Source::Partition(partition) => {
+            buffer.clear();
+            partition.put(buffer);
+            frames::encode(item, |take| take(Change::Piece(buffer)), send)?;
+        }
+        Source::Snapshot(snapshot) => encode_state(item, &snapshot, has_base, send)?,
+        Source::Copy(copy) if copy.is_sound() => copy.pass_on(send)?,
+        Source::Copy(_) => {
+            warn_of_damage(item);
+            return Ok(Some(item));
+        }
+    }
+    Ok(None)
 }
 
 fn encode_state(
@@ -119,28 +159,13 @@ fn exchange(
     let (round, sent_bytes) = (mesh.round(&receive), AtomicU64::new(0));
     let damaged =
         parallel_map_on(threads, outgoing, |buffer: &mut Vec<u8>, Outgoing { item, to, source }| {
-            let send = &mut |frame: Vec<u8>| {
+            encode(item, source, survey, base.is_some(), buffer, &mut |frame| {
                 sent_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
                 round.send(to, 0, frame)
-            };
-            match source {
-                Source::Survey => {
-                    let bytes = survey.expect("the inventory said that there is one").to_bytes();
-                    frames::encode(item, |take| take(Change::Piece(&bytes)), send)?;
-                }
-                Source::Partition(partition) => {
-                    buffer.clear();
-                    partition.put(buffer);
-                    frames::encode(item, |take| take(Change::Piece(buffer)), send)?;
-                }
-                Source::Snapshot(snapshot) => encode_state(item, &snapshot, base.is_some(), send)?,
-                Source::Copy(copy) if copy.is_sound() => copy.pass_on(send)?,
-                Source::Copy(_) => return Ok(Some(item)),
-            }
-            Ok(None)
+            })
         })?;
     round.finish()?;
-    let damaged = Vec::from_iter(damaged.into_iter().flatten().inspect(|&item| warn_of_damage(item)));
+    let damaged = Vec::from_iter(damaged.into_iter().flatten());
     let (copies, has_kept_all) = arrivals.into_inner().finish();
     Ok(Event::Received { copies, has_kept_all, damaged, sent_bytes: sent_bytes.into_inner() })
 }

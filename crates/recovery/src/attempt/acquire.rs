@@ -67,6 +67,9 @@ impl<D: Data> Course<D> {
             }
             self.follow(agreement, kept);
         }
+        if self.plan.first_donor().is_some() {
+            return Stage::Finished;
+        }
         match self.checkpoint_on_peers().filter(|_| !has_read && kept.snapshots.saves_anything()) {
             Some(resumed_from) => {
                 let carried_on = kept.snapshots.last_for_store().filter(|&id| id != resumed_from);

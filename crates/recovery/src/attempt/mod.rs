@@ -7,6 +7,8 @@
 //!                                                                                                       └─▶ (hand over) ─▶ stop
 //! ```
 //!
+//! An attempt that has [donors](AttemptPlan::first_donor) ends with the transfers. A donor only links, exchanges and transfers.
+//!
 //! Invariant: whether a collective task comes next depends only on what all members know alike, which is the
 //! plan, the inventories and the outcome of a barrier. Orders reach members at different times, so they decide
 //! only a member's votes and what it does alone.
@@ -186,7 +188,13 @@ impl<D: Data> Course<D> {
                 kept.partitions.time_saving(now, false);
                 Task::Link
             }
+            // A donor has a thread of its own, beside which the last attempt's task may still run.
+            Stage::Adopt if self.own.is_empty() && kept.is_adopting => return Next::Wait(None),
+            Stage::Adopt if self.own.is_empty() => {
+                Task::Exchange(Inventory { graph: Vec::new(), graph_copies: Vec::new(), ..kept.inventory() })
+            }
             Stage::Adopt => {
+                kept.is_adopting = true;
                 let own = kept.replicas.copies.extract_if(.., |&item, _| self.is_own(item));
                 // What an earlier attempt adopted may have been damaged since.
                 Task::Adopt(own.chain(std::mem::take(&mut kept.replicas.adopted)).collect())

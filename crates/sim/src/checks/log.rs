@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat};
 use lockstep_control::log;
-use lockstep_protocol::{Checkpoint, JobSpec, PartitionId, SavedFile, Term};
+use lockstep_protocol::{Checkpoint, JobSpec, PartitionId, SavedFile, Term, count_owners};
 
 use super::{AttemptFacts, JobFacts, Verdict, ending, moves, output, wide};
 use crate::coverage::Seen;
@@ -108,6 +108,9 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             check_roster(job, &plan.spec, &roster)?;
             check_succession(world, job, &roster)?;
             wide::check_attempt(world, job, &roster)?;
+            if owner_seats(&roster).len() < roster.seats.len() {
+                world.see(Seen::DonorSeated);
+            }
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
             job.attempts.push(AttemptFacts::next(world, job, roster, None));
         }
@@ -207,7 +210,9 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
 
 fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
     let start = job.start.as_ref().ok_or("an attempt comes before the start")?;
-    let members = roster.seats.len() as u32;
+    let members = owner_seats(roster).len() as u32;
+    let owners = BTreeSet::from_iter(roster.owners.iter());
+    ensure!(owners.len() as u32 == members, "a member that is no donor owns no partition");
     let workers = spec.workers.unwrap_or(start.workers);
     let least = spec.min_workers.unwrap_or(workers.div_ceil(2));
     // A job that has not said how many workers it wants may take more for their memory.
@@ -223,28 +228,34 @@ fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
     Ok(())
 }
 
+/// Leaves the donors out.
+fn owner_seats(roster: &Roster) -> &[Seat] {
+    &roster.seats[..count_owners(&roster.owners)]
+}
+
 /// A rollback disturbs the survivors as little as it can.
 fn check_succession(world: &World, job: &JobFacts, roster: &Roster) -> Verdict {
-    let names: BTreeSet<_> = roster.seats.iter().map(|seat| &seat.worker.name).collect();
-    let Some(before) = job.attempts.last().map(|attempt| &attempt.roster) else { return Ok(()) };
+    let seats = owner_seats(roster);
+    let names: BTreeSet<_> = seats.iter().map(|seat| &seat.worker.name).collect();
+    let Some(before) = job.attempts.last().map(|attempt| owner_seats(&attempt.roster)) else { return Ok(()) };
     let is_ample =
         |roster: &Roster| roster.seats.iter().all(|it| it.worker.memory_bytes == AMPLE_MEMORY_BYTES);
     let first = &job.attempts[0].roster;
     let has_moved_by_speed = world.times_seen(Seen::MovedForSpeed) > 0;
-    if job.attempts.iter().all(|attempt| attempt.roster.seats.len() == roster.seats.len())
+    if job.attempts.iter().all(|attempt| owner_seats(&attempt.roster).len() == seats.len())
         && is_ample(first)
         && !has_moved_by_speed
     {
         // Sums are taken by rank, so this is what keeps PageRank's bits.
         ensure!(roster.owners == first.owners, "workers are replaced one for one, but partitions move");
     }
-    if roster.seats.len() < before.seats.len() {
+    if seats.len() < before.len() {
         world.see(Seen::SpreadOverSurvivors);
         let is_new = |(new, old): &(&Seat, &Seat)| new.worker.name != old.worker.name;
-        let moved = roster.seats.iter().zip(&before.seats).filter(is_new);
+        let moved = seats.iter().zip(before).filter(is_new);
         let displaced = moved.filter(|(_, old)| names.contains(&old.worker.name)).count();
         ensure!(displaced == 0 || !is_ample(first), "{displaced} survivors lose a rank that is still there");
-    } else if roster.seats.iter().zip(&before.seats).any(|(new, old)| new.worker.name != old.worker.name) {
+    } else if seats.iter().zip(before).any(|(new, old)| new.worker.name != old.worker.name) {
         world.see(Seen::SpareTookOver);
     }
     Ok(())

@@ -116,15 +116,18 @@ async fn serve(node: Rc<Node>, process: Rc<Process>, worker: Socket<Progress, Fr
 
 async fn run_attempts(mut executor: Executor, next: Rc<Cell<Option<Rc<Assignment>>>>) {
     loop {
-        let assignment = until(|| next.take()).await;
-        let trouble = match executor.run(&assignment).await {
-            Ok(()) | Err(Error::Interrupted) => continue,
-            Err(Error::Trouble(trouble)) => trouble,
-            Err(Error::Unavailable(why)) => Trouble::Broken(why),
-        };
-        assignment.line.process.trace(format_args!("gives up: {trouble:?}"));
-        assignment.tell(Event::GaveUp(trouble));
+        run_attempt(&mut executor, &until(|| next.take()).await).await;
     }
+}
+
+async fn run_attempt(executor: &mut Executor, assignment: &Rc<Assignment>) {
+    let trouble = match executor.run(assignment).await {
+        Ok(()) | Err(Error::Interrupted) => return,
+        Err(Error::Trouble(trouble)) => trouble,
+        Err(Error::Unavailable(why)) => Trouble::Broken(why),
+    };
+    assignment.line.process.trace(format_args!("gives up: {trouble:?}"));
+    assignment.tell(Event::GaveUp(trouble));
 }
 
 impl Listener {
@@ -179,7 +182,12 @@ impl Listener {
         }
         let assignment = Rc::new(Assignment::new(line.clone(), plan, rank));
         assignment.connect();
-        self.next.set(Some(assignment.clone()));
+        if assignment.plan.is_donor(rank) {
+            let (mut executor, assignment) = (Executor::new(line), assignment.clone());
+            line.process.spawn(async move { run_attempt(&mut executor, &assignment).await });
+        } else {
+            self.next.set(Some(assignment.clone()));
+        }
         self.current = Some(assignment);
     }
 }

@@ -27,6 +27,7 @@ impl Saboteur {
         world.await_seeing(&self.process, Seen::PeerCheckpointComplete, seconds(60)).await;
         world.see(Seen::ScratchFull);
         others.iter().for_each(|worker| worker.scratch_faults.set(1));
+        world.checks.evictions_allowed.set(others.len() - 1);
         self.some_members(1)[0].kill();
         world.await_seeing(&self.process, Seen::Rollback, seconds(60)).await;
         latecomer.start();

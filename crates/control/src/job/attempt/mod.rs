@@ -12,7 +12,7 @@ use std::time::Duration;
 use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, Attempt, CheckpointId, Duty, Incarnation, JobSetup, Orders, Part, Permit, Phase, Progress,
-    Rank, SavedFile, Stop, Trouble, Wait, Work, WorkerInfo,
+    Rank, SavedFile, Stop, Trouble, Wait, Work, WorkerInfo, count_owners,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -34,6 +34,8 @@ pub(crate) struct LiveAttempt {
     shown: Attempt,
     briefing: Briefing,
     seats: Vec<Seat>,
+    /// How many of those own partitions. The rest are donors.
+    owner_count: usize,
     ranks: FxHashMap<Incarnation, Rank>,
     /// Indexed by rank. A lost member's last report stays: what it made durable still counts.
     heard: Vec<Option<Heard>>,
@@ -106,6 +108,7 @@ impl LiveAttempt {
                 record.spec.exchange.or(logged.plan.exchange),
             ),
             seats: logged.seats.clone(),
+            owner_count: count_owners(&logged.plan.owners),
             ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
             heard: logged.seats.iter().map(|_| None).collect(),
             orders: Orders {
@@ -294,6 +297,24 @@ impl LiveAttempt {
         (0..self.seats.len() as u32).map(Rank)
     }
 
+    /// The members that are no donors.
+    pub(super) fn owner_seats(&self) -> &[Seat] {
+        &self.seats[..self.owner_count]
+    }
+
+    pub(super) fn is_donor(&self, rank: Rank) -> bool {
+        rank.index() >= self.owner_count
+    }
+
+    pub(super) fn has_donors(&self) -> bool {
+        self.owner_count < self.seats.len()
+    }
+
+    /// Whether the attempt has donors, and the owners have got all that they need of them.
+    pub(super) fn has_gathered(&self) -> bool {
+        self.has_donors() && self.resumed_superstep().is_some()
+    }
+
     pub(super) fn name(&self, rank: Rank) -> &str {
         &self.worker(rank).name
     }
@@ -446,15 +467,22 @@ impl LiveAttempt {
         record: &JobRecord,
         is_gone: impl Fn(Rank) -> bool,
     ) -> bool {
+        let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
+        let has_gathered = self.has_gathered();
+        let is_gone = |rank| is_gone(rank) && !(has_gathered && self.is_donor(rank));
         // Members that are past a barrier may have taken one since they last reported. If most of them are gone, they may
         // also have passed their first barrier unheard.
         let are_most_gone = || 2 * self.ranks().filter(|&rank| is_gone(rank)).count() > self.seats.len();
         if self.furthest().is_some_and(|it| it.superstep > 0 || are_most_gone())
             || self.peer_checkpoint().is_some()
         {
-            return record.spec.checkpoint_every != Some(0) && !self.has_all_copies_without(is_gone);
+            // Members compute on although their holders have had no room for the checkpoint that they resumed from.
+            let is_uncopied = record.tally.has_peer_checkpoints
+                && self.peer_checkpoint().is_none()
+                && self.resumed_superstep() > Some(stored);
+            return record.spec.checkpoint_every != Some(0)
+                && (!self.has_all_copies_without(is_gone) || (is_uncopied && self.ranks().any(is_gone)));
         }
-        let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
         // Until the members have made their copies again, any of them may have the only one of some partition.
         let logged = record.attempt.as_ref().map_or(0, |logged| logged.first_superstep());
         // What the log expects is only what was certain. The members may find more.

@@ -104,15 +104,19 @@ impl Culprits {
         };
         let (struck, convicted) = (sites(|_| true), sites(|it| it.is_convicted));
         let is_untried = |worker: &WorkerInfo| !convicted.contains(&site(&worker.name, &worker.machine));
-        let mut partners = Vec::from_iter(attempt.ranks().filter(|&rank| is_untried(attempt.worker(rank))));
+        let owners = || attempt.ranks().filter(|&rank| !attempt.is_donor(rank));
+        let mut partners = Vec::from_iter(owners().filter(|&rank| is_untried(attempt.worker(rank))));
         // The spares on other machines may be too small to help, and then the worker's neighbours are all there is to try.
-        if partners.is_empty() && !can_spare && kind == Kind::Breakdown && self.records.len() == 1 {
-            partners.extend(attempt.ranks().filter(|rank| !ranks.contains(rank)));
+        let is_convicted = |name: &str| self.records.get(name).is_some_and(|it| it.is_convicted);
+        let has_spread =
+            self.records.len() >= 3 && self.records.values().filter(|it| it.is_convicted).count() >= 2;
+        if partners.is_empty() && !can_spare && convicted.len() == 1 && !has_spread {
+            partners.extend(owners().filter(|&rank| !is_convicted(attempt.name(rank))));
         }
 
         // The job waits for a second site if one may come. A crash in a user's code must still end a job that asked for
         // one worker, and so may one that leaves no checkpoint to keep.
-        let is_short_handed = attempt.seats().len() < record.started().workers as usize;
+        let is_short_handed = attempt.owner_seats().len() < record.started().workers as usize;
         let has_other_site =
             || context.membership.joined().any(|it| it.build == record.started().build && is_untried(it));
         let is_worth_a_wait = match kind {
@@ -121,10 +125,10 @@ impl Culprits {
             Kind::Overflow => false,
         };
         let may_get_second_site = context.config.ephemeral.is_none() && (is_worth_a_wait || is_short_handed);
-        let is_seated = |name: &String| attempt.seats().iter().any(|seat| seat.worker.name == *name);
+        let is_seated = |name: &String| attempt.owner_seats().iter().any(|seat| seat.worker.name == *name);
         let left_out = self.earlier_convicts.iter().filter(|name| !is_seated(name)).count();
         self.has_had_all_workers |= context.config.ephemeral.is_some()
-            || attempt.seats().len() + left_out >= record.started().workers as usize;
+            || attempt.owner_seats().len() + left_out >= record.started().workers as usize;
         // Messages that fill the disks of a short-handed team may fit once it is whole again.
         let awaits_workers = kind == Kind::Overflow && !self.has_had_all_workers;
         let can_try_elsewhere = !partners.is_empty()

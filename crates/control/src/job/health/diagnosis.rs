@@ -114,7 +114,10 @@ impl Diagnosis {
         evidence.anyone_in_doubt |= silences.has_suspects();
         let Some(reason) = evidence.symptom(attempt) else {
             self.failing_since = None;
-            return Health::Sound;
+            // The job is still recovering from what ended the attempt before.
+            let cause =
+                record.attempt.as_ref().filter(|_| attempt.has_gathered()).and_then(|it| it.reason.clone());
+            return cause.map_or(Health::Sound, |cause| self.verdict.insert(Health::Over(cause)).clone());
         };
         let timeout = context.config.failure_timeout;
         let links_persist =

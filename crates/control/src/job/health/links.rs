@@ -161,7 +161,12 @@ impl BrokenLinks {
                     workers.contains(&end.worker).then(|| (rank, "cannot reach all of its peers".to_owned()))
                 }
             };
-            Verdict { evictions: attempt.ranks().filter_map(eviction).collect(), bars_machines, pace: None }
+            Verdict {
+                evictions: attempt.ranks().filter_map(eviction).collect(),
+                bars_machines,
+                are_cut_off: true,
+                pace: None,
+            }
         })
     }
 }

@@ -36,7 +36,7 @@ mod vertex_cover;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, Incarnation, Rank, Trouble, Work, WorkerInfo};
+use lockstep_protocol::{Footprint, Incarnation, Rank, WorkerInfo};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
@@ -52,7 +52,6 @@ use super::staffing::{Bars, Prospects};
 use super::status::{Congestion, Meter};
 use super::{Context, LiveAttempt};
 use crate::Tick;
-use crate::coordinator::membership::Membership;
 use crate::io::Io;
 use crate::ledger::{JobRecord, Seat};
 use crate::output::Output;
@@ -88,6 +87,8 @@ struct Verdict {
     evictions: Vec<Eviction>,
     /// Whether the fault lies in their machines, so that no other worker there may take their place.
     bars_machines: bool,
+    /// Whether they go for their broken links.
+    are_cut_off: bool,
     /// The seconds that a superstep takes with them, if they go for slowing supersteps down.
     pace: Option<f64>,
 }
@@ -99,7 +100,7 @@ impl Verdict {
 
     fn impose(&self, bars: &mut Bars, attempt: &LiveAttempt, now: Tick, failure_timeout: Duration) {
         for (rank, why) in &self.evictions {
-            bars.impose(attempt.worker(*rank), why, now, failure_timeout);
+            bars.impose(attempt.worker(*rank), why, self.are_cut_off, now, failure_timeout);
             if self.bars_machines {
                 bars.widen_to_machine(attempt.worker(*rank));
             }
@@ -121,8 +122,6 @@ pub(super) struct Monitor {
     stranded: Stranded,
     backoff: Backoff,
     bars: Bars,
-    /// The workers that have been kept for the sake of a checkpoint, although they were evicted.
-    reprieved: BTreeSet<Incarnation>,
 }
 
 impl Monitor {
@@ -138,10 +137,10 @@ impl Monitor {
             stranded: Stranded::default(),
             backoff: Backoff::default(),
             bars: Bars::default(),
-            reprieved: BTreeSet::new(),
         }
     }
 
+    /// The `seats` leave the donors out, which stay under their bars.
     pub fn begin_attempt(&mut self, seats: &[Seat]) {
         self.diagnosis.begin_attempt();
         self.handover = Handover::default();
@@ -164,48 +163,6 @@ impl Monitor {
 
     pub fn let_off(&mut self, worker: &WorkerInfo) {
         self.bars.lift(worker.incarnation, &worker.machine);
-    }
-
-    /// Lets evicted members off if they may have the only copies of part of the checkpoint, and can still hand them on. The next
-    /// attempt first makes the copies again, and then evicts them anew. Each gets that chance once, and again after each loss.
-    pub fn reprieve_holders(
-        &mut self,
-        record: &JobRecord,
-        attempt: &LiveAttempt,
-        membership: &Membership,
-        has_free_reserve: bool,
-    ) {
-        let is_lost = |rank| attempt.is_lost(rank, membership) || attempt.has_broken_down(rank);
-        let leavers = Vec::from_iter(attempt.leavers(membership));
-        let has_lost_one = attempt.ranks().any(is_lost);
-        for (rank, Work { progress, .. }) in attempt.reports() {
-            let worker = attempt.worker(rank);
-            let is_out =
-                |rank| is_lost(rank) || leavers.contains(&rank) || self.bars.is_barred(attempt.worker(rank));
-            let is_kept_from_storage = match &progress.trouble {
-                Some(it) => {
-                    matches!(it, Trouble::Refused(_) | Trouble::Unreadable { .. } | Trouble::Overflow(_))
-                }
-                None => {
-                    !progress.store_silence.is_zero()
-                        || progress.waiting_for.is_some()
-                        || progress.cannot_save.is_some()
-                }
-            };
-            let is_only_slow = self.evicted.as_ref().is_some_and(|(it, _)| it.leavers.contains(&rank));
-            // An unfit worker's executor may well be alive. It counts as a loss itself, so a loss earns it no further chance.
-            // Its executor may also have ended, so a reserve, which surely has its copies, has the better claim to its seat.
-            let is_unfit = !has_free_reserve
-                && matches!(progress.trouble, Some(Trouble::Unfit(_)))
-                && !attempt.is_lost(rank, membership);
-            if (is_unfit || ((is_kept_from_storage || is_only_slow) && !is_lost(rank)))
-                && self.bars.is_barred(worker)
-                && attempt.risks_checkpoint_without(record, is_out)
-                && (self.reprieved.insert(worker.incarnation) || (has_lost_one && !is_unfit))
-            {
-                self.let_off(worker);
-            }
-        }
     }
 
     pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
@@ -282,7 +239,9 @@ impl Monitor {
         self.backoff.review(now, pace, timeout);
         let prospects = Prospects { record, attempt, bars: &self.bars, footprint, context };
         let caution = self.backoff.caution_for_slowness();
-        if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {
+        // Whatever a donor has yet to send, it would have to send again in the next attempt.
+        let examine = || self.slow_links.examine(now, &prospects, pace, caution);
+        if let Some(verdict) = (!attempt.has_donors()).then(examine).flatten() {
             self.backoff.count_eviction(now, verdict.pace);
             self.evict_for_slowness(&verdict, record, attempt, pace, timeout);
         } else if let Some(evictions) = self.stranded.examine(&self.io, output, &prospects) {

@@ -16,6 +16,7 @@ const LONGEST_BAR_TIMEOUTS: u32 = 8;
 pub(super) struct Bar {
     pub until: Tick,
     pub reason: String,
+    is_for_links: bool,
 }
 
 #[derive(Default)]
@@ -29,13 +30,20 @@ pub(crate) struct Bars {
 
 impl Bars {
     /// Every eviction comes through here. `why` follows the worker's name in a sentence.
-    pub fn impose(&mut self, worker: &WorkerInfo, why: &str, now: Tick, failure_timeout: Duration) {
+    pub fn impose(
+        &mut self,
+        worker: &WorkerInfo,
+        why: &str,
+        is_for_links: bool,
+        now: Tick,
+        failure_timeout: Duration,
+    ) {
         let evictions = self.evictions.entry(worker.incarnation).or_default();
         let until = now + failure_timeout * 2u32.saturating_pow(*evictions).min(LONGEST_BAR_TIMEOUTS);
         *evictions += 1;
         let reason = format!("worker {} {why}", worker.name);
         tracing::warn!(event = "evicted", worker = worker.name, "evicted: {reason}");
-        self.standing.insert(worker.incarnation, Bar { until, reason });
+        self.standing.insert(worker.incarnation, Bar { until, reason, is_for_links });
     }
 
     /// Moves the bar that was just imposed on a worker to its whole machine.
@@ -51,6 +59,12 @@ impl Bars {
 
     pub fn is_barred(&self, worker: &WorkerInfo) -> bool {
         self.on(worker).is_some()
+    }
+
+    /// Whether the worker is kept out because it cannot reach its peers.
+    pub(super) fn is_cut_off(&self, worker: &WorkerInfo) -> bool {
+        let bars = [self.standing.get(&worker.incarnation), self.machines.get(&worker.machine)];
+        bars.into_iter().flatten().any(|bar| bar.is_for_links)
     }
 
     /// Whether the worker is under no bar, or has served its time.

@@ -2,9 +2,10 @@
 //!
 //! A `team` is made of survivors and spares, less those under `bars`, and `placement` deals the partitions to
 //! it. If there can be none, `shortage` says why, and whether waiting may help. `vacancies` says when the team is to be
-//! taken, and `reserves` are former members that still have their part of a checkpoint.
+//! taken, and `reserves` are former members that still have their part of a checkpoint. `donors` hand theirs on.
 
 mod bars;
+mod donors;
 mod placement;
 mod reserves;
 mod shortage;
@@ -152,10 +153,14 @@ impl<'a> Prospects<'a> {
 
     fn team_from(
         &self,
-        spares: Vec<&'a WorkerInfo>,
+        mut spares: Vec<&'a WorkerInfo>,
         keeps_leavers: bool,
         is_eligible: impl Fn(&WorkerInfo) -> bool,
     ) -> Result<Team<'a>, Shortage> {
+        // Donors are seated, but have no place in the team unless they get one as spares do.
+        let donors =
+            self.record.seats().iter().skip(self.attempt.owner_seats().len()).map(|seat| &seat.worker);
+        spares.extend(donors.filter(|it| self.context.membership.standing(it) == Standing::Present));
         let old_ranks = team::old_ranks(self.record, self.attempt, self.context, keeps_leavers);
         team::assemble(
             (self.record.started(), self.may_grow()),

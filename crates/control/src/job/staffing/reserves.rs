@@ -47,24 +47,28 @@ impl Reserves {
         Some(Duty { job, orders: Orders { attempt, halt: true, ..Orders::default() }, transfer: 0 })
     }
 
-    /// Gives the seats of newcomers to the reserves that are free and under no bar.
-    pub fn recall(&self, roster: &mut Roster, prospects: &Prospects) {
-        let Prospects { record, bars, context, .. } = *prospects;
-        for (Reserve { seat, last_attempt }, witnesses) in
-            self.0.values().filter(|(it, _)| context.free.contains(&&it.seat.worker))
-        {
+    /// Gives the seats of the reserves that are free, and can be trusted beside these members.
+    pub fn available(&self, seats: &[Seat], prospects: &Prospects) -> Vec<Seat> {
+        let Prospects { record, context, .. } = *prospects;
+        let is_available = |(Reserve { seat, last_attempt }, witnesses): &&(_, BTreeSet<_>)| {
             let is_trusted = last_attempt.0 + 1 == record.last_attempt.0
-                || roster.seats.iter().any(|it| witnesses.contains(&it.worker.incarnation));
+                || seats.iter().any(|it| witnesses.contains(&it.worker.incarnation));
+            is_trusted && context.free.contains(&&seat.worker)
+        };
+        self.0.values().filter(is_available).map(|(reserve, _)| reserve.seat.clone()).collect()
+    }
+
+    /// Gives the seats of newcomers to the reserves that are available and under no bar.
+    pub fn recall(&self, roster: &mut Roster, prospects: &Prospects) {
+        for seat in self.available(&roster.seats, prospects) {
             let own = roster.seats.iter().position(|it| it.worker == seat.worker);
             let newcomer = roster.seats.iter().position(|it| {
-                it.since == record.next_attempt()
+                it.since == prospects.record.next_attempt()
                     && !self.0.contains_key(&it.worker.incarnation)
                     && prospects.room_of(&it.worker) <= prospects.room_of(&seat.worker)
             });
-            if let Some(position) =
-                own.or(newcomer.filter(|_| bars.on(&seat.worker).is_none())).filter(|_| is_trusted)
-            {
-                roster.seats[position] = seat.clone();
+            if let Some(position) = own.or(newcomer.filter(|_| !prospects.bars.is_barred(&seat.worker))) {
+                roster.seats[position] = seat;
             }
         }
     }

@@ -52,7 +52,7 @@ pub(super) fn old_ranks<'a>(
                 .progress(rank)
                 .is_some_and(|progress| progress.own.footprint.is_some() && progress.trouble.is_none()),
     };
-    let mut old_ranks: Vec<OldRank> = attempt.ranks().zip(attempt.seats()).map(old).collect();
+    let mut old_ranks: Vec<OldRank> = attempt.ranks().zip(attempt.owner_seats()).map(old).collect();
     for (owner, partition) in attempt.plan().owners.iter().zip((0..).map(PartitionId)) {
         old_ranks[owner.index()].partitions.push(partition);
     }
@@ -125,7 +125,7 @@ pub(super) fn assemble<'a>(
 fn note_copies(old_ranks: &[OldRank], staffed: &mut [Option<(&WorkerInfo, Candidate)>]) {
     for vacant in Vec::from_iter(old_ranks.iter().filter(|old| staffed[old.rank.index()].is_none())) {
         for (&partition, holder) in vacant.partitions.iter().zip(vacant.attempt.holders(vacant.rank)) {
-            if let Some((worker, candidate)) = &mut staffed[holder.index()]
+            if let Some(Some((worker, candidate))) = staffed.get_mut(holder.index())
                 && worker.incarnation == old_ranks[holder.index()].worker.incarnation
             {
                 candidate.copies.push(partition);

@@ -10,7 +10,7 @@ use lockstep_protocol::{Exchange, Incarnation, WorkerInfo};
 
 use super::shortage::Shortage;
 use super::team::Team;
-use super::{Prospects, Reserves, Staffing};
+use super::{Prospects, Reserves, Staffing, donors};
 use crate::Tick;
 use crate::coordinator::membership::{Standing, await_closed_port};
 use crate::io::{Io, Task};
@@ -100,13 +100,14 @@ impl Vacancies {
 
         let mut roster = prospects.roster(&team);
         // A team that shrinks deals partitions anew anyway.
-        for pair in bars.swaps.iter().filter(|_| have >= attempt.seats().len()) {
+        for pair in bars.swaps.iter().filter(|_| have >= attempt.owner_seats().len()) {
             let position = |worker| roster.seats.iter().position(|seat| seat.worker.incarnation == worker);
             if let [Some(a), Some(b)] = pair.map(position) {
                 roster.seats.swap(a, b);
             }
         }
         reserves.recall(&mut roster, prospects);
+        donors::seat(&mut roster, prospects, reserves, has_given_leavers_up);
         roster.reserves = reserves.beside(&roster.seats, prospects);
         match self.awaited_holder(io, prospects, reserves, &roster, stake(prospects, meter, pace)) {
             Some(name) => Staffing::Wait(format!(

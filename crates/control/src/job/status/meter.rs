@@ -153,7 +153,11 @@ impl Meter {
     }
 
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
-        attempt.resumed_superstep().inspect(|&superstep| self.count_rollback(superstep));
+        // The rollback is over only once the donors have gone.
+        attempt
+            .resumed_superstep()
+            .filter(|_| !attempt.has_donors())
+            .inspect(|&superstep| self.count_rollback(superstep));
         // The superstep falls only together with a rise of the attempt, and that must be in the log.
         let awaits_log = self.failed_move(record, attempt).is_some();
         let status = &mut self.tally.status;
@@ -262,7 +266,9 @@ impl Meter {
         self.make_up_for_takeover(record, attempt);
         // Nobody computes until all have loaded, so an older report from before then is out of date.
         let least_phase = attempt.furthest_phase().min(Phase::Running);
-        let mut current = attempt.reports().filter(|(_, work)| work.progress.phase >= least_phase);
+        let mut current = attempt
+            .reports()
+            .filter(|&(rank, work)| work.progress.phase >= least_phase && !attempt.is_donor(rank));
         self.show_obstacle(current.find_map(|(rank, work)| {
             // In the other phases, a call that has no answer is an upload behind the computation.
             let needs_answer = matches!(work.progress.phase, Phase::Loading | Phase::Writing);

@@ -75,6 +75,10 @@ impl Executor {
                     resumed_superstep: Some(superstep),
                     ..Progress::default()
                 };
+                // The test says when donors have handed their states on.
+                if plan.first_donor().is_some() {
+                    (self.progress.phase, self.progress.resumed_superstep) = (Phase::Loading, None);
+                }
                 (self.plan, self.rank) = (Some(plan), rank);
             }
             ToExecutor::Orders(orders) => self.orders = orders,

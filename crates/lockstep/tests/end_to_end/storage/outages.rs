@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::{JobState, JobStatus};
 
 use crate::support::storage_rig::*;
-use crate::support::{Signal, signal};
+use crate::support::{Signal, Storage, signal};
 
 const OUTAGE: Duration = Duration::from_secs(60);
 
@@ -213,6 +213,28 @@ fn a_job_goes_on_without_a_worker_whose_mount_or_scratch_disk_hangs() {
         tap.await_struck(files);
         let report = rig.finish(&job);
         assert!(report.workers.iter().all(|it| it.name != "lonely"), "{report:?}");
+    });
+}
+
+#[test]
+fn a_worker_that_is_stuck_in_a_write_hands_the_only_copies_of_the_last_checkpoint_on() {
+    in_each([FOLDER, (Storage::Bucket, "pagerank")], |rig| {
+        let tap = Tap::new(rig.storage);
+        // The store gets neither the graph nor a checkpoint.
+        tap.hold_writes("/");
+        rig.start("--failure-timeout 2s", 1);
+        rig.add_worker_through(&tap, "lonely");
+        rig.cluster.await_workers(2);
+        rig.release_brake();
+        let job = rig.submit("--workers 2 --min-workers 1");
+        tap.await_struck(STAGING);
+        rig.add_worker("spare", "");
+        rig.cluster.await_workers(3);
+        rig.kill_worker("w0");
+        tap.take_down(Outage::Silent);
+        let report = rig.finish(&job);
+        assert!(report.workers.iter().map(|it| &it.name).eq(["spare"]), "{report:?}");
+        assert_eq!(report.supersteps_redone, 0, "{report:?}");
     });
 }
 

@@ -146,7 +146,12 @@ impl SlowLinks {
         };
         let ranks = attempt.ranks().filter(|rank| finding.machines.contains(&machines[rank.index()]));
         let pace = attempt.furthest().map(|_| finding.pace);
-        Some(Verdict { evictions: ranks.map(eviction).collect(), bars_machines: true, pace })
+        Some(Verdict {
+            evictions: ranks.map(eviction).collect(),
+            bars_machines: true,
+            are_cut_off: false,
+            pace,
+        })
     }
 
     /// Gives the traffic that members have reported since the last call.
