@@ -70,15 +70,15 @@ pub fn write(
     })
 }
 
-/// Describes a part that has been staged. On a disk it reads the part back, so that the version is certainly that of what
-/// was written.
+/// Describes a part that has been staged. Unless its origin shows that nobody has replaced it, the part is read back, so that the
+/// version is certainly that of what was written.
 pub fn seal(staging: &Store, path: String, bytes: u64, checksum: u64) -> lockstep_store::Result<Part> {
-    let origin = staging.origin(&path)?;
     if outputs::is_upload_record(&path) {
-        return Ok(Part { path, bytes, seal: None, origin });
+        return Ok(Part { origin: staging.origin(&path)?, path, bytes, seal: None });
     }
-    let part = staging.head(&path)?;
-    if staging.is_local() && staging.checksum(&part)? != checksum {
+    // The origin comes second, so that it vouches for this version.
+    let (part, origin) = (staging.head(&path)?, staging.origin(&path)?);
+    if !origin.as_deref().is_some_and(outputs::is_written_here) && staging.checksum(&part)? != checksum {
         return Err(lockstep_store::Error::Corrupt(format!(
             "{}/{path} is not as it was written",
             staging.url()

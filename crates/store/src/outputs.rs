@@ -104,6 +104,11 @@ pub fn is_upload_record(path: &str) -> bool {
     crate::bucket::is_record(path)
 }
 
+/// Whether this [origin](Store::origin) proves that this process has written its object. That of a file on a disk never does.
+pub fn is_written_here(origin: &str) -> bool {
+    crate::bucket::is_own_write_id(origin)
+}
+
 /// Gives `url` and each folder above it, except the root, as a parent's URL and a name.
 fn lineage(url: &str) -> impl Iterator<Item = (String, String)> + use<> {
     successors(split_url(url), |(parent_url, _)| split_url(parent_url))

@@ -30,6 +30,7 @@ use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use manners::copy_status;
 use pending::PendingUpload;
 pub(crate) use pending::is_record;
+pub(crate) use remote::is_own_write_id;
 use remote::{Remote, Work, write_id};
 pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;

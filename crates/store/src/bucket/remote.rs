@@ -7,7 +7,7 @@
 
 use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -35,9 +35,19 @@ const WRITE_ID: Attribute = Attribute::Metadata(Cow::Borrowed("lockstepwrite"));
 
 const LABEL: Attribute = Attribute::Metadata(Cow::Borrowed("locksteplabel"));
 
+/// The start of all of this process's write ids.
+static WRITER: LazyLock<String> = LazyLock::new(random_digits);
+
+fn random_digits() -> String {
+    format!("{:016x}", RandomState::new().hash_one((std::process::id(), SystemTime::now())))
+}
+
 pub(super) fn new_write_id() -> String {
-    let random = || RandomState::new().hash_one((std::process::id(), SystemTime::now()));
-    format!("{:016x}{:016x}", random(), random())
+    format!("{}{}", *WRITER, random_digits())
+}
+
+pub(crate) fn is_own_write_id(id: &str) -> bool {
+    id.starts_with(&*WRITER)
 }
 
 /// The metadata for a new object.

@@ -59,6 +59,22 @@ fn a_staged_part_that_is_altered_but_keeps_its_size_is_written_again() {
 }
 
 #[test]
+fn a_part_that_is_replaced_in_a_bucket_before_its_writer_has_looked_at_it_is_written_again() {
+    in_each([BUCKET], |rig| {
+        rig.start("", 1);
+        rig.worker_tap.hold_reads("/part-00000");
+        let job = rig.submit("");
+        rig.release_brake();
+        rig.worker_tap.await_struck("/part-00000");
+        let first = rig.paths_in(COMPANIONS).into_iter().find(|path| path.contains("/part-00000")).unwrap();
+        let first = format!("{COMPANIONS}/{first}");
+        rig.volume.put(&first, vec![0; rig.volume.head(&first).unwrap().bytes as usize].into()).unwrap();
+        rig.worker_tap.heal();
+        rig.finish(&job);
+    });
+}
+
+#[test]
 fn an_output_that_loses_a_part_after_the_commit_is_written_again_from_the_last_checkpoint() {
     in_each_case(on_each_storage(["part-00000", "last part", "all"]), |rig, victim| {
         rig.start("", 3);
