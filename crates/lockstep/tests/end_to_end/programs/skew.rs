@@ -97,9 +97,9 @@ fn files_with_large_windows_are_read_one_at_a_time_or_refused() {
     let site = Site::new();
     let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
     encoder.window_log(27).unwrap();
-    let comments = format!("# {}\n", "-".repeat(997)).repeat(1000);
+    let blank_lines = (" ".repeat(999) + "\n").repeat(1000);
     for edge in 0..140 {
-        write!(encoder, "{edge} {}\n{comments}", edge + 1).unwrap();
+        write!(encoder, "{edge} {}\n{blank_lines}", edge + 1).unwrap();
     }
     let file = encoder.finish().unwrap();
     (0..4).for_each(|number| site.write(&format!("edges/{number}.zst"), &file));

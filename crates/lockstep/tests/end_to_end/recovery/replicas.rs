@@ -166,7 +166,7 @@ fn a_loss_while_writing_repeats_no_superstep_though_the_store_has_no_checkpoint(
     );
 }
 
-/// Runs a job until the store has a checkpoint, which stays its last, and the peers a newer one. Gives the store's.
+/// Runs a job until the store has a checkpoint and takes no more files, and the peers have a newer one. Gives the store's.
 pub(super) fn outrun_the_store(rig: &NetworkRig, workers: [u32; 2]) -> (Job, u64) {
     let job = rig.submit("job", CHECKSUM, workers, "--checkpoint-every 10");
     job.advance_past_checkpoint(10);
@@ -182,11 +182,15 @@ fn losing_an_owner_and_its_holder_or_all_workers_resumes_from_the_store() {
     side_by_side([&["w1", "w2"][..], &["w0", "w1", "w2", "w3"]], |victims| {
         let mut rig = NetworkRig::start(Bucket, 4);
         let (mut job, stored) = outrun_the_store(&rig, [4, 4]);
+        let copied = job.statuses.latest().unwrap().peer_checkpoint_superstep.unwrap();
         victims.iter().for_each(|victim| rig.kill(victim, Target::Both));
         job.until(|status| status.state == JobState::Paused && status.peer_checkpoint_superstep.is_none());
         // They come back with their scratch folders as they left them.
         victims.iter().for_each(|victim| rig.launch(victim));
-        assert_eq!(finish(&mut job).1, [stored]);
+        // A checkpoint whose files were saved before the block may have been logged only since.
+        let last = job.until(|status| status.attempt > Attempt(1)).checkpoint_superstep.unwrap();
+        assert!((stored..copied).contains(&last), "{last}, with {stored} stored and {copied} copied");
+        assert_eq!(finish(&mut job).1, [last]);
     });
 }
 
