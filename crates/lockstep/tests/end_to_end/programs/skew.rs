@@ -144,7 +144,11 @@ fn duplicates_that_cannot_be_cut_apart_are_refused_rather_than_built_beyond_the_
 fn a_worker_that_stays_slow_is_left_behind() {
     let site = Site::new();
     site.write("edges.tsv", graphs::random(50_000, 500_000).tsv());
-    let cluster = Cluster::start(&site, 3);
+    // On a busy host the worker may get no core in several turns, and with a range it would then go for its silence.
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("--failure-timeout 5s");
+    ["w0", "w1", "w2"].iter().for_each(|name| cluster.add_worker(name, "--threads 1"));
+    cluster.await_workers(3);
     let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out"));
     cluster.await_status(&job, |status| status.checkpoint_superstep.is_some());
 

@@ -1,0 +1,13 @@
+# The test of a slow worker sometimes froze it instead
+
+**Harm:** test. **Status:** fixed.
+
+**How it showed.** Found during the fixes. On a busy host, `a_worker_that_stays_slow_is_left_behind` saw its worker given up for silence, and not for slowness.
+
+**Cause.** The test lets the worker run for 2 ms at a time. If it gets no core in a few of those turns, nobody hears it for a second, and by default it is then rightly given up early.
+
+**Fix.** The test's coordinator has the default's longer failure timeout of 5 s without the shorter one. The slowing, the workload and the assertions are unchanged.
+
+**Test.** The same test.
+
+**Cost.** None.
