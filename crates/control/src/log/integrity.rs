@@ -125,7 +125,9 @@ fn find_written(
         if let Some(bytes) = first_try.await? {
             return Ok(Some(bytes));
         }
-        if_readable(io.store(store_url).list(FOLDER).await)?;
+        // A broken link spoils a folder's listing. A bucket that cannot be listed may be out of reach behind a proxy.
+        let listing = io.store(store_url).list(FOLDER).await;
+        if_readable(if store_url.starts_with('/') { listing } else { Ok(listing?) })?;
         find(io, store_url, &path(position)).await
     }
 }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use ciborium::Value;
+use lockstep_control::io::StoreCall;
 use lockstep_control::log;
 use lockstep_control::sealed::{FORMAT, seal, unseal};
 use lockstep_protocol::JobState::{Done, Failed};
-use lockstep_protocol::{JobSpec, MOST_WORKERS, Request};
-use lockstep_store::Bytes;
+use lockstep_protocol::{JobSpec, MOST_WORKERS, Reply, Request};
+use lockstep_store::{Bytes, Error};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::world::*;
@@ -267,4 +268,23 @@ fn an_attempt_or_a_saved_graph_does_not_count_in_the_place_of_a_successors_lost_
         assert!(world.exits[&0].contains(&format!("{} does not follow", url(hole + 1))), "{:?}", world.exits);
         assert_eq!(world.coordinators[0].machine.ledger().length, hole);
     }
+}
+
+#[test]
+fn a_leader_outlasts_a_proxy_that_finds_nothing_in_its_bucket() {
+    let mut world = World::default();
+    world.add_coordinator_with(|config| config.store_url = "s3://bucket/store".into());
+    world.run(SECOND);
+    // The outage begins after the look for a hole, which lists the beacons.
+    world.storage.meddler = Some(|url, call| match call {
+        _ if !url.contains("/store/log") => None,
+        StoreCall::List => Some(Err(Error::Refused("no route".into()))),
+        _ => Some(Err(Error::NotFound(url.into()))),
+    });
+    let request = world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION));
+    world.run(3 * TIMEOUT);
+    assert_eq!(world.exits.get(&0), None);
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    assert_eq!(world.reply(request), Some(Reply::Submitted));
 }
