@@ -186,3 +186,22 @@ fn a_leader_that_has_left_still_outranks_the_beacons_of_those_before_it() {
     let beacon = Beacon::decode(&world.storage.objects[&path]).unwrap();
     assert_eq!((beacon.has_left, beacon.term), (true, Some(Term(1))));
 }
+
+#[test]
+fn a_worker_whose_notice_came_while_loading_hands_over_if_the_attempt_has_got_under_way_since() {
+    let mut world = World::with_workers(3);
+    world.begins_by_loading = true;
+    world.submit("job", JobSpec { min_workers: Some(1), ..spec("out", 3) });
+    // Another entry keeps the log busy, so that the next attempt is not decided on at once.
+    world.hanging_prefix = Some("log");
+    (0..3).for_each(|worker| world.save_graph(worker));
+    world.run(MOMENT);
+    (1..3).for_each(|worker| world.give_notice(worker));
+    world.run(MOMENT);
+    world.checkpoint_on_peers(1);
+    world.begins_by_loading = false;
+    world.answer_late();
+    world.run(2 * SECOND);
+    // The two may have the only copies, so they leave by a move.
+    assert_eq!((world.status().moves, world.member_names().len()), (1, 1));
+}

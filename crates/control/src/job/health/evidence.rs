@@ -67,7 +67,7 @@ impl Evidence {
             match membership.standing(&seat.worker) {
                 Standing::Lost if !has_finished || !evidence.links.is_empty() => evidence.lost.push(rank),
                 Standing::Leaving
-                    if (handover == Handover::Over && !has_finished) || !evidence.links.is_empty() =>
+                    if (handover.lets_leavers_go() && !has_finished) || !evidence.links.is_empty() =>
                 {
                     evidence.lost.push(rank);
                     evidence.leaving += 1;

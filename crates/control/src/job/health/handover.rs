@@ -33,6 +33,8 @@ pub(super) enum Handover {
         supersteps: u64,
         is_by_move: bool,
     },
+    /// The attempt has nothing to hand over so far. It may get under way before the next is decided on.
+    Needless { since: Tick, supersteps: u64 },
     /// The attempt is not to count on those that are leaving any more.
     Over,
 }
@@ -52,7 +54,10 @@ impl Handover {
             );
             *self = Handover::Waiting { since: io.now(), supersteps: status.superstep, is_by_move: false };
         }
-        let Handover::Waiting { since, supersteps, .. } = *self else { return };
+        let (Handover::Waiting { since, supersteps, .. } | Handover::Needless { since, supersteps }) = *self
+        else {
+            return;
+        };
         // An attempt that a move has begun is about to compute, whereas any other may load for long. That is still
         // worth waiting for if the leavers may have the only copies of a checkpoint.
         // Until the members have agreed where to resume, that may be one which they never reported.
@@ -76,9 +81,14 @@ impl Handover {
             _ => Duration::ZERO,
         };
         *self = match io.has_reached(since + patience) {
+            true if !is_under_way => Handover::Needless { since, supersteps },
             true => Handover::Over,
             false => Handover::Waiting { since, supersteps, is_by_move },
         };
+    }
+
+    pub fn lets_leavers_go(self) -> bool {
+        matches!(self, Handover::Needless { .. } | Handover::Over)
     }
 
     pub fn wants_checkpoint(self) -> bool {
