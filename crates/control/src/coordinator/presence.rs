@@ -9,7 +9,8 @@
 //!
 //! A leader that storage holds up may have a bad mount of its own. Only a try can tell, so a standby takes a turn. Each
 //! coordinator waits twice as long for its next turn at the same job, so an outage for all costs few elections, and a call
-//! that is only slow gets its time in the end.
+//! that is only slow gets its time in the end. A turn must cost other jobs nothing, so such a leader has its workers connect to every
+//! standby, and one waits for as long as it does not reach all the members of other jobs that run.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -47,6 +48,8 @@ pub(super) struct Figures {
     pub stuck_on: Option<JobKey>,
     /// The workers that would follow a standby, whether or not they have a leader.
     pub reach: u32,
+    /// Whether a job that the leader is not stuck on would lose members to this standby's lead.
+    pub would_lose_members: bool,
     /// The job at which this coordinator was last stuck when it lost the lead, and how often in a row.
     pub turns: (JobKey, u32),
 }
@@ -96,7 +99,7 @@ impl Presence {
         self.leader_beacon.borrow().clone()
     }
 
-    /// The standbys that have workers which this leader lacks.
+    /// The standbys that may do better than this leader.
     pub fn rivals(&self) -> Standbys {
         self.rivals.borrow().clone()
     }
@@ -206,14 +209,17 @@ async fn await_vacancy(
                 let stuck_on = beacon.as_ref().and_then(|it| it.stuck_on);
                 let (beat, followers, lacks_workers) =
                     beacon.map_or((None, 0, false), |it| (Some(it.beat), it.workers, it.lacks_workers));
-                let Figures { workers, reach, turns: (job, turns), .. } = own.figures.get();
+                let Figures { workers, reach, would_lose_members, turns: (job, turns), .. } =
+                    own.figures.get();
                 let prolong = |lasted, holds| if holds { lasted + round } else { Duration::ZERO };
                 silent_for = prolong(silent_for, beat == last_beat);
                 outnumbered_for = prolong(outnumbered_for, workers > followers);
                 outreached_for = prolong(outreached_for, lacks_workers && workers > 0 && reach > followers);
                 stuck_for = prolong(stuck_for, stuck_on.is_some());
                 let turns = if stuck_on == Some(job) { turns } else { 0 };
-                if stuck_for / 2u32.saturating_pow(turns) >= timeout * STUCK_TIMEOUTS {
+                // The log may still list members that are dead, and those follow nobody.
+                let is_harmless = !would_lose_members || reach >= followers;
+                if stuck_for / 2u32.saturating_pow(turns) >= timeout * STUCK_TIMEOUTS && is_harmless {
                     return "storage has long held the leader up";
                 }
                 last_beat = beat;
@@ -241,18 +247,20 @@ async fn look(io: &Io, own: &OwnBeacon, leader: CoordinatorId) -> Result<Option<
     }
 }
 
-/// While the leader lacks workers, this lists the live standbys that have workers without a leader.
+/// While the leader lacks workers, this lists the live standbys that have workers without a leader. While it is stuck, this
+/// lists all live ones.
 async fn watch_rivals(io: Io, config: Config, figures: Rc<Cell<Figures>>, rivals: Rc<RefCell<Standbys>>) {
     let (store, mut last_beats) = (io.store(&config.store_url), Vec::new());
     loop {
         io.sleep(config.failure_timeout).await;
         let mut beacons = Vec::new();
-        if figures.get().lacks_workers {
+        let Figures { lacks_workers, stuck_on, .. } = figures.get();
+        if lacks_workers || stuck_on.is_some() {
             for object in store.list(Beacon::FOLDER).await.unwrap_or_default() {
                 beacons.extend(store.get(&object.path).await.ok().and_then(|bytes| Beacon::decode(&bytes)));
             }
         }
-        beacons.retain(|beacon| beacon.term.is_none() && beacon.workers > 0);
+        beacons.retain(|beacon| beacon.term.is_none() && (beacon.workers > 0 || stuck_on.is_some()));
         let beats = std::mem::replace(&mut last_beats, beacons.iter().map(|beacon| beacon.beat).collect());
         let live = beacons.into_iter().filter(|beacon| !beats.contains(&beacon.beat));
         rivals.replace(live.map(|beacon| (beacon.coordinator, beacon.address)).collect());

@@ -192,6 +192,24 @@ fn a_new_leader_resumes_a_paused_job_only_once_its_members_have_had_time_to_find
 }
 
 #[test]
+fn a_deposed_leader_that_takes_a_job_for_paused_says_that_it_may_be_wrong() {
+    let mut world = with_standby();
+    (world.cut_from_stores, world.cut_from_workers) = (vec![0], vec![0]);
+    world.run(6 * TIMEOUT);
+    world.assert_job(Running, 1, "");
+    for request in [Request::Status(id("job")), Request::Cluster] {
+        let connection = world.send(0, request);
+        let status = match world.reply(connection) {
+            Some(Reply::Job { status, .. }) => *status,
+            Some(Reply::Cluster { mut status, .. }) => status.jobs.remove(0),
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(status.state, Paused);
+        assert!(status.reason.as_ref().unwrap().contains("may be out of date"), "{:?}", status.reason);
+    }
+}
+
+#[test]
 fn a_reader_at_a_fixed_address_hears_nothing_from_a_deposed_leader_but_its_doubt() {
     let mut world = World::running(2, spec("out", 2));
     let read = |world: &mut World| {
@@ -327,6 +345,42 @@ fn a_standby_makes_the_list_of_input_files_again_if_only_the_leader_cannot_reach
     world.assert_job(Paused, 1, "stale file handle");
     world.run(4 * TIMEOUT);
     world.assert_job(Running, 2, "");
+}
+
+#[test]
+fn a_standby_takes_no_turn_for_one_job_while_it_would_lose_members_of_another() {
+    for cut_off in [vec![], vec![4], vec![3, 4, 5]] {
+        let mut world = World::running(6, spec("out", 2));
+        world.submit("other", JobSpec { output: "/elsewhere/other".into(), ..spec("other", 4) });
+        world.add_coordinator();
+        world.cut_pairs = cut_off.iter().map(|&worker| (1, worker)).collect();
+        world.checkpoint_on_peers(50);
+        world.stale_mounts.push(0);
+        (0..2).for_each(|worker| world.write_part(worker));
+        world.run(30 * TIMEOUT);
+        let other = world.status_of("other");
+        assert_eq!((other.state, other.attempt.0), (Running, 1), "{cut_off:?}");
+        assert_eq!(world.status().state, if cut_off.is_empty() { Done } else { Paused });
+
+        (2..6).for_each(|worker| world.write_part(worker));
+        world.run(5 * TIMEOUT);
+        assert_eq!([world.status().state, world.status_of("other").state], [Done; 2]);
+    }
+}
+
+#[test]
+fn another_jobs_dead_members_keep_no_standby_from_its_turn() {
+    let mut world = World::running(3, spec("out", 2));
+    world.submit(
+        "other",
+        JobSpec { output: "/elsewhere/other".into(), min_workers: Some(1), ..spec("other", 1) },
+    );
+    world.add_coordinator();
+    world.stale_mounts.push(0);
+    world.kill_worker(2);
+    world.finish();
+    world.run(11 * TIMEOUT);
+    world.assert_job(Done, 1, "");
 }
 
 #[test]

@@ -119,10 +119,28 @@ impl Desk {
                     None
                 }
             };
-            answer.map(|answer| outbox.push_back(reply(*connection, answer))).is_none()
+            answer.map(|answer| outbox.push_back(reply(*connection, with_doubt_told(answer)))).is_none()
         });
         submission
     }
+}
+
+/// A deposed leader loses its workers to its successor, and then takes jobs for paused that are not. Whoever reads that must
+/// know before they act on it.
+fn with_doubt_told(mut answer: Reply) -> Reply {
+    let statuses = match &mut answer {
+        Reply::Job { status, in_doubt: true } => std::slice::from_mut(&mut **status),
+        Reply::Cluster { status, in_doubt: true } => &mut status.jobs[..],
+        _ => &mut [],
+    };
+    let troubled =
+        statuses.iter_mut().filter(|it| matches!(it.state, JobState::Paused | JobState::Recovering));
+    for reason in troubled.filter_map(|status| status.reason.as_mut()) {
+        reason.push_str(
+            "; this may be out of date, since the coordinator cannot see in the store that it still leads",
+        );
+    }
+    answer
 }
 
 impl Caller {
