@@ -162,7 +162,12 @@ impl Leader {
                 && !lent.contains(&worker.incarnation)
                 && membership.standing(worker) == Standing::Present
         });
+        let stranded = self.jobs.iter().filter(|job| job.is_stranded()).map(|job| &ledger.jobs[job.id()]);
+        let stranded =
+            stranded.flat_map(|job| job.seats().iter().map(move |it| (it.worker.incarnation, job)));
         let mut context = Context {
+            stranded: stranded.collect(),
+            several_wait: self.jobs.iter().filter(|job| job.lacks_workers() && !job.is_checkup()).count() > 1,
             lendable: lendable.collect(),
             lent,
             config,

@@ -3,7 +3,7 @@
 //! Jobs start in the order of submission. A job waits for as long as waiting could give it all the
 //! workers that it asked for: while others hold them, or while more are arriving. A job that has started on
 //! fewer takes the others in as they join. One that could not start even on all the workers that are left waits for
-//! more, but lets younger jobs pass meanwhile.
+//! more, but lets younger jobs pass meanwhile. The members of a job that is stranded count as gone.
 //!
 //! A checkup may also borrow the members of paused jobs. It then passes the queue, which may be waiting for those jobs.
 //!
@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::JobSpec;
+use lockstep_protocol::{JobId, JobSpec};
 use lockstep_store::Error;
 
 use super::input::{self, Listed};
@@ -87,7 +87,10 @@ impl Preparation {
         let build = context.config.build;
         let lendable = if record.spec.checkup.is_some() { &context.lendable[..] } else { &[] };
         let available = [&context.free, lendable].concat();
+        let stranded = membership.joined().filter(|it| it.build == build && record.spec.checkup.is_none());
+        let stranded = stranded.filter_map(|worker| Some(&context.stranded.get(&worker.incarnation)?.id));
         let cluster = Cluster {
+            stranded: stranded.collect(),
             free: available.iter().filter(|worker| worker.build == build).count() as u32,
             of_other_builds: membership.joined().filter(|worker| worker.build != build).count() as u32,
             present,
@@ -137,12 +140,14 @@ impl Preparation {
 }
 
 /// Numbers of workers.
-struct Cluster {
+struct Cluster<'a> {
     /// These have the coordinator's build, and no job.
     free: u32,
     present: u32,
     /// These are among those present.
     of_other_builds: u32,
+    /// So are these, of the coordinator's build. Each is given by the job that keeps it.
+    stranded: Vec<&'a JobId>,
     most: u32,
     /// None has arrived just now or, if the cluster has had more, for as long as those may take to come back.
     is_steady: bool,
@@ -163,7 +168,8 @@ enum Size {
 }
 
 fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
-    let Cluster { free, present, of_other_builds, most, is_steady, is_complete } = *cluster;
+    let Cluster { free, present, of_other_builds, ref stranded, most, is_steady, is_complete } = *cluster;
+    let within_reach = present - stranded.len() as u32;
     if present == 0 {
         return Size::NotYet("the cluster has no workers; start some with `lockstep worker`".to_owned());
     }
@@ -186,7 +192,12 @@ fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
             "waiting for {workers} workers, or at least {min_workers}; the cluster has only {present} now, so \
              younger jobs go first; start more workers, or submit the job again with fewer"
         ))
-    } else if is_complete && free + of_other_builds == present && free >= min_workers {
+    } else if let Some(keeper) = stranded.first().filter(|_| within_reach < min_workers) {
+        Size::TooFew(format!(
+            "waiting for {workers} workers, or at least {min_workers}; job {keeper} is paused and keeps some of the \
+             cluster's {present}, so younger jobs go first; start more workers, or cancel that job"
+        ))
+    } else if is_complete && free + of_other_builds == within_reach && free >= min_workers {
         Size::Now { workers, min_workers }
     } else {
         Size::NotYet(format!("waiting for {workers} workers; {free} of the cluster's {present} are free"))

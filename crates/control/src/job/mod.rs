@@ -28,7 +28,7 @@ mod pace;
 mod staffing;
 pub(crate) mod status;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -59,6 +59,9 @@ const YIELD_AFTER_TIMEOUTS: u32 = 4;
 /// That time may have passed in an outage, so it must also be this long since the last worker has returned.
 const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
 
+/// A job is stranded once it has waited this long for workers that the cluster does not have, or has tried bad ones in vain.
+const STRANDED_TIMEOUTS: u32 = 24;
+
 /// A job that has stalled leaves the workers that it has let go to the queue for this long.
 const QUEUES_TURN_TIMEOUTS: u32 = 2;
 
@@ -76,11 +79,15 @@ pub(crate) struct Context<'a> {
     pub lendable: Vec<&'a WorkerInfo>,
     /// The members of checkups. A paused job stays so while any of its own is among them.
     pub lent: BTreeSet<Incarnation>,
+    /// The members of stranded jobs, each with its job. Other jobs wait in line for them no longer.
+    pub stranded: BTreeMap<Incarnation, &'a JobRecord>,
     /// An older job that may want the free workers, so that no queued job may have them.
     pub ahead: Option<JobId>,
     /// Whether an older job could resume with the workers of others, so that no paused job may keep its own for long.
     pub older_needs_workers: bool,
     pub has_several_jobs: bool,
+    /// Whether more than one job lacks workers.
+    pub several_wait: bool,
     /// Whether any job has yet to start.
     pub has_queue: bool,
     pub log_obstacle: Option<String>,
@@ -116,6 +123,10 @@ pub(crate) struct Job {
     keeps_workers: bool,
     /// When it last kept any.
     kept_workers_at: Tick,
+    /// When it first paused without getting further since, and at which superstep.
+    first_pause: Option<(Tick, u64)>,
+    /// As of the last step.
+    is_stranded: bool,
     pace: Pace,
     monitor: Monitor,
     mover: Mover,
@@ -137,12 +148,16 @@ impl Job {
     /// A job is inherited if it was submitted to another leader. The ledger then ends with this one's takeover.
     pub fn new(io: &Io, config: &Config, ledger: &Ledger, record: &JobRecord, is_inherited: bool) -> Job {
         let output = Output::at(&record.spec.output).expect("a submission's output has been checked");
+        let mut meter = Meter::new(io, record);
+        // This process dated the submission, before the log took it.
+        let age = config.unix_seconds(io) - record.tally.status.submitted_unix_seconds;
+        meter.raise_age(Duration::try_from_secs_f64(age).ok().filter(|_| !is_inherited).unwrap_or_default());
         Job {
             io: io.clone(),
             id: record.id.clone(),
             key: record.key,
             is_checkup: record.spec.checkup.is_some(),
-            meter: Meter::new(io, record),
+            meter,
             inherited_age: is_inherited.then(|| InheritedAge::look_up(io, config, record, ledger.length - 1)),
             historian: Historian::new(io, &config.store_url, ledger.term(), record, is_inherited),
             narrator: Narrator::new(record, is_inherited),
@@ -152,6 +167,8 @@ impl Job {
             committed_attempt: None,
             keeps_workers: false,
             kept_workers_at: io.now(),
+            first_pause: None,
+            is_stranded: false,
             pace: Pace::default(),
             monitor: Monitor::new(io, record),
             mover: Mover::default(),
@@ -256,6 +273,11 @@ impl Job {
             || (self.attempt.is_some() && self.vacancies.lack_holders())
     }
 
+    /// Whether the job has long been paused, and no other job's workers would help it.
+    pub fn is_stranded(&self) -> bool {
+        self.is_stranded
+    }
+
     /// Whether this coordinator's own calls to storage hold the job up.
     pub fn is_held_up_here(&self) -> bool {
         self.meter.is_held_up_here() || self.preparation.as_ref().is_some_and(|it| it.obstacle().is_some())
@@ -286,6 +308,7 @@ impl Job {
 
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
         self.meter.advance();
+        self.is_stranded = false;
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
         let mut events = if record.stage != Stage::Active {
@@ -571,6 +594,7 @@ impl Job {
         let needs_only_busy_workers = matches!(staffing, Staffing::Pause(_))
             && !gives_way
             && self.vacancies.need_only_busy_workers(&self.io, &prospects, &self.meter);
+        let has_all_in_store = prospects.has_all_in_store();
         if let Staffing::FallBack(_) = staffing {
             self.meter.fall_back(attempt);
         }
@@ -602,18 +626,23 @@ impl Job {
                 if needs_only_busy_workers || are_returning {
                     context.ahead.get_or_insert_with(|| self.id.clone());
                 }
-                let is_in_the_way = context.older_needs_workers
-                    && self.keeps_workers
-                    && self.vacancies.have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * timeout)
+                let has_lasted = self.vacancies.have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * timeout)
                     && membership.arrivals_have_stopped(YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout);
+                let superstep = self.meter.counters().superstep;
+                self.first_pause.take_if(|(_, paused_at)| superstep > *paused_at);
+                let (since, _) = *self.first_pause.get_or_insert((self.io.now(), superstep));
+                self.is_stranded = has_lasted
+                    && !needs_only_busy_workers
+                    && self.io.has_reached(since + STRANDED_TIMEOUTS * timeout);
+                let yields = gives_way
+                    || (context.older_needs_workers && has_lasted)
+                    || (context.several_wait && self.is_stranded && has_all_in_store);
                 context.older_needs_workers |= needs_only_busy_workers;
                 // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
                 let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, context.membership));
                 match record.paused_for() {
                     None => is_heard.then_some(JobEvent::Paused(reason)),
-                    Some(_) => {
-                        (is_in_the_way || (gives_way && self.keeps_workers)).then_some(JobEvent::Yielded)
-                    }
+                    Some(_) => (yields && self.keeps_workers).then_some(JobEvent::Yielded),
                 }
             }
             Staffing::Impossible(reason) => Some(failure(reason)),

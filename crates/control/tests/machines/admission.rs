@@ -167,3 +167,15 @@ fn a_checkup_can_try_the_workers_of_a_paused_job() {
     world.assert_job(Running, 2, "");
     assert_eq!([0, 1].map(|worker| world.executor(worker).id), executors, "they have kept what they held");
 }
+
+#[test]
+fn a_jobs_age_includes_the_time_that_the_log_took_to_accept_it() {
+    let mut world = World::with_workers(0);
+    world.hanging_prefix = Some("log");
+    world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION));
+    world.run(2 * TIMEOUT);
+    world.answer_late();
+    world.run(SECOND);
+    let seconds = world.status().seconds;
+    assert!((seconds.total - 11.0).abs() < 0.2 && seconds.load == seconds.total, "{seconds:?}");
+}

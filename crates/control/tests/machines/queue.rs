@@ -1,6 +1,6 @@
 //! Jobs that want the same workers.
 
-use lockstep_protocol::JobState::{Paused, Running};
+use lockstep_protocol::JobState::{self, Paused, Queued, Running};
 use lockstep_protocol::{Footprint, JobSpec, Trouble};
 
 use crate::world::*;
@@ -9,7 +9,7 @@ fn all_of(output: &str, workers: u32) -> JobSpec {
     JobSpec { min_workers: Some(workers), ..spec(output, workers) }
 }
 
-fn states<const N: usize>(world: &mut World, names: [&str; N]) -> [lockstep_protocol::JobState; N] {
+fn states<const N: usize>(world: &mut World, names: [&str; N]) -> [JobState; N] {
     names.map(|name| world.status_of(name).state)
 }
 
@@ -54,4 +54,74 @@ fn a_job_that_is_paused_for_memory_gets_the_workers_that_fitted_back_from_a_youn
     world.begins_by_loading = false;
     world.run(5 * TIMEOUT);
     assert_eq!(states(&mut world, ["job", "younger"]), [Running, Paused]);
+}
+
+/// The job needs all of its six workers, and has lost all but two. The rest of the cluster is idle.
+fn stranded(idle_workers: usize, is_in_store: bool) -> World {
+    let mut world = World::running(6, all_of("out", 6));
+    world.checkpoint(7);
+    world.checkpoint_on_peers(if is_in_store { 7 } else { 50 });
+    (2..6).for_each(|worker| world.kill_worker(worker));
+    (0..idle_workers).for_each(|_| world.add_worker());
+    world
+}
+
+#[test]
+fn a_job_that_the_cluster_has_long_been_too_small_for_gives_its_workers_up_if_that_costs_no_superstep() {
+    let mut world = stranded(0, true);
+    world.run(30 * TIMEOUT);
+    assert_eq!(world.executors.len(), 2, "nobody else wants them");
+    world.submit("small", all_of("small", 2));
+    world.run(TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "small"]), [Paused, Running]);
+
+    world.finish();
+    (0..4).for_each(|_| world.add_worker());
+    world.run(TIMEOUT);
+    assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+}
+
+#[test]
+fn a_queued_job_that_needs_the_workers_of_a_long_paused_one_lets_others_pass() {
+    let mut world = stranded(2, false);
+    let kept = [0, 1].map(|worker| world.executor(worker).id);
+    world.submit("large", all_of("large", 4));
+    world.submit("small", spec("small", 3));
+    world.run(12 * TIMEOUT);
+    assert_eq!(states(&mut world, ["large", "small"]), [Queued; 2]);
+    world.run(14 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "large", "small"]), [Paused, Queued, Running]);
+    assert!(world.status_of("large").reason.unwrap().contains("job job is paused"));
+    assert_eq!([0, 1].map(|worker| world.executor(worker).id), kept);
+}
+
+#[test]
+fn a_paused_job_that_needs_the_workers_of_an_older_one_gets_them_or_lets_others_pass() {
+    for (superstep, expected) in [(7, [Paused, Running, Queued]), (50, [Paused, Paused, Running])] {
+        let mut world = World::running(9, all_of("out", 6));
+        world.checkpoint(7);
+        world.checkpoint_on_peers(superstep);
+        world.submit("second", all_of("second", 3));
+        (2..9).for_each(|worker| world.kill_worker(worker));
+        world.add_worker();
+        world.submit("third", all_of("third", 1));
+        world.run(26 * TIMEOUT);
+        assert_eq!(states(&mut world, ["job", "second", "third"]), expected);
+    }
+}
+
+#[test]
+fn a_job_that_keeps_trying_a_bad_worker_gives_way_to_a_younger_paused_job() {
+    let mut world = World::running(4, all_of("out", 2));
+    world.checkpoint(7);
+    world.submit("younger", all_of("younger", 2));
+    [2, 3].into_iter().for_each(|worker| world.kill_worker(worker));
+    for _ in 0..200 {
+        let is_the_jobs = |it: &&mut Executor| it.setup.as_ref().is_some_and(|setup| setup.id == id("job"));
+        if let Some(executor) = world.executors.get_mut(&1).filter(is_the_jobs) {
+            executor.progress.trouble = Some(Trouble::Unfit("its scratch disk is full".into()));
+        }
+        world.run(SECOND);
+    }
+    assert_eq!(states(&mut world, ["job", "younger"]), [Paused, Running]);
 }

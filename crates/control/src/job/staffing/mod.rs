@@ -118,14 +118,17 @@ impl<'a> Prospects<'a> {
         newest.unwrap_or(0) <= self.record.newest_checkpoint().map_or(0, |id| id.superstep)
     }
 
-    /// Gives the context as it would be if other jobs gave their workers up.
+    /// Gives the context as it would be if other jobs gave their workers up. An older job that is stranded never does.
     fn context_without_other_jobs(&self) -> Context<'a> {
         let membership = self.context.membership;
         let is_own = |worker: &WorkerInfo| {
             !self.record.seats().is_empty() && self.attempt.rank_of(worker.incarnation).is_some()
         };
-        let others =
-            membership.joined().filter(|it| !is_own(it) && membership.standing(it) != Standing::Leaving);
+        let is_out_of_reach = |worker: &WorkerInfo| {
+            self.context.stranded.get(&worker.incarnation).is_some_and(|job| job.number < self.record.number)
+                || membership.standing(worker) == Standing::Leaving
+        };
+        let others = membership.joined().filter(|it| !is_own(it) && !is_out_of_reach(it));
         Context { free: others.collect(), ..self.context.clone() }
     }
 
