@@ -274,4 +274,7 @@ pub enum Trouble {
     Overflow(String),
     /// The job's list of input files is missing or corrupt in the store. List the input again, and roll back.
     ListingDamaged(String),
+    /// A user's program has crashed in a way that bad hardware could cause too, and the executor has ended. Go on without
+    /// the member, and fail the job if the crash follows it to other machines, or if there are none.
+    Crashed(String),
 }

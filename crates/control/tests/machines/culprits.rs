@@ -101,6 +101,50 @@ fn a_crash_that_follows_a_partition_fails_the_job_in_a_few_attempts_on_any_clust
     }
 }
 
+fn crash() -> Trouble {
+    Trouble::Crashed("the program crashed with an illegal instruction at vertex 7".into())
+}
+
+#[test]
+fn a_program_that_crashes_on_one_machine_only_costs_that_machines_workers() {
+    for (machines, workers, members, min_workers, state) in
+        [(3, 3, 2, 2, Running), (2, 8, 6, 3, Running), (4, 4, 4, 2, Running), (2, 2, 2, 2, Paused)]
+    {
+        let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", members) };
+        let mut world = World::on_machines(machines, workers, spec);
+        world.checkpoint(7);
+        let faulty = Vec::from_iter((0..workers).step_by(machines));
+        keep_complaining(&mut world, &faulty, crash(), 100);
+        assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (state, 7));
+    }
+}
+
+#[test]
+fn a_program_that_crashes_wherever_its_vertex_is_fails_its_job_in_three_attempts_at_most() {
+    for (machines, workers, members, min_workers, attempts) in [
+        (1, 1, 1, 1, 1),
+        (1, 4, 3, 2, 1),
+        (2, 2, 1, 1, 2),
+        (2, 2, 2, 2, 2),
+        (2, 6, 6, 3, 2),
+        (2, 16, 8, 4, 2),
+        (8, 8, 8, 4, 3),
+        (8, 8, 8, 8, 3),
+        (8, 64, 60, 30, 3),
+    ] {
+        let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", members) };
+        let mut world = World::on_machines(machines, workers, spec);
+        for _ in 0..attempts {
+            world.checkpoint_on_peers(7);
+            world.complain(world.owner_of_last_partition(), crash());
+            world.run(MOMENT);
+        }
+        let status = world.status();
+        assert_eq!(status.state, Failed, "{workers} workers on {machines} machines");
+        assert!(status.reason.unwrap().contains("an illegal instruction at vertex 7"));
+    }
+}
+
 #[test]
 fn workers_that_storage_refuses_are_replaced_while_they_are_a_minority() {
     let mut world = World::running(10, spec("out", 7));
@@ -333,6 +377,33 @@ fn members_that_alone_are_kept_from_storage_are_left_out_whatever_keeps_them() {
         world.run(13 * TIMEOUT);
         world.assert_job(Running, 2, "");
         assert_eq!(Vec::from_iter((0..4).filter(|it| !world.executors.contains_key(it))), victims);
+    }
+}
+
+fn hang_mount(world: &mut World, worker: usize) {
+    world.executor(worker).progress.unanswered = Some("/data does not answer".into());
+}
+
+#[test]
+fn any_number_of_hung_mounts_are_left_out_in_turn_if_the_job_advances_in_between() {
+    for advances in [true, false] {
+        let mut world = World::running(9, spec("out", 4));
+        for worker in 0..4 {
+            world.checkpoint(if advances { 7 + worker as u64 } else { 7 });
+            hang_mount(&mut world, worker);
+            world.run(13 * TIMEOUT);
+        }
+        world.assert_job(Running, if advances { 5 } else { 4 }, "");
+    }
+}
+
+#[test]
+fn several_members_whose_mounts_hang_are_left_out_together_if_spares_can_take_their_places() {
+    for (spares, victims, attempt) in [(2, 2, 2), (1, 2, 1), (3, 3, 1)] {
+        let mut world = World::running(4 + spares, spec("out", 4));
+        (0..victims).for_each(|worker| hang_mount(&mut world, worker));
+        world.run(13 * TIMEOUT);
+        assert_eq!(world.status().attempt.0, attempt);
     }
 }
 

@@ -158,9 +158,10 @@ impl Faulty {
     fn go_wrong(&self) {
         match &*self.fault {
             "none" => {}
+            "segfault-once" if fs::File::create_new("crashed").is_err() => {}
             "panic" => panic!("as asked"),
             // SAFETY: there is none. Nothing is mapped there, and the crash is what is wanted.
-            "segfault" => unsafe { (black_box(8_usize) as *mut u64).write_volatile(1) },
+            "segfault" | "segfault-once" => unsafe { (black_box(8_usize) as *mut u64).write_volatile(1) },
             "abort" => process::abort(),
             "overflow" => _ = black_box(recurse(0)),
             "exit" => process::exit(0),

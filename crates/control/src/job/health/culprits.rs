@@ -1,4 +1,4 @@
-//! Whether a breakdown, a refusal or an overflow of scratch is the fault of the worker that had it, or of the job.
+//! Whether a breakdown, a program's crash, a refusal or an overflow of scratch is the fault of the worker that had it, or of the job.
 //!
 //! One report cannot tell, so the worker's partitions go elsewhere: it is evicted, or it changes ranks with another
 //! member if the job cannot spare it. The job fails only if the trouble follows it to other sites. A site is a machine,
@@ -19,6 +19,9 @@ use crate::ledger::{JobRecord, Tally};
 
 const MOST_BREAKDOWNS: u32 = 5;
 
+/// A program's own crash is to fail its job soon, but two machines may have the same fault.
+const MOST_CRASHES: u32 = 3;
+
 /// Several machines may lose a mount together, and are then found one in each attempt.
 const MOST_REFUSALS: u32 = 8;
 
@@ -32,6 +35,8 @@ const LEAST_OVERFLOWS: u32 = 3;
 pub(super) enum Kind {
     /// The first may be chance, so it takes two to convict a worker.
     Breakdown,
+    /// Only a machine can cause one that is not the program's own, so the other workers there go too.
+    Crash,
     Refusal,
     Overflow,
 }
@@ -91,7 +96,12 @@ impl Culprits {
         let Prospects { record, attempt, context, .. } = *prospects;
         let convicts = self.convict(kind, troubled, prospects);
         let ranks = Vec::from_iter(convicts.iter().map(|&(rank, _)| rank));
-        let can_spare = prospects.can_spare(&ranks);
+        let is_on_their_machines =
+            |worker: &WorkerInfo| ranks.iter().any(|&rank| attempt.worker(rank).machine == worker.machine);
+        let can_spare = match kind {
+            Kind::Crash => prospects.can_do_without(is_on_their_machines),
+            _ => prospects.can_spare(&ranks),
+        };
 
         let spares = prospects.newcomers(usize::MAX, &|_| true);
         let workers = || attempt.seats().iter().map(|seat| &seat.worker).chain(&spares);
@@ -122,9 +132,10 @@ impl Culprits {
         let is_worth_a_wait = match kind {
             Kind::Breakdown => record.spec.program.code.is_none() && !record.checkpoints.is_empty(),
             Kind::Refusal => has_loaded || has_other_site(),
-            Kind::Overflow => false,
+            Kind::Crash | Kind::Overflow => false,
         };
-        let may_get_second_site = context.config.ephemeral.is_none() && (is_worth_a_wait || is_short_handed);
+        let may_get_second_site = context.config.ephemeral.is_none()
+            && (is_worth_a_wait || (is_short_handed && kind != Kind::Crash));
         let is_seated = |name: &String| attempt.owner_seats().iter().any(|seat| seat.worker.name == *name);
         let left_out = self.earlier_convicts.iter().filter(|name| !is_seated(name)).count();
         self.has_had_all_workers |= context.config.ephemeral.is_some()
@@ -135,14 +146,18 @@ impl Culprits {
             || awaits_workers
             || (can_spare && spares.iter().any(is_untried))
             || (convicted.len() == 1 && may_get_second_site);
+        let untried = workers().filter(|it| is_untried(it)).map(|it| site(&it.name, &it.machine));
+        let is_general = convicted.len() > BTreeSet::from_iter(untried).len();
         let is_hopeless = match kind {
+            Kind::Crash => {
+                let has_followed = convicted.len() >= 2 && (is_general || self.attempts >= MOST_CRASHES);
+                has_followed || is_one_machine || !can_try_elsewhere
+            }
             Kind::Breakdown => {
                 let has_followed = convicted.len() >= 2 && struck.len() >= 3;
                 self.attempts >= MOST_BREAKDOWNS && (has_followed || !can_try_elsewhere)
             }
             Kind::Refusal => {
-                let untried = workers().filter(|it| is_untried(it)).map(|it| site(&it.name, &it.machine));
-                let is_general = convicted.len() > BTreeSet::from_iter(untried).len();
                 let has_followed = convicted.len() >= 2 && (is_general || self.attempts >= MOST_REFUSALS);
                 let are_all_refused = partners.is_empty() && !is_short_handed && !has_other_site();
                 // A job waits at least for as long as it has worked.

@@ -50,9 +50,10 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
-    /// This and the next three are since the frontier last moved.
+    /// This and the next four are since the frontier last moved.
     troubled_attempts: u32,
     breakdowns: Culprits,
+    crashes: Culprits,
     overflows: Culprits,
     links: BrokenLinks,
     /// Members compute on until an upload is refused, so these are since the last checkpoint in the store.
@@ -149,12 +150,15 @@ impl Diagnosis {
         for (kind, culprits, troubled) in [
             (Kind::Refusal, &mut self.refusals, &evidence.refusals),
             (Kind::Breakdown, &mut self.breakdowns, &evidence.breakdowns),
+            (Kind::Crash, &mut self.crashes, &evidence.crashes),
             (Kind::Overflow, &mut self.overflows, &evidence.overflows),
         ] {
             let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
             match culprits.judge(kind, troubled, &prospects, (has_loaded, meter.tally())) {
                 Ruling::Evict(evictions) => {
-                    Verdict { evictions, ..Verdict::default() }.impose(bars, attempt, io.now(), timeout)
+                    let verdict =
+                        Verdict { evictions, bars_machines: kind == Kind::Crash, ..Verdict::default() };
+                    verdict.impose(bars, attempt, io.now(), timeout)
                 }
                 Ruling::Swap(pairs) => {
                     bars.swaps.extend(pairs.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)))
@@ -200,7 +204,7 @@ impl Diagnosis {
             self.refusals = Culprits::default();
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.troubled_attempts, self.breakdowns, self.links) = Default::default();
+            (self.troubled_attempts, self.breakdowns, self.crashes, self.links) = Default::default();
             self.overflows.begin_again();
         }
     }
@@ -226,7 +230,7 @@ impl Diagnosis {
             timeout / 5
         } else if is_aftershock {
             (self.losses.1 - since + wave_gap).min(timeout)
-        } else if evidence.only_links || !evidence.refusals.is_empty() {
+        } else if evidence.only_links || !evidence.refusals.is_empty() || !evidence.crashes.is_empty() {
             LONG_SETTLE
         } else {
             SETTLE
@@ -238,7 +242,7 @@ impl Diagnosis {
 fn explain_failure(kind: Kind, (rank, what): &Eviction, attempts: u32, attempt: &LiveAttempt) -> String {
     let reason = format!("worker {} {what}", attempt.name(*rank));
     match kind {
-        Kind::Refusal => reason,
+        Kind::Refusal | Kind::Crash => reason,
         Kind::Overflow => format!(
             "the job's messages outgrew the scratch disks in {attempts} attempts: {reason}; send fewer or combine them, \
              or give the job more workers, --memory or --scratch"

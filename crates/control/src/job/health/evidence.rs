@@ -19,6 +19,7 @@ pub(super) struct Evidence {
     pub own_trouble: Option<String>,
     pub unfit: Vec<Eviction>,
     pub breakdowns: Vec<Eviction>,
+    pub crashes: Vec<Eviction>,
     pub refusals: Vec<Eviction>,
     pub overflows: Vec<Eviction>,
     pub links: Vec<Complaint>,
@@ -96,6 +97,10 @@ impl Evidence {
             }
             Trouble::Fatal(why) | Trouble::Broken(why) | Trouble::ListingDamaged(why) => {
                 has_broken_down = true;
+                format!("broke down: {why}")
+            }
+            Trouble::Crashed(why) => {
+                self.crashes.push((rank, format!("broke down: {why}")));
                 format!("broke down: {why}")
             }
             Trouble::Refused(why) | Trouble::Unreadable { why, .. } => {

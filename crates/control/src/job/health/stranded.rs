@@ -20,6 +20,7 @@ use crate::output::{Output, commit};
 const PATIENCE_TIMEOUTS: u32 = 12;
 
 /// When more than one member in so many waits, and not all on one of several machines, the storage is the likelier cause.
+/// Up to half may still be suspects if spares can take their places, since a mistake then leaves the job no smaller.
 const MEMBERS_FOR_EACH_SUSPECT: usize = 8;
 
 /// If the replacements get stuck too, the fault is in a file that they take over.
@@ -28,6 +29,9 @@ const MOST_VERDICTS: u32 = 3;
 #[derive(Default)]
 pub(super) struct Stranded {
     inquiry: Option<Inquiry>,
+    /// The furthest phase, and the superstep of the furthest checkpoint in the store, in any attempt.
+    frontier: (Phase, Option<u64>),
+    /// Since the frontier last moved.
     verdicts: u32,
 }
 
@@ -45,19 +49,26 @@ impl Stranded {
 
     pub fn examine(&mut self, io: &Io, output: &Output, prospects: &Prospects) -> Option<Vec<Eviction>> {
         let Prospects { record, attempt, context, .. } = *prospects;
+        let saved = record.newest_checkpoint().map(|id| id.superstep);
+        let frontier = (attempt.furthest_phase().max(self.frontier.0), saved.max(self.frontier.1));
+        if std::mem::replace(&mut self.frontier, frontier) != frontier {
+            self.verdicts = 0;
+        }
         let waiting: Vec<Rank> = attempt.ranks().filter(|&rank| obstacle(attempt, rank).is_some()).collect();
         self.inquiry.take_if(|inquiry| {
             inquiry.suspects.retain(|rank| waiting.contains(rank));
             inquiry.suspects.is_empty()
         });
-        let most_suspects = attempt.seats().len().div_ceil(MEMBERS_FOR_EACH_SUSPECT);
+        let members = attempt.seats().len();
+        let are_few = || {
+            waiting.len() <= members.div_ceil(MEMBERS_FOR_EACH_SUSPECT)
+                || waiting.len()
+                    <= prospects.newcomers(members / 2, &|it| !prospects.bars.is_barred(it)).len()
+        };
         let routes = attempt.routes();
         let share_a_machine =
             !routes.is_one_machine() && waiting.iter().all(|&it| routes.share_a_machine(waiting[0], it));
-        if waiting.is_empty()
-            || (waiting.len() > most_suspects && !share_a_machine)
-            || self.verdicts == MOST_VERDICTS
-        {
+        if waiting.is_empty() || (!share_a_machine && !are_few()) || self.verdicts == MOST_VERDICTS {
             self.inquiry = None;
             return None;
         }

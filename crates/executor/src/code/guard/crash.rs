@@ -18,6 +18,8 @@ const CRASHES: [(c_int, &str); 6] = [
     (libc::SIGTRAP, "crashed with a trap"),
     (libc::SIGABRT, "aborted"),
 ];
+/// Bad memory or a processor that lacks an instruction causes these too.
+const MACHINE_FAULTS: [c_int; 3] = [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL];
 /// In place of a signal.
 const EXIT: c_int = 0;
 
@@ -29,12 +31,14 @@ pub struct Crash {
     pub thread: i32,
     /// Such as "aborted".
     pub what: &'static str,
+    pub may_be_the_machines: bool,
 }
 
 pub fn first() -> Option<Crash> {
     let first = FIRST.load(Relaxed);
     let what = CRASHES.iter().find(|(signal, _)| *signal == first as c_int).map_or("called exit", |it| it.1);
-    (first != 0).then_some(Crash { thread: (first >> 32) as i32, what })
+    let may_be_the_machines = MACHINE_FAULTS.contains(&(first as c_int));
+    (first != 0).then_some(Crash { thread: (first >> 32) as i32, what, may_be_the_machines })
 }
 
 pub fn intercept(hold_for: Duration) -> io::Result<()> {

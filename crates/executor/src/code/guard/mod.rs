@@ -1,7 +1,7 @@
 //! Fails the job of a user's program that crashes, never returns from a call, or takes all the memory.
 //!
-//! Another attempt would end the same way, so each is fatal. A thread looks at the others forty times a second,
-//! and when it finds one of these it says where, as the executor's last words.
+//! Another attempt would end the same way, so each is fatal, except for a crash that the machine may have caused.
+//! A thread looks at the others forty times a second, and when it finds one of these it says where, as the executor's last words.
 //!
 //! A library allocates nothing. So memory that none of its calls has taken is the engine's, and only ends the attempt.
 
@@ -57,8 +57,8 @@ pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources) -> io::Resu
     thread::Builder::new().name("guard".into()).spawn(move || {
         loop {
             thread::sleep(TICK);
-            if let Some(reason) = guard.look() {
-                return guard.line.say_last(Trouble::Fatal(reason));
+            if let Some(trouble) = guard.look() {
+                return guard.line.say_last(trouble);
             }
         }
     })?;
@@ -68,13 +68,14 @@ pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources) -> io::Resu
 }
 
 impl Guard {
-    fn look(&mut self) -> Option<String> {
+    fn look(&mut self) -> Option<Trouble> {
         if let Some(crash) = crash::first() {
-            return Some(self.tell(Some(crash.thread), crash.what));
+            let trouble = if crash.may_be_the_machines { Trouble::Crashed } else { Trouble::Fatal };
+            return Some(trouble(self.tell(Some(crash.thread), crash.what)));
         }
         let resident_bytes = memory::private_resident_bytes();
         self.follow_calls(resident_bytes);
-        self.overdue_call().or_else(|| self.excess_memory(resident_bytes))
+        self.overdue_call().or_else(|| self.excess_memory(resident_bytes)).map(Trouble::Fatal)
     }
 
     fn follow_calls(&mut self, resident_bytes: u64) {

@@ -69,6 +69,25 @@ fn a_program_that_goes_wrong_fails_its_own_job_with_the_vertex_and_the_superstep
 }
 
 #[test]
+fn a_crash_that_the_hardware_may_have_caused_fails_the_job_only_if_it_recurs_on_another_machine() {
+    let site = site();
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("--failure-timeout 60s");
+    for machine in ["a", "b"] {
+        cluster.add_worker(machine, &format!("--threads 1 --machine {machine}"));
+    }
+    cluster.await_workers(2);
+    for (fault, attempt, phrase) in [("abort", 1, "aborted"), ("segfault", 2, "or a stack overflow")] {
+        let job = submit(&cluster, &format!("--workers 1 --fault {fault}"));
+        let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
+        assert!(status.reason.as_ref().unwrap().contains(&format!("{phrase} at vertex 19439")), "{status:?}");
+        assert_eq!(status.attempt, Attempt(attempt));
+    }
+    let job = submit(&cluster, "--workers 1 --fault segfault-once");
+    assert_eq!(cluster.await_done(&job).attempt, Attempt(2));
+}
+
+#[test]
 fn a_program_that_hangs_outside_the_calls_of_its_vertices_fails_its_job_too() {
     let places = [
         ("new", "setting itself up within 300ms while the job was loading"),
