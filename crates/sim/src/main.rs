@@ -54,6 +54,9 @@ struct Options {
     /// Kill a member and fill the scratch disks of the others, which must not cost that checkpoint either
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write"])]
     full_disks: bool,
+    /// Have four jobs that can spare no member compete for the workers
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts"])]
+    crowd: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         Options { hung_write: true, .. } => Scale::HungWrite,
         Options { full_disks: true, .. } => Scale::FullDisks,
         Options { divide: true, .. } => Scale::Divide,
+        Options { crowd: true, .. } => Scale::Crowd,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

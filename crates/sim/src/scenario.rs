@@ -31,6 +31,8 @@ pub enum Scale {
     BadControlConnections,
     /// As small, but a file of the first job's output is also lost or damaged after its commit.
     LostParts,
+    /// As small, but four longer jobs that can spare no member compete for one cluster's workers.
+    Crowd,
     /// One longer job on up to twelve workers, with faults that aim at its copies and its moves.
     Peers,
     /// As peers, but the only fault is an outage of the whole network.
@@ -174,6 +176,7 @@ impl Scenario {
                 let theme = if scenario.theme == Theme::Calm { Theme::Faults } else { scenario.theme };
                 Scenario { loses_parts: true, theme, ..scenario }
             }
+            Scale::Crowd => Scenario::crowd(dice),
             Scale::Peers => {
                 let mut scenario = Scenario::peers(dice);
                 if scenario.theme == Theme::Peers && dice.one_in(5) {
@@ -339,6 +342,18 @@ impl Scenario {
     /// Whether members report how busy they are, by which the coordinator relieves them and takes in others.
     pub fn has_speeds(&self) -> bool {
         matches!(self.theme, Theme::Peers | Theme::Moves)
+    }
+
+    fn crowd(dice: &Dice) -> Scenario {
+        let is_plain = |it: &Scenario| it.theme == Theme::Faults && it.clusters.len() == 1;
+        let mut scenario = std::iter::repeat_with(|| Scenario::small(dice)).find(is_plain).expect("endless");
+        (scenario.jobs.len()..4).for_each(|output| scenario.add_job(dice, 0, output, None));
+        let most_workers = scenario.clusters[0].worker_machines.len().div_ceil(2);
+        for job in &mut scenario.jobs {
+            job.spec.workers = Some(dice.among(1..=most_workers) as u32);
+            (job.spec.min_workers, job.superstep_time) = (job.spec.workers, millis(400));
+        }
+        Scenario { max_queued_jobs: 8, ..scenario }
     }
 
     fn overlapping(dice: &Dice) -> Scenario {
