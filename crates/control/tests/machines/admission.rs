@@ -179,3 +179,15 @@ fn a_jobs_age_includes_the_time_that_the_log_took_to_accept_it() {
     let seconds = world.status().seconds;
     assert!((seconds.total - 11.0).abs() < 0.2 && seconds.load == seconds.total, "{seconds:?}");
 }
+
+#[test]
+fn a_job_that_finishes_between_two_leaders_has_its_whole_age_whatever_the_second_ones_clock_says() {
+    let mut world = World::running(2, spec("out", 2));
+    world.kill_coordinator(0);
+    world.finish();
+    world.run(2 * SECOND);
+    world.add_coordinator_with(|config| config.unix_time_at_zero += DAY);
+    world.run(TIMEOUT);
+    let status = world.status();
+    assert!(status.state.has_ended() && status.seconds.total >= 2.8, "{status:?}");
+}
