@@ -7,10 +7,11 @@ reach a member of another job, which was running soundly, and takes the member f
 
 **Cause.** A standby knew nothing of which workers it could reach, since workers that have a leader connect to no other coordinator.
 
-**Fix.** A leader that is stuck has its workers connect to every live standby. A standby takes its turn only once it hears every member of the other jobs that run,
-or as many workers as follow the leader. If only the log holds the leader up, the standby bids regardless, since no job can then recover or end.
+**Fix.** A leader that is stuck has its workers connect to every live standby. Its beacon says whether another job is getting on, and a standby then takes
+its turn only if it reaches as many workers as follow the leader. If the log holds the leader up, the standby bids regardless, since no job can then recover or end.
+A first fix had the standby look for the other jobs' members in the log. That could wait for ever, for a job that was stuck too.
 
 **Test.** `a_standby_takes_no_turn_for_one_job_while_it_would_lose_members_of_another` and `another_jobs_dead_members_keep_no_standby_from_its_turn`.
 
-**Cost.** If no coordinator reaches both the stuck job's files and the other jobs' members, the stuck job waits, with its reason, until those jobs have ended.
+**Cost.** If no coordinator reaches both the stuck job's files and all the workers, the stuck job waits, with its reason, until no other job runs. The beacon has one more field.
 While a leader is stuck, each worker has a connection to each standby.

@@ -101,6 +101,7 @@ mod tests {
             has_left: false,
             lacks_workers: false,
             stuck_on: None,
+            runs_others: false,
             log_length: 0,
             coordinator: CoordinatorId(1),
             address: address.into(),

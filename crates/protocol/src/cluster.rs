@@ -41,6 +41,9 @@ pub struct Beacon {
     /// if only the log is held up.
     #[serde(default)]
     pub stuck_on: Option<JobKey>,
+    /// Whether a job is getting on meanwhile, which a standby that reaches fewer workers could set back.
+    #[serde(default)]
+    pub runs_others: bool,
 }
 
 impl Beacon {

@@ -172,6 +172,14 @@ fn check_that_no_holder_is_left_out(scale: Scale) {
 }
 
 #[test]
+fn four_jobs_that_compete_for_workers_all_end() {
+    let summary = run_all(0..100, Scale::Crowd);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::Paused) > 30 && summary.coverage.count(Seen::Done) > 200);
+}
+
+#[test]
 fn the_lead_settles_on_the_coordinator_that_reaches_most_workers() {
     let summary = run_all(0..100, Scale::Divide);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();

@@ -67,6 +67,12 @@ impl Leader {
         job.or(self.is_log_held_up.then(JobKey::default))
     }
 
+    /// See [`lockstep_protocol::Beacon::runs_others`]. A log that is held up holds every job up in the end.
+    pub fn runs_others(&self) -> bool {
+        let runs = |job: &Job| job.live_attempt().is_some() && !job.lacks_workers() && !job.is_held_up_here();
+        !self.is_log_held_up && self.jobs.iter().any(runs)
+    }
+
     pub fn resign(self, outbox: &mut Outbox) {
         self.desk.close(outbox);
     }

@@ -33,7 +33,7 @@ use self::leader::Leader;
 use self::membership::Membership;
 use self::presence::{Figures, Presence};
 use crate::io::{Io, Operation, OperationId, Outcome, ProcessName};
-use crate::ledger::{Entry, JobRecord, Leadership, Ledger, Stage};
+use crate::ledger::{Entry, Leadership, Ledger};
 use crate::log::Log;
 use crate::{ConnectionId, Machine, Tick};
 
@@ -198,7 +198,7 @@ impl Coordinator {
             stuck_on: self.leader.as_ref().and_then(Leader::stuck_on),
             turns: self.turns,
             reach: self.membership.reach(),
-            would_lose_members: self.would_lose_members(),
+            runs_others: self.leader.as_ref().is_some_and(Leader::runs_others),
         };
         let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
         self.membership.name_standbys(self.presence.as_ref().map(Presence::rivals).unwrap_or_default());
@@ -213,18 +213,6 @@ impl Coordinator {
             self.log.append(vec![Entry::Leader(leadership)]);
         }
         self.log.check();
-    }
-
-    /// See [`Figures::would_lose_members`]. A log that is held up holds every job up in the end.
-    fn would_lose_members(&self) -> bool {
-        let stuck_on = self.leader_beacon().and_then(|it| it.stuck_on).filter(|it| *it != JobKey::default());
-        let runs = |job: &&JobRecord| {
-            stuck_on.is_some_and(|key| key != job.key)
-                && job.stage == Stage::Active
-                && job.paused_for().is_none()
-        };
-        let mut seats = self.ledger().open_records().filter(runs).flat_map(JobRecord::seats);
-        seats.any(|seat| !self.membership.reaches(seat.worker.incarnation))
     }
 
     /// Breaks once a coordinator that has been given notice has nothing to do but leave.

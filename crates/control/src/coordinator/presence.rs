@@ -10,7 +10,7 @@
 //! A leader that storage holds up may have a bad mount of its own. Only a try can tell, so a standby takes a turn. Each
 //! coordinator waits twice as long for its next turn at the same job, so an outage for all costs few elections, and a call
 //! that is only slow gets its time in the end. A turn must cost other jobs nothing, so such a leader has its workers connect to every
-//! standby, and one waits for as long as it does not reach all the members of other jobs that run.
+//! standby, and one waits for as long as other jobs run and it reaches fewer workers.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -41,15 +41,14 @@ const STUCK_TIMEOUTS: u32 = 8;
 /// What changes within a term.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Figures {
-    /// These four are the [`Beacon`]'s.
+    /// These five are the [`Beacon`]'s.
     pub workers: u32,
     pub log_length: u64,
     pub lacks_workers: bool,
     pub stuck_on: Option<JobKey>,
+    pub runs_others: bool,
     /// The workers that would follow a standby, whether or not they have a leader.
     pub reach: u32,
-    /// Whether a job that the leader is not stuck on would lose members to this standby's lead.
-    pub would_lose_members: bool,
     /// The job at which this coordinator was last stuck when it lost the lead, and how often in a row.
     pub turns: (JobKey, u32),
 }
@@ -145,7 +144,7 @@ impl OwnBeacon {
     }
 
     fn next(&self, io: &Io) -> Beacon {
-        let Figures { workers, log_length, lacks_workers, stuck_on, .. } = self.figures.get();
+        let Figures { workers, log_length, lacks_workers, stuck_on, runs_others, .. } = self.figures.get();
         Beacon {
             coordinator: self.id,
             address: self.config.address.clone(),
@@ -155,6 +154,7 @@ impl OwnBeacon {
             log_length: if self.term.is_some() { log_length } else { 0 },
             lacks_workers,
             stuck_on,
+            runs_others,
             has_left: false,
             version: lockstep_protocol::VERSION,
             url: self.config.url.clone(),
@@ -206,19 +206,18 @@ async fn await_vacancy(
                 // A store that is slow for us is slow for the leader, so a long round counts for little.
                 let round = looked_at.replace(io.now()).map_or(Duration::ZERO, |before| io.now() - before);
                 let round = round.min(beat_interval(timeout) * 5 / 4);
-                let stuck_on = beacon.as_ref().and_then(|it| it.stuck_on);
+                let (stuck_on, runs_others) =
+                    beacon.as_ref().map_or((None, false), |it| (it.stuck_on, it.runs_others));
                 let (beat, followers, lacks_workers) =
                     beacon.map_or((None, 0, false), |it| (Some(it.beat), it.workers, it.lacks_workers));
-                let Figures { workers, reach, would_lose_members, turns: (job, turns), .. } =
-                    own.figures.get();
+                let Figures { workers, reach, turns: (job, turns), .. } = own.figures.get();
                 let prolong = |lasted, holds| if holds { lasted + round } else { Duration::ZERO };
                 silent_for = prolong(silent_for, beat == last_beat);
                 outnumbered_for = prolong(outnumbered_for, workers > followers);
                 outreached_for = prolong(outreached_for, lacks_workers && workers > 0 && reach > followers);
                 stuck_for = prolong(stuck_for, stuck_on.is_some());
                 let turns = if stuck_on == Some(job) { turns } else { 0 };
-                // The log may still list members that are dead, and those follow nobody.
-                let is_harmless = !would_lose_members || reach >= followers;
+                let is_harmless = !runs_others || reach >= followers;
                 if stuck_for / 2u32.saturating_pow(turns) >= timeout * STUCK_TIMEOUTS && is_harmless {
                     return "storage has long held the leader up";
                 }

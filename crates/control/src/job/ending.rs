@@ -93,6 +93,7 @@ impl Precommit {
         // Durable parts need no worker, so no loss matters any more.
         let Some(parts) = parts else { return ControlFlow::Continue(()) };
         meter.show(JobState::Writing, None);
+        meter.make_up_for_takeover(record, attempt);
         meter.obstruct(self.folder.obstacle().or(self.input.as_ref().and_then(Task::obstacle)));
         if !is_folder_checked {
             return ControlFlow::Break(None);

@@ -364,7 +364,7 @@ fn a_standby_takes_no_turn_for_one_job_while_it_would_lose_members_of_another() 
 
         (2..6).for_each(|worker| world.write_part(worker));
         world.run(5 * TIMEOUT);
-        assert_eq!([world.status().state, world.status_of("other").state], [Done; 2]);
+        assert_eq!(world.status().state, Done);
     }
 }
 

@@ -405,11 +405,6 @@ impl Membership {
         self.contacts.values().filter(would_follow).count() as u32
     }
 
-    /// Whether the worker and this coordinator hear each other.
-    pub fn reaches(&self, worker: Incarnation) -> bool {
-        self.contact(worker).is_some_and(|contact| contact.hears_us)
-    }
-
     fn contact(&self, worker: Incarnation) -> Option<&Contact> {
         self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection))
     }

@@ -301,7 +301,7 @@ impl Meter {
     }
 
     /// No clock spans two leaders, but the members know how long the attempt has lasted.
-    fn make_up_for_takeover(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+    pub fn make_up_for_takeover(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         if let Some(logged) = record.attempt.as_ref().filter(|_| attempt.is_inherited()) {
             let attempt_age = attempt.reports().map(|(_, work)| work.attempt_age).max().unwrap_or_default();
             self.raise_age(logged.began_after + attempt_age);

@@ -199,6 +199,7 @@ fn a_users_binary_does_not_submit_to_a_cluster_of_another_version() {
         has_left: false,
         lacks_workers: false,
         stuck_on: None,
+        runs_others: false,
         log_length: 0,
     };
     site.store("store").put(&Beacon::path(coordinator), beacon.encode().into()).unwrap();
