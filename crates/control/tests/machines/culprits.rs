@@ -328,6 +328,19 @@ fn a_job_that_stalls_before_it_has_resumed_keeps_workers_that_may_have_a_newer_c
 }
 
 #[test]
+fn a_job_that_stalls_before_it_has_resumed_keeps_workers_that_may_have_passed_a_barrier_since_they_reported()
+{
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.checkpoint(7);
+    world.submit("next", spec("next", 1));
+    world.checkpoint_on_peers(7);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    let survivor = world.executor(0).id;
+    keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 100);
+    assert_eq!((world.executor(0).id, world.status_of("next").state), (survivor, Queued));
+}
+
+#[test]
 fn a_refusal_of_all_members_fails_the_job_at_once_and_one_that_follows_a_file_soon() {
     let mut world = World::running(4, spec("out", 4));
     (0..4).for_each(|worker| world.complain(worker, refusal()));

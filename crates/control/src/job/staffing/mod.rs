@@ -111,9 +111,11 @@ impl<'a> Prospects<'a> {
     /// Whether the store has the checkpoint from which the members would resume, so that letting them go costs no superstep.
     pub fn has_all_in_store(&self) -> bool {
         let logged = self.record.attempt.as_ref().map(|logged| logged.first_superstep());
-        // The log expects only what was certain. Until they have resumed, the members may find all that they had reached.
+        // The log expects only what was certain. Until they have resumed, the members may find all that they had reached,
+        // which can be one superstep more than they had reported.
         let tally = &self.record.tally;
-        let at_best = logged.max(tally.rolled_back_from.filter(|_| tally.has_peer_checkpoints));
+        let at_best =
+            logged.max(tally.rolled_back_from.filter(|_| tally.has_peer_checkpoints).map(|it| it + 1));
         let newest = self.attempt.peer_checkpoint().max(self.attempt.resumed_superstep().or(at_best));
         newest.unwrap_or(0) <= self.record.newest_checkpoint().map_or(0, |id| id.superstep)
     }
