@@ -196,6 +196,9 @@ pub struct Assignment {
     /// The worker has been a member of every attempt from this one on. An executor that is older has
     /// missed an attempt, so what it holds is not trusted.
     pub member_since: Attempt,
+    /// Whether the leader has left others out because it counted on what this worker's executor holds. If that has been lost
+    /// since, the attempt must end before the members agree to go further back.
+    pub needs_its_executor: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -35,6 +35,7 @@ use std::time::Duration;
 use lockstep_protocol::{
     Duty, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Work, WorkerInfo, abridged,
 };
+use rustc_hash::FxHashSet;
 
 use self::admission::{Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
@@ -136,6 +137,8 @@ pub(crate) struct Job {
     reserves: Reserves,
     /// When it last had none.
     had_no_reserves_at: Tick,
+    /// The members that had their executors when the next attempt was first staffed. Its entry may take long to be logged.
+    counted_on: Option<FxHashSet<Incarnation>>,
     pacer: Pacer,
     roll_call: RollCall,
     sweeper: Sweeper,
@@ -177,6 +180,7 @@ impl Job {
             vacancies: Vacancies::default(),
             reserves: Reserves::default(),
             had_no_reserves_at: io.now(),
+            counted_on: None,
             pacer: Pacer::default(),
             roll_call: RollCall::default(),
             sweeper: Sweeper::default(),
@@ -352,6 +356,9 @@ impl Job {
         let files = events.iter().flat_map(checkpoints::files_of);
         let has_seen_files = self.roll_call.has_seen(&self.io, &context.config.store_url, files);
         let last = events.last().filter(|_| has_seen_files)?;
+        if let (JobEvent::Attempt { .. } | JobEvent::Move { .. }, Some(attempt)) = (last, &self.attempt) {
+            self.counted_on.get_or_insert_with(|| attempt.members_with_executors());
+        }
         let mut tally =
             Box::new(self.meter.tally_for(last, record, self.attempt.as_ref(), context.membership));
         tally.status.ended_unix_seconds =
@@ -413,7 +420,12 @@ impl Job {
             self.meter.reopen();
         }
         let begin = || LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited);
-        let attempt = self.committed_attempt.take().unwrap_or_else(begin);
+        let mut attempt = self.committed_attempt.take().unwrap_or_else(begin);
+        // An earlier leader may have counted on any member.
+        let counted_on = self.counted_on.take().unwrap_or_else(|| attempt.members_with_executors());
+        if !self.reserves.is_empty() {
+            attempt.counted_on = counted_on;
+        }
         let is_move = logged.moved.is_some();
         self.mover.begin_attempt(&attempt, is_move);
         self.monitor.begin_attempt(attempt.owner_seats());

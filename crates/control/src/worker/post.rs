@@ -1,7 +1,7 @@
 //! A worker's place in one job, over an unbroken run of attempts.
 //!
-//! Invariant: each attempt is begun once, by one executor. If that executor is lost the attempt is in
-//! trouble, and the next attempt gets a fresh one.
+//! Invariant: each attempt is begun at most once, by one executor. If that executor is lost the attempt is in
+//! trouble, and the next attempt gets a fresh one, unless it [counts on the old one](Assignment::needs_its_executor).
 
 use std::time::Duration;
 
@@ -111,7 +111,8 @@ impl Post {
         if !self.precedes(&assignment) {
             return;
         }
-        let Assignment { setup, plan, rank, .. } = assignment;
+        let Assignment { setup, plan, rank, needs_its_executor, .. } = assignment;
+        let has_lost_executor = self.executor.is_none() && self.work.progress.attempt.0 > 0;
         let superstep = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
         let (attempt, members) = (plan.attempt.0, plan.members);
         tracing::info!(job = %self.job, attempt, superstep, "this worker has rank {rank} of {members}");
@@ -124,6 +125,11 @@ impl Post {
             true => Duration::ZERO,
             false => report_gap(plan.members),
         };
+        if needs_its_executor && has_lost_executor {
+            self.work.progress.trouble =
+                Some(Trouble::Broken("its executor ended before the attempt began".into()));
+            return;
+        }
         let executor = self.executor.get_or_insert_with(|| {
             let id = ExecutorId(self.io.nonce());
             outbox.extend([

@@ -329,6 +329,32 @@ fn an_evicted_worker_hands_its_states_on_when_the_executor_of_their_holder_ends_
 }
 
 #[test]
+fn an_evicted_worker_hands_its_states_on_when_the_executor_of_their_holder_ends_while_the_eviction_is_logged()
+{
+    for loses_leader in [false, true] {
+        let mut world = with_copies(2, 2);
+        let (executor, attempt) = (world.executor(0).id, world.plan().attempt);
+        (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
+        world.hanging_prefix = Some("log/");
+        world.complain(0, Trouble::Refused("read-only file system".into()));
+        world.run(SECOND / 2);
+        world.kill_executor(1);
+        world.run(SECOND / 2);
+        if loses_leader {
+            world.kill_coordinator(0);
+        }
+        world.answer_late();
+        if loses_leader {
+            world.add_coordinator();
+        }
+        world.run(TIMEOUT);
+        // A new leader knows of no eviction, so it takes the worker back as an owner.
+        assert_eq!((world.executor(0).id, world.executor(0).progress.attempt.0), (executor, 3));
+        assert_eq!(donors(&world).is_empty(), loses_leader);
+    }
+}
+
+#[test]
 fn a_worker_whose_holder_has_had_no_room_since_a_recovery_hands_its_states_on_when_it_is_evicted() {
     let mut world = with_copies(6, 4);
     world.last_stop = Some(CheckpointId { attempt: world.plan().attempt, superstep: 50 });

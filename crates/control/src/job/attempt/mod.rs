@@ -45,6 +45,8 @@ pub(crate) struct LiveAttempt {
     rejected: Option<(Rank, String)>,
     /// The paths of files that members have saved and the store no longer has.
     lost_files: FxHashSet<String>,
+    /// See [`Assignment::needs_its_executor`].
+    pub(super) counted_on: FxHashSet<Incarnation>,
     known_since: Tick,
     is_inherited: bool,
 }
@@ -119,6 +121,7 @@ impl LiveAttempt {
             stop: None,
             rejected: None,
             lost_files: FxHashSet::default(),
+            counted_on: FxHashSet::default(),
             known_since: io.now(),
             is_inherited,
         }
@@ -183,7 +186,14 @@ impl LiveAttempt {
         let rank = *self.ranks.get(&worker)?;
         let member_since = self.seats[rank.index()].since;
         let plan = Arc::new(self.briefing.plan_for(rank, &self.seats));
-        Some(Assignment { setup: self.setup.clone(), plan, rank, member_since })
+        let needs_its_executor = self.counted_on.contains(&worker);
+        Some(Assignment { setup: self.setup.clone(), plan, rank, member_since, needs_its_executor })
+    }
+
+    /// Gives the members that have not said that their executors are lost.
+    pub(super) fn members_with_executors(&self) -> FxHashSet<Incarnation> {
+        let ranks = self.ranks().filter(|&rank| self.work(rank).is_none_or(|work| !work.has_lost_executor));
+        ranks.map(|rank| self.worker(rank).incarnation).collect()
     }
 
     pub fn duty(&self, worker: Incarnation, permit_for: impl Fn(Transfer) -> Option<Permit>) -> Option<Duty> {
