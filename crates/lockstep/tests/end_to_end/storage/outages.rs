@@ -218,22 +218,23 @@ fn a_job_goes_on_without_a_worker_whose_mount_or_scratch_disk_hangs() {
 
 #[test]
 fn a_worker_that_is_stuck_in_a_write_hands_the_only_copies_of_the_last_checkpoint_on() {
-    in_each([FOLDER, (Storage::Bucket, "pagerank")], |rig| {
+    in_each([FOLDER, BUCKET], |rig| {
         let tap = Tap::new(rig.storage);
+        rig.program = "checksum --iterations 20".into();
         // The store gets neither the graph nor a checkpoint.
-        tap.hold_writes("/");
-        rig.start("--failure-timeout 2s", 1);
+        tap.hold_writes(if rig.storage == Storage::Folder { "/volume/" } else { "/" });
+        rig.start("", 1);
         rig.add_worker_through(&tap, "lonely");
         rig.cluster.await_workers(2);
         rig.release_brake();
-        let job = rig.submit("--workers 2 --min-workers 1");
+        // Until the spares come, the job cannot evict it, however long the supersteps take.
+        let job = rig.submit("--workers 2 --min-workers 2");
         tap.await_struck(STAGING);
-        rig.add_worker("spare", "");
-        rig.cluster.await_workers(3);
         rig.kill_worker("w0");
         tap.take_down(Outage::Silent);
+        ["spare0", "spare1"].into_iter().for_each(|name| rig.add_worker(name, ""));
         let report = rig.finish(&job);
-        assert!(report.workers.iter().map(|it| &it.name).eq(["spare"]), "{report:?}");
+        assert!(report.workers.iter().all(|it| it.name.starts_with("spare")), "{report:?}");
         assert_eq!(report.supersteps_redone, 0, "{report:?}");
     });
 }
