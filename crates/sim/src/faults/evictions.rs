@@ -25,6 +25,10 @@ impl Saboteur {
         let (latecomer, others) = self.workers().split_last().expect("there are several");
         latecomer.kill();
         world.await_seeing(&self.process, Seen::PeerCheckpointComplete, seconds(60)).await;
+        // Its user may have cancelled the job.
+        if world.checks.members().is_empty() {
+            return latecomer.start();
+        }
         world.see(Seen::ScratchFull);
         others.iter().for_each(|worker| worker.scratch_faults.set(1));
         world.checks.evictions_allowed.set(others.len() - 1);
