@@ -18,7 +18,7 @@ pub(crate) struct Mounts {
     present: Vec<PathBuf>,
     /// The places at which the machine means to have something mounted.
     expected: Vec<PathBuf>,
-    /// The folder of the notes. Each has a mount point and a store's URL, on two lines.
+    /// The folder of the notes. Each has mount points and a store's URL, on two lines. The store's own mount comes first.
     notes: Option<PathBuf>,
 }
 
@@ -46,7 +46,7 @@ impl Mounts {
         let (url, real) = (store.url(), PathBuf::from(real_url(store.url())?));
         let is_missing = |point: &Path| real.starts_with(point) && !self.present.iter().any(|it| it == point);
         let by_note = self.note_of(url).and_then(|note| {
-            let (point, _) = read_note(&note).filter(|(point, _)| is_missing(point))?;
+            let point = read_note(&note)?.0.into_iter().find(|point| is_missing(point))?;
             Some((point, format!("delete {}", note.display())))
         });
         // A container may have another machine's table, so only a mount point that is still bare counts.
@@ -80,13 +80,18 @@ impl Mounts {
         let mut others = Vec::from_iter(fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()));
         others.retain(|other| *other != note);
         others.sort_by_cached_key(|other| Reverse(fs::metadata(other).and_then(|it| it.modified()).ok()));
-        let is_deleted = |(it, url)| it == *point && matches!(fs::exists(url), Ok(false));
+        let is_deleted =
+            |(points, url): (Vec<_>, _)| points[0] == *point && matches!(fs::exists(url), Ok(false));
         for (newer, other) in others.into_iter().enumerate() {
             if newer + 1 >= MOST_NOTES || read_note(&other).is_some_and(is_deleted) {
                 fs::remove_file(other).ok();
             }
         }
-        let content = format!("{}\n{}", point.to_str()?, store.url());
+        // A link that leads to the store may lie on any mount. Without that mount, the store's path ends under it.
+        let others = self.present.iter().filter(|it| real != Path::new(store.url()) && *it != point);
+        let others = others.filter_map(|it| it.to_str()).filter(|it| !it.contains('\n'));
+        let points = Vec::from_iter([point.to_str()?].into_iter().chain(others));
+        let content = format!("{}\n{}", points.join("\0"), store.url());
         Store::open(folder.to_str()?).ok()?.put(note.file_name()?.to_str()?, content.into()).ok()
     }
 
@@ -95,10 +100,12 @@ impl Mounts {
     }
 }
 
-fn read_note(note: &Path) -> Option<(PathBuf, String)> {
+fn read_note(note: &Path) -> Option<(Vec<PathBuf>, String)> {
     let _call = calls::begin_if_folder(&note.to_string_lossy().into());
     let content = fs::read_to_string(note).ok()?;
-    content.split_once('\n').map(|(point, url)| (point.into(), url.to_owned()))
+    content
+        .split_once('\n')
+        .map(|(points, url)| (points.split('\0').map(Into::into).collect(), url.to_owned()))
 }
 
 /// Reads a table in the format of `/etc/fstab`, without the lines that are mounted only on demand.
@@ -175,6 +182,23 @@ mod tests {
         outage(mounts(table(&[])).check(&store));
         fs::remove_file(link).unwrap();
         mounts(table(&[])).check(&store).unwrap();
+    }
+
+    #[test]
+    fn a_store_is_not_founded_anew_while_the_link_to_it_is_gone_with_a_mount_of_its_own() {
+        let site = tempfile::tempdir().unwrap();
+        let [near, far] = ["near", "far"].map(|name| site.path().canonicalize().unwrap().join(name));
+        fs::create_dir(&near).unwrap();
+        std::os::unix::fs::symlink(&far, near.join("link")).unwrap();
+        let store = Store::open(near.join("link/store").to_str().unwrap()).unwrap();
+        let notes = Some(site.path().join("notes"));
+        let mounts = |present| Mounts { present, expected: Vec::new(), notes: notes.clone() };
+        mounts(table(&[&near, &far])).note(&store).unwrap();
+        fs::remove_file(near.join("link")).unwrap();
+        for present in [table(&[]), table(&[&far])] {
+            assert!(outage(mounts(present).check(&store)).contains(&format!("at {},", near.display())));
+        }
+        mounts(table(&[&near])).check(&store).unwrap();
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# A coordinator founded a new store if the link to its own lay on a mount that was missing
+
+**Harm:** lost data. **Status:** fixed.
+
+**How it showed.** Found during the fixes. The store's path was a link on one mount to a folder on another, and both were missing. The coordinator made a new store in the bare mount point, where it would have confirmed jobs that were forgotten once the mounts were back.
+
+**Cause.** [A note counts](notes-of-mounts-outlast-their-stores.md) only while the store's path leads under its mount point, and it named only the mount of the link's target. Without the link, the path led elsewhere.
+
+**Fix.** If a store's path has a link in it, its note names all of the machine's mounts. The coordinator waits if the path ends under any of them that is missing, which also covers the loss of the link's mount alone.
+
+**Test.** `a_store_is_not_founded_anew_while_the_link_to_it_is_gone_with_a_mount_of_its_own`.
+
+**Cost.** Such a note is longer. One from before names a single mount until its coordinator next starts.
