@@ -91,9 +91,10 @@ impl Tenure {
     }
 
     /// Whether the output's file of this name is from a commit that has been taken back. Deleting its source stops no copy
-    /// that a server has begun, so it may have come at any time since.
+    /// that a server has begun, so it may have come at any time since. A link is never late, and on a disk another's file may
+    /// have the time of a retracted part.
     pub(super) async fn is_late(&self, io: &Io, name: &str) -> Result<bool, Error> {
-        if self.retracted_files.is_empty() {
+        if self.retracted_files.is_empty() || self.output.url.starts_with('/') {
             return Ok(false);
         }
         let output = &self.output;

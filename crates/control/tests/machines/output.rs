@@ -1130,6 +1130,23 @@ fn a_part_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_fails
 }
 
 #[test]
+fn anothers_file_on_a_disk_is_not_removed_for_having_the_size_and_the_time_of_a_retracted_part() {
+    let mut world = half_published();
+    let first = staged(&world, "part-00000");
+    world.storage.objects.remove(&staged(&world, "part-00001"));
+    world.storage.meddler = None;
+    world.run(3 * SECOND);
+    assert_eq!((world.status().attempt.0, world.storage.under("/data/out").len()), (2, 0));
+    // This gives the file that part's origin.
+    world.storage.sources.insert("/data/out/mine".into(), first);
+    world.storage.objects.insert("/data/out/mine".into(), "job".into());
+    world.finish();
+    world.run(3 * SECOND);
+    assert_eq!(world.storage.under("/data/out"), ["mine"]);
+    world.assert_job(Failed, 2, "");
+}
+
+#[test]
 fn a_job_whose_storage_loses_every_marker_fails_in_the_end_and_keeps_its_parts() {
     let mut world = half_published();
     for _ in 0..5 {

@@ -32,7 +32,7 @@ pub struct Storage {
     /// The targets of all copies into outputs that took effect, in order.
     pub published: Vec<String>,
     /// Where each of those was last copied from.
-    sources: BTreeMap<String, String>,
+    pub sources: BTreeMap<String, String>,
     /// By the URL that each was written to.
     labels: BTreeMap<String, String>,
     /// The outputs' disk has gone, if the test also takes its objects away.
