@@ -27,6 +27,7 @@ impl From<lockstep_generate::BadSpec> for Error {
 impl Error {
     /// As [`Error::from_store`], for a file that has been listed, perhaps on another machine.
     pub(crate) fn from_read(url: &str, error: lockstep_store::Error) -> Error {
+        let error = error.after_contact();
         let is_local =
             matches!(error, lockstep_store::Error::NotFound(_) | lockstep_store::Error::Refused(_));
         match Error::from_store(url, error) {

@@ -27,6 +27,7 @@ pub enum Error {
 pub type Result<T> = std::result::Result<T, Error>;
 
 const TOO_LARGE: &str = "raise `ulimit -f`, or choose a file system that takes larger files";
+const WRONG_SERVER: &str = "what has answered does not seem to be the bucket's server";
 
 impl Error {
     /// Whether only the size of the object was refused.
@@ -37,6 +38,19 @@ impl Error {
     /// Whether a write was refused for the way in which this machine has a disk mounted.
     pub fn is_read_only(&self) -> bool {
         matches!(self, Error::Refused(why) if why.contains("Read-only file system"))
+    }
+
+    /// For a bucket that the job has reached before, so that its endpoint is known to be right. If something else
+    /// answers there now, that is an outage.
+    pub fn after_contact(self) -> Error {
+        match self {
+            Error::Refused(why) if why.contains(WRONG_SERVER) => Error::Unavailable(why),
+            error => error,
+        }
+    }
+
+    pub(crate) fn wrong_server(message: &str, advice: &str) -> Error {
+        Error::Refused(format!("{message}; {WRONG_SERVER}, so {advice}"))
     }
 
     pub(crate) fn too_large(message: &str) -> Error {

@@ -4,9 +4,9 @@ use lockstep_engine::Error;
 use lockstep_protocol::{Footprint, Trouble, abridged};
 
 pub fn of_store(error: lockstep_store::Error) -> Error {
-    match error {
-        lockstep_store::Error::Refused(_) => Error::refused(error),
-        _ => Error::Unavailable(error.to_string()),
+    match error.after_contact() {
+        error @ lockstep_store::Error::Refused(_) => Error::refused(error),
+        error => Error::Unavailable(error.to_string()),
     }
 }
 

@@ -32,7 +32,7 @@ const PASSING: [&str; 12] = [
 const EXPIRED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 const DENIED: [&str; 2] = ["AccessDenied", "403"];
-const REJECTED_STATUSES: [u16; 8] = [402, 405, 407, 411, 413, 414, 451, 501];
+const REJECTED_STATUSES: [u16; 7] = [402, 405, 411, 413, 414, 451, 501];
 
 /// The library gives these no type or status. Each ends its message.
 const LASTING: [&str; 2] = ["incorrectly configured region", "non-partial response when range requested"];
@@ -68,9 +68,11 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
     match cause {
         _ if find::<NoCredentials>(&cause).is_some() => denied(),
         _ if is_unsendable => Error::Refused(format!("{message}; check the endpoint in the environment")),
-        _ if is_wrong_server => Error::Refused(format!(
-            "{message}; check the endpoint's host and whether it takes https://, and that this machine trusts its certificate"
-        )),
+        _ if is_wrong_server => Error::wrong_server(
+            &message,
+            "check the endpoint's host and whether it takes https://, and that this machine trusts its certificate",
+        ),
+        _ if status == Some(407) => Error::wrong_server(&message, "check the proxy in the environment"),
         _ if is_one_of(&PASSING) => Error::Unavailable(message),
         _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
         _ if is_one_of(&EXPIRED) => Error::Unavailable(message),
@@ -78,9 +80,9 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
             Error::Refused(format!("cannot {action} {url}: its bucket does not exist; create it first"))
         }
         // A folder that does not exist has an empty listing, so this reply is a proxy's or another service's.
-        _ if status == Some(404) && code.is_none() && action == LIST => Error::Refused(format!(
-            "{message}; check the endpoint in the environment, and that the bucket exists"
-        )),
+        _ if status == Some(404) && code.is_none() && action == LIST => {
+            Error::wrong_server(&message, "check the endpoint in the environment, and that the bucket exists")
+        }
         Cause::NotFound { .. } => Error::not_found(url),
         Cause::AlreadyExists { .. } | Cause::Precondition { .. } => Error::already_exists(url),
         // Only ranges within the listed size are asked for, so the object has shrunk.

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 
-use lockstep_store::{Object, Result, Store};
+use lockstep_store::{Error, Object, Result, Store};
 
 use crate::fixtures::assert_fails;
 
@@ -101,6 +101,7 @@ fn an_endpoint_that_speaks_no_tls_or_a_proxy_that_wants_a_login_is_refused_and_a
         }
     });
     assert_fails!(s3(&plain, &[]).unwrap().get("a"), Refused, "whether it takes https://");
+    assert_fails!(s3(&plain, &[]).unwrap().get("a").map_err(Error::after_contact), Unavailable, "https://");
     assert_fails!(s3(&always("407 Log In", ""), &[]).unwrap().get("a"), Refused, "407");
     assert_fails!(s3("http://127.0.0.1:9", &[]).unwrap().get("a"), Unavailable, "Connection refused");
 }

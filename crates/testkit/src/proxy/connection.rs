@@ -76,7 +76,8 @@ async fn carry(client: &mut TcpStream, server: &mut TcpStream, shared: &Shared) 
             tokio::select! {
                 ready = reader.fill_buf() => if ready?.is_empty() { return Ok(()) },
                 () = turn_away.notified() => {
-                    wire.send(Ok(http::BUSY_REPLY.to_vec())).await;
+                    let reply = if shared.faults.borrow().demanding_login { http::LOGIN_REPLY } else { http::BUSY_REPLY };
+                    wire.send(Ok(reply.to_vec())).await;
                     continue;
                 }
             }

@@ -13,6 +13,7 @@ use super::{Faults, Selector, Shared};
 
 const METHODS: [&str; 5] = ["DELETE /", "GET /", "HEAD /", "POST /", "PUT /"];
 pub(super) const BUSY_REPLY: &[u8] = b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n";
+pub(super) const LOGIN_REPLY: &[u8] = b"HTTP/1.1 407 Log In\r\nContent-Length: 0\r\n\r\n";
 
 /// Forwards requests, and returns at the first bytes that are not one.
 pub(super) async fn forward_requests(

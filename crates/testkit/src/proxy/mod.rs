@@ -37,6 +37,7 @@ struct Faults {
     bytes_per_second: Option<u64>,
     held_requests: Option<Selector>,
     turned_away: Option<Selector>,
+    demanding_login: bool,
     swallowed_replies: Option<Selector>,
     replies_left_to_swallow: usize,
     stripping_if_none_match: bool,
@@ -112,6 +113,14 @@ impl Proxy {
     /// Answers HTTP requests whose first line is selected as a busy S3 server does, with a 503.
     pub fn turn_away(&self, select: impl Fn(&str) -> bool + Send + Sync + 'static) {
         self.set(|faults| faults.turned_away = Some(Box::new(select)));
+    }
+
+    /// Answers all HTTP requests with a 407, even those that were held.
+    pub fn demand_login(&self) {
+        self.set(|faults| {
+            faults.turned_away = Some(Box::new(|_| true));
+            (faults.held_requests, faults.demanding_login) = (None, true);
+        });
     }
 
     /// Lets the next `count` HTTP requests whose first line is selected reach the target and take

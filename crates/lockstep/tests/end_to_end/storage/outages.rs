@@ -105,6 +105,21 @@ fn a_job_waits_for_a_store_that_is_down_in_any_phase() {
 }
 
 #[test]
+fn a_job_that_has_reached_its_bucket_waits_while_something_else_answers_in_its_place() {
+    in_each_case([Moment::Loading, Moment::Writing].map(|moment| (BUCKET, moment)), |rig, moment| {
+        let job = bring_to(moment, rig);
+        let before = rig.cluster.status(&job.id);
+        [&rig.coordinator_tap, &rig.worker_tap].iter().for_each(|tap| tap.proxy().demand_login());
+        let held_up = job.statuses.until(|status| {
+            status.state.has_ended() || status.reason.as_ref().is_some_and(|reason| reason.contains("407"))
+        });
+        assert!(!held_up.state.has_ended(), "{held_up:?}");
+        rig.taps().iter().for_each(|tap| tap.heal());
+        assert_no_rollback(moment, &before, &rig.finish(&job));
+    });
+}
+
+#[test]
 fn a_slow_store_evicts_nobody_and_deposes_nobody() {
     let delay = Duration::from_millis(300);
     in_each(SETTINGS, |rig| {
