@@ -164,6 +164,10 @@ pub(super) async fn is_altered(
     seal: Option<&Seal>,
 ) -> Result<bool, Error> {
     let Some(seal) = seal.filter(|seal| seal.version != found.version) else { return Ok(false) };
+    has_other_checksum(io, output, found, seal).await
+}
+
+async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Seal) -> Result<bool, Error> {
     let read = || async {
         match io.store(&output.parent_url).checksum(&found.path).await {
             Err(Error::Changed(why)) => Err(Error::Unavailable(why)),
@@ -181,16 +185,20 @@ pub(super) async fn is_copy_of(io: &Io, output: &Output, found: &Object, part: &
     // On a disk the origin is the version, which the writer and the leader may have seen differently.
     let is_expected =
         |it: String| it == *expected || part.seal.as_ref().is_some_and(|seal| seal.version == it);
-    match io.store(&output.parent_url).origin(&found.path).await {
+    let has_origin = match io.store(&output.parent_url).origin(&found.path).await {
         // As for `is_altered`, the next listing shows that it has gone.
-        Err(Error::NotFound(_)) => Ok(true),
-        origin => Ok(origin?.is_some_and(is_expected)),
-    }
+        Err(Error::NotFound(_)) => return Ok(true),
+        origin => origin?.is_some_and(is_expected),
+    };
+    let is_proof = !output.url.starts_with('/') || part.seal.is_none();
+    Ok(has_origin && (is_proof || has_content_of(io, output, found, part).await?))
 }
 
+/// On a disk it always reads the file, since another may have been written in the same tick of a coarse clock.
 async fn has_content_of(io: &Io, output: &Output, found: &Object, part: &Part) -> Result<bool, Error> {
     let Some(seal) = part.seal.as_ref().filter(|_| found.bytes == part.bytes) else { return Ok(false) };
-    Ok(!is_altered(io, output, found, Some(seal)).await?)
+    let has_version = !output.url.starts_with('/') && seal.version == found.version;
+    Ok(has_version || !has_other_checksum(io, output, found, seal).await?)
 }
 
 fn altered(output: &Output, found: &Object) -> String {

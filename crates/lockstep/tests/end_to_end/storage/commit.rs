@@ -131,6 +131,28 @@ fn a_job_that_has_lost_its_staging_removes_the_part_that_it_has_published_but_no
 }
 
 #[test]
+fn a_job_that_has_lost_its_staging_neither_marks_nor_removes_another_file_of_its_parts_size_and_time() {
+    in_each_case(["part-00016", "_SUCCESS"].map(|held| (FOLDER, held)), |rig, held| {
+        rig.start("", 2);
+        rig.coordinator_tap.hold_writes(&format!("results/out/{held}"));
+        let job = rig.cluster.submit(&format!("{} --workers 2 --repeatable", rig.question("out")));
+        rig.release_brake();
+        rig.coordinator_tap.await_struck(&format!("results/out/{held}"));
+        let published = rig.paths_in("results/out");
+        let first = format!("results/out/{}", published[0]);
+        let file = format!("{}/{first}", rig.volume.url());
+        let own = fs::metadata(&file).unwrap();
+        rig.volume.put(&first, vec![0; own.len() as usize].into()).unwrap();
+        fs::File::open(file).unwrap().set_modified(own.modified().unwrap()).unwrap();
+        rig.volume.delete_folder(COMPANIONS).unwrap();
+        rig.coordinator_tap.heal();
+        let wait = rig.cluster.lockstep(&format!("wait {job}"));
+        wait.exited_with(1, &["was written by another job or program"]);
+        assert_eq!(rig.paths_in("results/out"), published);
+    });
+}
+
+#[test]
 fn a_job_that_is_put_back_to_its_commit_marks_its_parts_again_and_needs_no_worker() {
     in_each([FOLDER, BUCKET], |rig| {
         rig.start("", 2);
