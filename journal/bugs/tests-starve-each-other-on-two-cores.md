@@ -6,7 +6,7 @@
 
 **Cause.** Eight tests ran at once, and most of them run all their cases at once, each on a cluster of its own. About 90 threads waited for the two cores. With four tests at once, 8 of about 70 still failed. The test with 101 workers also starved the three beside it for five minutes.
 
-**Fix.** A test runs at most one case for each core at a time, and on fewer than four cores `scripts/test` runs two tests for each. On fewer than 16 it runs the three tests with the most workers alone. No case's limits, timing or workload has changed.
+**Fix.** A test runs at most one case for each core at a time, and on fewer than four cores `scripts/test` and CI run two tests for each. On fewer than 16 it runs the three tests with the most workers alone. No case's limits, timing or workload has changed. At first one had: `nobody_is_evicted_from_a_saturated_core` started its 24 spinning threads as cases, on one core, and so had only one. It now starts them itself.
 
 **Test.** The end-to-end tests, on two cores.
 

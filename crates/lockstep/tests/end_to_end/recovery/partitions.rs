@@ -1,5 +1,6 @@
 //! Networks that part, whole or in one direction, and machines that are merely busy.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{Attempt, JobState};
@@ -91,7 +92,8 @@ fn nobody_is_evicted_from_a_saturated_core() {
         statuses.until(|status| status.state == JobState::Running);
 
         let end = Instant::now() + SATURATION;
-        side_by_side(0..SPINNERS, |_| while Instant::now() < end {});
+        // `side_by_side` would run only one at a time on this core.
+        thread::scope(|scope| (0..SPINNERS).for_each(|_| _ = scope.spawn(|| while Instant::now() < end {})));
         let status = cluster.status(&job);
         assert_eq!((status.state, status.attempt, status.workers.len()), (JobState::Running, Attempt(1), 4));
     });

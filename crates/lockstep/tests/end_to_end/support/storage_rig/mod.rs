@@ -48,7 +48,7 @@ pub struct StorageRig<'a> {
     brake: Duration,
 }
 
-/// Runs all cases at once, each with a rig that has no processes yet.
+/// Runs the cases side by side, each with a rig that has no processes yet.
 pub fn in_each_case<Case: Debug + Send>(
     cases: impl IntoIterator<Item = (Setting, Case)>,
     test: impl Fn(&mut StorageRig, Case) + Sync,
