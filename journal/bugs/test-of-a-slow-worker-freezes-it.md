@@ -8,6 +8,6 @@
 
 **Fix.** The test's coordinator has the default's longer failure timeout of 5 s without the shorter one. The slowing, the workload and the assertions are unchanged.
 
-**Test.** The same test.
+**Test.** The same test. It no longer shows that the shorter timeout spares a worker that is only slow, so `a_worker_that_runs_only_in_short_spells_is_never_given_up_for_its_silence` does, with the default range and in simulated time.
 
 **Cost.** None.

@@ -209,6 +209,19 @@ fn a_machine_that_has_lately_paused_gets_longer_until_that_is_long_over_and_othe
 }
 
 #[test]
+fn a_worker_that_runs_only_in_short_spells_is_never_given_up_for_its_silence() {
+    for (machines, workers) in [(1, 3), (3, 3)] {
+        for millis in [100, 400] {
+            let mut job = Watched::start(machines, workers);
+            for (is_frozen, length) in [(true, Duration::from_millis(millis)), (false, STEP)].repeat(100) {
+                job.set_frozen([1], is_frozen);
+                assert_eq!(job.run(length), None);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_false_alarm_bars_nobody_and_makes_the_next_alarm_later() {
     let mut job = Watched::start(4, 4);
     assert!(job.pause(1, Duration::from_millis(1500)));

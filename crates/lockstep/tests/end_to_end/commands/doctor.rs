@@ -253,14 +253,18 @@ fn start_slow_exchange(cluster: &Cluster, fronts: &[Proxy; 2]) -> Process {
     for seconds in [10, 20, 40, 80] {
         fronts.iter().for_each(|front| front.throttle(40_000_000 / seconds));
         let line = format!("doctor --json --rounds 200 --exchange-bytes 1MiB 2MiB --time-limit {seconds}s");
-        let (began, doctor) = (Instant::now(), cluster.spawn(&line));
-        while began.elapsed() < Duration::from_secs(seconds / 2) {
+        let (began, mut doctor) = (Instant::now(), cluster.spawn(&line));
+        let is_in_time = || began.elapsed() < Duration::from_secs(seconds / 2);
+        while is_in_time() {
+            assert!(!(doctor.has_exited() && is_in_time()), "the doctor has ended long before its limit");
             if doctor.log().contains("timing an exchange of 1.00 MiB (step 3 of 5, round ") {
                 return doctor;
             }
             std::thread::sleep(Duration::from_millis(20));
         }
-        signal(doctor.pid(), Signal::INT);
+        if !doctor.has_exited() {
+            signal(doctor.pid(), Signal::INT);
+        }
         doctor.finish();
         await_no_job(cluster.site);
     }
