@@ -8,7 +8,8 @@
 a bool, a member of an `IntEnum` before the first float, or a subclass of `float` ends that. Compiled code does not know a number's class, and kept it always.
 
 **Fix.** Where Python compensates, such sums are refused: one of floats whose `start` is neither a float nor a constant int, one of mixed ints and floats in a program that has
-a subclass of `int`, and one of floats in a program that has a subclass of `float`, by the rule that NumPy's floats already had.
+a subclass of `int`, and one of floats in a program that has a subclass of `float`, by the rule that NumPy's floats already had. The first fix missed such a number,
+and NumPy's float too, where it was the default of a record's field.
 
 **Test.** `test_a_sum_that_a_bool_or_a_subclass_would_make_less_exact_is_refused`, and `test_a_sum_may_start_at_a_float_or_a_constant_and_one_of_ints_anywhere` for what must still compile.
 

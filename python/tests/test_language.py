@@ -476,6 +476,10 @@ class Length(float):
 MILE = Length(1.5)
 
 
+class Road(NamedTuple):
+    length: float = MILE
+
+
 @pytest.mark.parametrize(
     "function, reason",
     [
@@ -484,6 +488,7 @@ MILE = Length(1.5)
         (lambda case, _: Case(0, x=sum((case.x, case.y), start=Phase.FIRST)), "on its start"),
         (lambda case, _: Case(0, x=sum((Phase.FIRST, case.x, case.y))), "make Phase.FIRST a plain int"),
         (lambda case, _: Case(0, x=sum((case.x, MILE, case.y))), "make MILE a plain float"),
+        (lambda case, _: Case(0, x=sum((case.x, Road().length, case.y))), "make length a plain float"),
     ],
 )
 def test_a_sum_that_a_bool_or_a_subclass_would_make_less_exact_is_refused(

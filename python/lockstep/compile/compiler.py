@@ -46,12 +46,17 @@ class Compiler:
         elif isinstance(datum, int | float) and type(datum) not in (bool, int, float):
             self.context.subclassed.setdefault(int if isinstance(datum, int) else float, name)
 
+    def note_defaults(self, function: Any) -> None:
+        for parameter in signature_of(function).parameters.values():
+            self.note_constant(parameter.default, parameter.name)
+
     def operation_for(self, function: Any) -> Operation:
         name = getattr(function, "__name__", repr(function))
         if function is print or function is breakpoint:
             raise Refusal(f"{name} works only in run_uncompiled; take it out to compile the program")
         if isinstance(function, type) and hasattr(function, "_fields"):
             check_plain(function)
+            self.note_defaults(function)
             return lambda emitter, *arguments, **keywords: emitter.pack(
                 bind(name, function, emitter, arguments, keywords), function
             )
@@ -61,8 +66,7 @@ class Compiler:
             raise Refusal(f"{name} cannot be called like this in a compiled program; see docs/programs.md")
         if function not in self.operations:
             self.operations[function] = None
-            for parameter in signature_of(function).parameters.values():
-                self.note_constant(parameter.default, parameter.name)
+            self.note_defaults(function)
             source, outside = syntax.definition_of(function), syntax.surroundings_of(function)
             translation = Translation(self, source, Place.of(function).file, outside)
             self.operations[function] = self.operation_from(translation)
