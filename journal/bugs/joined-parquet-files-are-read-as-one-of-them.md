@@ -7,9 +7,12 @@ and the edges of `a.parquet` alone, if the two had pages of the same sizes. If t
 
 **Cause.** A reader sees only the last footer. Its offsets count from the start of its own file, so they led to the first file's pages.
 
-**Fix.** The last file must start about as many bytes in as its footer leaves undescribed. If the end of one file meets the start of another in the 64 KiB
-before that place, the file is refused. Undescribed bytes alone are no reason to refuse, since several writers leave some.
+**Fix.** The last file must start about as many bytes in as its footer leaves undescribed. If the end of one file meets the start of another anywhere
+before that place, or before the first page, the file is refused. Undescribed bytes alone are no reason to refuse, since several writers leave some.
+The first fix looked at only 64 KiB, which missed a last file with a larger gap. It also missed offsets that count from the start of the whole, as fastparquet's
+do in a file that was opened for appending; then only the last file's rows were read.
 
-**Test.** `files_that_were_joined_are_refused_and_not_read_as_one_of_them`, with files from pyarrow, Polars and DuckDB.
+**Test.** `files_that_were_joined_are_refused_and_not_read_as_one_of_them`, with files from pyarrow, Polars and DuckDB, and
+`joined_files_are_refused_whatever_their_gaps_and_wherever_their_offsets_count_from`.
 
-**Cost.** One more read of 64 KiB for a file with more than 8 KiB that its footer does not describe. None for others.
+**Cost.** Opening a file with more than 8 KiB that its footer does not describe reads as many bytes more. None for others.

@@ -108,10 +108,10 @@ impl Footer {
     }
 }
 
-/// Whether another file lies before the one whose footer is at `footer_start`. The footer's offsets would then lead
-/// to that file's pages, which are read without an error if they are laid out alike.
+/// Whether another file lies before the one whose footer is at `footer_start`, and so would be left out or read in its place.
 ///
-/// The last file starts as many bytes in as its footer leaves undescribed, less any that its writer put in a gap.
+/// If the footer's offsets count from the start of its own file, that start is as many bytes in as the footer leaves
+/// undescribed, less any that its writer put in a gap. If they count from the start of the whole, it is before the first page.
 fn is_joined(
     window: &Window,
     metadata: &ParquetMetaData,
@@ -119,22 +119,32 @@ fn is_joined(
 ) -> parquet::errors::Result<bool> {
     const SEAM: &[u8] = b"PAR1PAR1";
     const MAGIC_BYTES: u64 = 4;
-    const MOST_GAP_BYTES: u64 = 64 << 10;
-    let ends = metadata.row_groups().iter().flat_map(RowGroupMetaData::columns).flat_map(|column| {
+    const STEP_BYTES: u64 = 1 << 20;
+    let columns = metadata.row_groups().iter().flat_map(RowGroupMetaData::columns);
+    let parts = columns.flat_map(|column| {
         let others = [
-            column.column_index_offset().zip(column.column_index_length()),
-            column.offset_index_offset().zip(column.offset_index_length()),
-            column.bloom_filter_offset().zip(column.bloom_filter_length()),
+            (column.column_index_offset(), column.column_index_length()),
+            (column.offset_index_offset(), column.offset_index_length()),
+            (column.bloom_filter_offset(), column.bloom_filter_length()),
         ];
-        let pages = column.dictionary_page_offset().unwrap_or(column.data_page_offset());
-        let others = others.into_iter().flatten().map(|(start, bytes)| start.saturating_add(bytes.into()));
-        others.chain([pages.saturating_add(column.compressed_size())])
+        let others = others.into_iter().flat_map(|(start, bytes)| Some((start?, bytes.unwrap_or(0).into())));
+        let dictionary = column.dictionary_page_offset().filter(|&start| start > 0);
+        others.chain([(dictionary.unwrap_or(column.data_page_offset()), column.compressed_size())])
     });
-    let described = ends.filter_map(|end| u64::try_from(end).ok()).fold(MAGIC_BYTES, u64::max);
-    let end = footer_start.saturating_sub(described) + MAGIC_BYTES;
-    let start = end.saturating_sub(MOST_GAP_BYTES);
-    let bytes = window.ending_at(end).get_bytes(start, (end - start) as usize)?;
-    Ok(memchr::memmem::find(&bytes, SEAM).is_some())
+    let (mut first, mut described) = (footer_start, MAGIC_BYTES);
+    for (start, bytes) in parts.filter(|&(start, bytes)| start > 0 && bytes >= 0) {
+        (first, described) = (first.min(start as u64), described.max(start as u64 + bytes as u64));
+    }
+    let mut end = first.max(footer_start.saturating_sub(described) + MAGIC_BYTES);
+    while end >= SEAM.len() as u64 {
+        let start = end.saturating_sub(STEP_BYTES);
+        let bytes = window.ending_at(end).get_bytes(start, (end - start) as usize)?;
+        if memchr::memmem::find(&bytes, SEAM).is_some() {
+            return Ok(true);
+        }
+        end = start + SEAM.len() as u64 - 1;
+    }
+    Ok(false)
 }
 
 pub(crate) fn read_initial(

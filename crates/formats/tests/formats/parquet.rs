@@ -69,6 +69,32 @@ for name, write in writers.items():
 }
 
 #[test]
+fn joined_files_are_refused_whatever_their_gaps_and_wherever_their_offsets_count_from() {
+    let folder = Folder::new();
+    folder.python(&format!(
+        "{TABLE}
+table = table.drop_columns('weight')
+def written(part, before=b''):
+    sink = pa.BufferOutputStream()
+    with pq.ParquetWriter(sink, part.schema, compression='none', use_dictionary=False, write_statistics=False) as writer:
+        sink.write((before + b'PAR1')[4:])
+        writer.write_table(part)
+    return sink.getvalue().to_pybytes()
+def with_gap(data):
+    footer = len(data) - 8 - int.from_bytes(data[-8:-4], 'little')
+    return data[:footer] + bytes(1_500_000) + data[footer:]
+first, last = written(table.slice(0, 30_000)), written(table.slice(30_000, 30_000))
+open('gap', 'wb').write(with_gap(first))
+open('gaps', 'wb').write(with_gap(first) + with_gap(last))
+open('appended', 'wb').write(written(table.slice(30_000, 30_000), before=first))"
+    ));
+    assert!(read(&folder.input("gap"), Weights::Any, 3).is_ok());
+    for name in ["gaps", "appended"] {
+        assert_bad_input(read(&folder.input(name), Weights::Any, 3), &[name, "joined"]);
+    }
+}
+
+#[test]
 fn splits_share_the_rows_evenly_however_they_are_grouped() {
     let folder = Folder::new();
     folder.python(&format!(
