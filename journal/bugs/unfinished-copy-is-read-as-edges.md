@@ -9,6 +9,6 @@
 
 **Fix.** A folder or glob with such a file is refused, whatever else it holds. `.part` counts only after the ending of a table, since Dask names its finished files `0.part`.
 
-**Test.** `a_file_that_is_a_copy_or_holds_no_edges_is_refused_among_edge_files` has three more names to refuse, and Dask's to read.
+**Test.** `a_file_that_is_a_copy_or_holds_no_edges_is_refused_among_edge_files` has five more names to refuse, and Dask's to read.
 
 **Cost.** None.

@@ -126,6 +126,8 @@ fn a_file_that_is_a_copy_or_holds_no_edges_is_refused_among_edge_files() {
         ("more.csv._COPYING_", "unfinished"),
         ("more.csv.gz.part", "unfinished"),
         ("more.crdownload", "unfinished"),
+        ("more.csv.5d1e07a2.partial", "unfinished"),
+        ("more.csv_.gstmp", "unfinished"),
         ("README", "documentation"),
         ("notes.md", "documentation"),
         ("nodes.csv", "--vertices"),

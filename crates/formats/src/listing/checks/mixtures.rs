@@ -14,8 +14,8 @@ use crate::{Error, Result};
 
 const ADVICE: &str = "move it elsewhere, or select the other files with a glob";
 const COPY_ENDINGS: [&str; 5] = ["~", ".bak", ".old", ".orig", ".tmp"];
-/// Chrome, WinSCP and Hadoop name a file so until it is complete.
-const UNFINISHED_ENDINGS: [&str; 3] = [".crdownload", ".filepart", "._COPYING_"];
+/// Chrome, WinSCP, rclone, gsutil and Hadoop name a file so until it is complete.
+const UNFINISHED_ENDINGS: [&str; 5] = [".crdownload", ".filepart", ".partial", "_.gstmp", "._COPYING_"];
 const DATA_ENDINGS: [&str; 7] = [".csv", ".tsv", ".txt", ".mtx", ".gr", ".snappy.parquet", ".parquet"];
 const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
 const DOCUMENTATION_ENDINGS: [&str; 7] = [".md", ".rst", ".pdf", ".yaml", ".yml", ".md5", ".sha256"];
@@ -28,7 +28,7 @@ pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
     }
     if let Some(file) = set.files.iter().find(|file| is_unfinished(&file.path)) {
         let why = "seems to be an unfinished copy or download, so rows may be missing";
-        return refuse(file, format!("{why}; wait for it, or {ADVICE}"));
+        return refuse(file, format!("{why}; wait for it, or {ADVICE}. If it is whole, rename it"));
     }
     // A vertex that is listed twice is still one vertex.
     if role == Role::Vertices {
