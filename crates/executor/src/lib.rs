@@ -33,7 +33,7 @@ use std::sync::Arc;
 pub use lockstep_engine::{AnyProgram, Traits};
 use lockstep_engine::{Chore, Error, Watched, erase};
 use lockstep_program::{Parameters, Program};
-use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
+use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources, Trouble};
 pub use member::whereabouts::Whereabouts;
 
 use crate::attempt::Executor;
@@ -66,7 +66,7 @@ pub fn serve(
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(memory::threads(&resources) as usize)
         .use_current_thread();
-    pool.build_global().map_err(io::Error::other)?;
+    pool.build_global().map_err(lockstep_store::no_thread)?;
 
     if let Some(spec) = &job.spec.checkup {
         line.run_attempts(|assignment| {
@@ -84,6 +84,11 @@ pub fn serve(
         }
         run_program(&line, &job, &resources, find_program)
     }
+}
+
+/// A lack of threads is this machine's fault, and not the job's.
+fn unstarted(error: io::Error) -> Error {
+    Error::Trouble(Trouble::Unfit(lockstep_store::no_thread(error).to_string()))
 }
 
 fn run_program(

@@ -51,8 +51,7 @@ impl Warden {
                 }
             }
         };
-        let unfit = |error| Error::Trouble(Trouble::Unfit(format!("cannot start a thread: {error}")));
-        thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(unfit)
+        thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(crate::unstarted)
     }
 
     /// Returns whether the end of an upload may free more.

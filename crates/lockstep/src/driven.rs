@@ -3,7 +3,7 @@
 //! Progress is lines of JSON on standard error, and the end of standard input counts as Ctrl-C. So a
 //! driver that holds that pipe leaves no local cluster behind, even if it is killed.
 
-use std::{env, io, thread};
+use std::{env, io};
 
 use signal_hook::consts::SIGTERM;
 
@@ -14,11 +14,12 @@ pub fn is_on() -> bool {
 }
 
 /// Only the commands that follow a job listen: the processes of a local cluster inherit the variable too.
-pub fn watch(command: &Command) {
+pub fn watch(command: &Command) -> io::Result<()> {
     if is_on() && matches!(command, Command::Run(_) | Command::Prepare(_) | Command::Wait(_)) {
-        thread::spawn(|| {
+        lockstep_store::start_thread("driver", || {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             signal_hook::low_level::raise(SIGTERM)
-        });
+        })?;
     }
+    Ok(())
 }

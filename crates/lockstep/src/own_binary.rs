@@ -66,7 +66,12 @@ pub fn main<P: Program>() -> ExitCode {
     own_program::keep_exit_statuses();
     let command: Command<P> = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
-    lockstep_node::watch_hung_calls();
+    // The answer about the source is given even on a machine that has no thread to spare.
+    if !matches!(command, Command::Protocol)
+        && let Err(error) = lockstep_node::watch_hung_calls()
+    {
+        return exit_code(Err(error.into()));
+    }
     exit_code(match command {
         Command::Run(args) => run::run(args),
         Command::Submit(args) => job::submit(args),
@@ -142,5 +147,5 @@ fn execute<P: Program>() -> Result<()> {
         Some(Code { kind: CodeKind::Executable, .. }) => lockstep_executor::build::<P>(spec),
         _ => Err(format!("this worker does not have {}; start it with `lockstep worker`", spec.name)),
     });
-    Err(error).context("`execute` is for a worker to start")
+    Err(error).context("`execute`, which is for a worker to start, has failed")
 }

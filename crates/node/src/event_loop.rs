@@ -49,5 +49,10 @@ pub(crate) fn run<M: Machine, D: Driver<M>>(
 }
 
 pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    thread::Builder::new().name(name.to_owned()).stack_size(HELPER_STACK_BYTES).spawn(body).map(drop)
+    thread::Builder::new()
+        .name(name.to_owned())
+        .stack_size(HELPER_STACK_BYTES)
+        .spawn(body)
+        .map(drop)
+        .map_err(lockstep_store::no_thread)
 }

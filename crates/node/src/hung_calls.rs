@@ -2,6 +2,7 @@
 //! folder has been mounted anew. A call that is only slow is never abandoned.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,7 +23,7 @@ const LOOKS_BETWEEN_COMPLAINTS: u32 = 60;
 type Table = BTreeMap<u64, PathBuf>;
 
 /// Watches for as long as the process lasts.
-pub fn watch_hung_calls() {
+pub fn watch_hung_calls() -> io::Result<()> {
     let watch = || {
         let (mut before, mut looks) = (None, 0);
         let mut remounts = Remounts::default();
@@ -44,7 +45,7 @@ pub fn watch_hung_calls() {
             before = oldest;
         }
     };
-    let _goes_without = spawn("hung-calls", watch);
+    spawn("hung-calls", watch)
 }
 
 #[derive(Default)]
@@ -72,10 +73,9 @@ impl Remounts {
                 continue;
             }
             let (replaced, others): (Table, Table) = Table::clone(then).into_iter().partition(is_replaced);
-            if !replaced.is_empty() {
+            // Following the links in the path may hang on another mount.
+            if !replaced.is_empty() && spawn("remount", move || abandon(number, &place, &replaced)).is_ok() {
                 *then = Rc::new(others);
-                // Following the links in the path may hang on another mount.
-                let _stays_hung = spawn("remount", move || abandon(number, &place, &replaced));
             }
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_security::Secret;
-use lockstep_store::{Error, Store, calls, cluster, outputs};
+use lockstep_store::{Error, Store, calls, cluster, outputs, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
@@ -63,8 +63,8 @@ impl Operations {
             calls::if_abandoned(move |why| give_up(Err(Error::Unavailable(why))));
             deliver(answering_panics(|| operations.perform(operation)));
         };
-        if let Err(error) = thread::Builder::new().name("operation".to_owned()).spawn(perform) {
-            answer(Err(Error::Unavailable(format!("cannot start a thread: {error}"))));
+        if let Err(error) = start_thread("operation", perform) {
+            answer(Err(Error::Unavailable(error.to_string())));
         }
     }
 

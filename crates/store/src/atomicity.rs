@@ -9,11 +9,11 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Barrier;
-use std::thread;
+use std::{io, thread};
 
 use bytes::Bytes;
 
-use crate::{Error, Result, Store};
+use crate::{Error, Result, Store, no_thread};
 
 const RACES: usize = 16;
 const RACERS: usize = 2;
@@ -21,22 +21,38 @@ const RACERS: usize = 2;
 /// Checks `create`, which writes to `store`.
 pub(crate) fn check(store: &Store, create: impl Fn(&str, Bytes) -> Result<()> + Sync) -> Result<()> {
     let nonce = RandomState::new().hash_one(std::process::id());
-    let verdicts = side_by_side(RACES, |index| {
+    let verdict_of = |index| {
         let path = format!(".lockstep-race-{nonce:016x}-{index}");
-        match race(store, &path, &create) {
+        race(store, &path, &create).map(|verdict| match verdict {
             // Cleaning up would only wait for the same outage again.
             Err(outage @ Error::Unavailable(_)) => Err(outage),
             verdict => verdict.and(store.delete(&path)),
-        }
+        })
+    };
+    let side_by_side = thread::scope(|scope| {
+        let start = |index| thread::Builder::new().spawn_scoped(scope, move || verdict_of(index));
+        let threads = Vec::from_iter((0..RACES).map(start));
+        Vec::from_iter(threads.into_iter().map(|thread| thread?.join().expect("a store does not panic")))
+    });
+    // The races that lacked a thread are run one after another, which takes only one.
+    let verdicts = side_by_side.into_iter().enumerate().map(|(index, verdict)| {
+        verdict
+            .or_else(|_| verdict_of(index))
+            .unwrap_or_else(|error| Err(Error::Unavailable(no_thread(error).to_string())))
     });
     // One refusal is proof, whatever else went wrong.
-    let errors = verdicts.into_iter().filter_map(Result::err);
+    let errors = verdicts.filter_map(Result::err);
     errors.max_by_key(|error| matches!(error, Error::Refused(_))).map_or(Ok(()), Err)
 }
 
-fn race(store: &Store, path: &str, create: &(impl Fn(&str, Bytes) -> Result<()> + Sync)) -> Result<()> {
+/// Gives the verdict, or fails without having written anything if the rival's thread cannot start.
+fn race(
+    store: &Store,
+    path: &str,
+    create: &(impl Fn(&str, Bytes) -> Result<()> + Sync),
+) -> io::Result<Result<()>> {
     let start = Barrier::new(RACERS);
-    let outcomes = side_by_side(RACERS, |racer| {
+    let run = |racer: usize| {
         // Opening a connection now keeps its handshake from spreading the racers out.
         let reached = store.head(path);
         start.wait();
@@ -44,7 +60,14 @@ fn race(store: &Store, path: &str, create: &(impl Fn(&str, Bytes) -> Result<()> 
             Ok(_) | Err(Error::NotFound(_)) => create(path, racer.to_string().into()),
             Err(error) => Err(error),
         }
-    });
+    };
+    thread::scope(|scope| {
+        let rival = thread::Builder::new().spawn_scoped(scope, || run(1))?;
+        Ok(judge(store, path, [run(0), rival.join().expect("a store does not panic")]))
+    })
+}
+
+fn judge(store: &Store, path: &str, outcomes: [Result<()>; RACERS]) -> Result<()> {
     let mut winners = Vec::new();
     for (racer, outcome) in outcomes.into_iter().enumerate() {
         match outcome {
@@ -66,14 +89,6 @@ fn race(store: &Store, path: &str, create: &(impl Fn(&str, Bytes) -> Result<()> 
          a store; use one that enforces If-None-Match, or a folder",
         store.url()
     )))
-}
-
-fn side_by_side(count: usize, run: impl Fn(usize) -> Result<()> + Sync) -> Vec<Result<()>> {
-    let run = &run;
-    thread::scope(|scope| {
-        let threads: Vec<_> = (0..count).map(|index| scope.spawn(move || run(index))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a store does not panic")).collect()
-    })
 }
 
 #[cfg(test)]

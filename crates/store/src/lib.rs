@@ -30,6 +30,7 @@ pub mod outputs;
 mod owned;
 mod pace;
 mod store;
+mod threads;
 mod url;
 mod writer;
 
@@ -41,5 +42,6 @@ pub use folder::leads_into_a_loop;
 pub use owned::Owned;
 pub use pace::Pace;
 pub use store::{IncompleteUpload, Object, Store};
+pub use threads::{no_thread, start_thread};
 pub use url::{absolute_url, real_url, split_url};
 pub use writer::Writer;

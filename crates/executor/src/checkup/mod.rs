@@ -27,13 +27,13 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
     assignment.announce(|progress| progress.phase = Phase::Running);
     Watchdog::over(assignment, job.failure_timeout, spec.time_limit, |watchdog| -> Result<()> {
         // Side by side, so that neither kind of fault hides the other.
-        let (mut store, linked) = thread::scope(|scope| {
-            let store = scope.spawn(|| StoreTrial::reach(assignment, job, store_url));
+        let mut store = thread::scope(|scope| {
+            let reach = || StoreTrial::reach(assignment, job, store_url);
+            let store = thread::Builder::new().spawn_scoped(scope, reach).map_err(crate::unstarted)?;
             let linked = links::try_each(assignment, watchdog);
             watchdog.expect("waiting for all workers to try the store", StoreTrial::patience(job));
-            (store.join().expect("a store does not panic"), linked)
-        });
-        linked?;
+            linked.and(Ok(store.join().expect("a store does not panic")))
+        })?;
 
         let routes = mesh.routes();
         let found = Measurements {

@@ -4,13 +4,12 @@
 //! goes on meeting the others at their barriers. All that is written lies in the job's folder.
 
 use std::sync::mpsc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::Result;
 use lockstep_protocol::{Bandwidth, JobSetup, StoreTimes, Times};
 use lockstep_store::bundle::{BundleReader, BundleWriter};
-use lockstep_store::{Pace, Store};
+use lockstep_store::{Pace, Store, start_thread};
 
 use super::watchdog::Watchdog;
 use super::{noise, note};
@@ -104,9 +103,10 @@ impl<'a> StoreTrial<'a> {
         requests: impl FnOnce(&Store, &str) -> lockstep_store::Result<T> + Send + 'static,
     ) -> Option<T> {
         let (store, path, (sender, answer)) = (self.store.clone()?, self.path.clone(), mpsc::channel());
-        thread::spawn(move || sender.send(requests(&store, &path).map_err(|error| error.to_string())));
-        let answer =
-            answer.recv_timeout(patience).unwrap_or_else(|_| Err(format!("no answer in {patience:.0?}")));
+        let ask = move || sender.send(requests(&store, &path).map_err(|error| error.to_string()));
+        let answer = start_thread("trial", ask).map_err(|error| error.to_string()).and_then(|()| {
+            answer.recv_timeout(patience).unwrap_or_else(|_| Err(format!("no answer in {patience:.0?}")))
+        });
         let verdict = answer.as_ref().map(drop).map_err(String::clone);
         note(self.assignment, |findings| findings.store = Some(verdict));
         answer.inspect_err(|_| self.store = None).ok()

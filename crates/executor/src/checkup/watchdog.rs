@@ -10,6 +10,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use lockstep_engine::Result;
 use lockstep_protocol::Trouble;
 
 use crate::member::Assignment;
@@ -27,8 +28,8 @@ impl Watchdog {
         assignment: &Assignment,
         failure_timeout: Duration,
         time_limit: Duration,
-        work: impl FnOnce(&Watchdog) -> T,
-    ) -> T {
+        work: impl FnOnce(&Watchdog) -> Result<T>,
+    ) -> Result<T> {
         let (sender, expectations) = mpsc::channel::<Expectation>();
         let watch = move || {
             let (began, mut expected): (_, Expectation) = (Instant::now(), None);
@@ -50,7 +51,7 @@ impl Watchdog {
             assignment.mesh.abandon();
         };
         thread::scope(|scope| {
-            scope.spawn(watch);
+            thread::Builder::new().spawn_scoped(scope, watch).map_err(crate::unstarted)?;
             work(&Watchdog(sender))
         })
     }

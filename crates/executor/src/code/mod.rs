@@ -36,7 +36,7 @@ impl CodeFile {
             |error| Error::Trouble(Trouble::Unfit(format!("cannot hold the program's code: {error}")));
         let file = CodeFile(in_memory(&bytes).map_err(unfit)?);
         if code.kind == CodeKind::Executable {
-            vet::source(&file.path(), resources.build).map_err(Error::fatal)?;
+            vet::source(&file.path(), resources.build).map_err(Error::Trouble)?;
         }
         Ok(file)
     }

@@ -10,7 +10,8 @@ use std::process::{Command, Output, Stdio};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::Build;
+use lockstep_protocol::{Build, Trouble};
+use rustix::io::Errno;
 
 /// Where an ELF header has its magic number, word size and byte order; and its instruction set.
 const ELF_IDENTITY: Range<usize> = 0..6;
@@ -35,9 +36,17 @@ pub fn machine(code: &[u8]) -> Result<(), String> {
 ///
 /// The binary reads what the worker and the coordinator write, so it must have their source. Its dependencies may
 /// differ from theirs, because every member of the job runs this same binary.
-pub fn source(binary: &Path, build: Build) -> Result<(), String> {
-    let answer = ask(Command::new(binary))
-        .map_err(|error| format!("the program cannot start on a worker: {error}"))?;
+pub fn source(binary: &Path, build: Build) -> Result<(), Trouble> {
+    let answer = ask(Command::new(binary)).map_err(|error| match Errno::from_io_error(&error) {
+        Some(Errno::AGAIN | Errno::NOMEM | Errno::MFILE | Errno::NFILE) => {
+            Trouble::Unfit(format!("cannot start an executor: {error}"))
+        }
+        _ => Trouble::Fatal(format!("the program cannot start on a worker: {error}")),
+    })?;
+    judge(&answer, build).map_err(Trouble::Fatal)
+}
+
+fn judge(answer: &Output, build: Build) -> Result<(), String> {
     match String::from_utf8_lossy(&answer.stdout).lines().last().and_then(|line| line.parse::<u32>().ok()) {
         Some(source) if source == build.source => Ok(()),
         Some(other) => Err(format!(

@@ -8,7 +8,6 @@ use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, SCRATCH_CALLS};
@@ -19,6 +18,7 @@ use lockstep_protocol::{
 };
 use lockstep_security::Identity;
 use lockstep_store::calls::FOLDER_CALLS;
+use lockstep_store::start_thread;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -175,13 +175,8 @@ impl Line {
     fn start_threads(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
         let timeout = job.failure_timeout;
         let (listener, reporter, down) = (self.clone(), self.clone(), worker.try_clone()?);
-        thread::Builder::new()
-            .name("orders".into())
-            .spawn(move || exit_after(listener.listen(&down, &job)))?;
-        thread::Builder::new()
-            .name("progress".into())
-            .spawn(move || exit_after(reporter.report(&worker, timeout)))?;
-        Ok(())
+        start_thread("orders", move || exit_after(listener.listen(&down, &job)))?;
+        start_thread("progress", move || exit_after(reporter.report(&worker, timeout)))
     }
 
     /// Begins the attempt that another executor was in, before any later word from the worker is heard.
@@ -290,8 +285,7 @@ impl Line {
                     let (line, survey) = (self.clone(), state.survey.clone());
                     let donate =
                         move || line.run_attempt(&assignment, |it| donor::run(it, survey.as_deref()));
-                    let thread = thread::Builder::new().name("donor".into()).spawn(donate);
-                    thread.map_err(|error| format!("cannot start a thread: {error}"))?;
+                    start_thread("donor", donate).map_err(|error| error.to_string())?;
                 }
                 Ok(())
             });

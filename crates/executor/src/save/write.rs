@@ -39,9 +39,7 @@ pub fn start_uploads(assignment: Arc<Assignment>, store: Store, survey: Arc<Surv
             uploads.assignment.tell(Event::GaveUp(trouble));
         }
     });
-    spawned
-        .map(drop)
-        .map_err(|error| Error::Trouble(Trouble::Unfit(format!("cannot start a thread: {error}"))))
+    spawned.map(drop).map_err(crate::unstarted)
 }
 
 impl Uploads {

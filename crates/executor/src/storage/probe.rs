@@ -37,5 +37,5 @@ pub fn start(line: Arc<Line>, store: Store, job: &JobSetup) -> io::Result<()> {
             }
         }
     };
-    thread::Builder::new().name("probe".into()).spawn(watch).map(drop)
+    lockstep_store::start_thread("probe", watch)
 }

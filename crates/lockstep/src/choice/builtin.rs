@@ -82,6 +82,6 @@ pub fn execute() -> ExitCode {
         Some(path) => Library::open(path)?.into_program(spec.parameters.clone()),
         None => find(spec),
     });
-    display::error(format_args!("`lockstep execute` is for a worker to start: {error}"));
+    display::error(format_args!("`lockstep execute`, which is for a worker to start, has failed: {error}"));
     ExitCode::FAILURE
 }

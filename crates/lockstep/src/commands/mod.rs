@@ -27,8 +27,9 @@ pub fn command() -> ExitCode {
     own_program::keep_exit_statuses();
     let command = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
-    driven::watch(&command);
-    lockstep_node::watch_hung_calls();
+    if let Err(error) = driven::watch(&command).and_then(|()| lockstep_node::watch_hung_calls()) {
+        return exit_code(Err(error.into()));
+    }
     let outcome = match command {
         Command::Demo => demo::demo(),
         Command::Run(args) => run::run(args),

@@ -6,7 +6,6 @@
 use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -186,12 +185,15 @@ impl Runner {
 
     fn in_background(&self, call: impl FnOnce(&mut Client) -> Result<JobStatus> + Send + 'static) {
         let (store_url, sender) = (self.cluster.store_url().to_owned(), self.sender.clone());
-        thread::spawn(move || {
+        let started = lockstep_store::start_thread("client", move || {
             let outcome = Client::connect(&store_url).map_err(Into::into).and_then(|mut it| call(&mut it));
             sender.send(match outcome {
                 Ok(status) => Event::Status(status.into()),
                 Err(error) => Event::ClientFailed(format!("{error:#}")),
             })
         });
+        if let Err(error) = started {
+            self.sender.send(Event::ClientFailed(error.to_string())).ok();
+        }
     }
 }

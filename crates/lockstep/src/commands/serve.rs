@@ -1,7 +1,6 @@
 //! `coordinator`, `worker` and `cluster`: the commands that serve until they are stopped.
 
 use std::sync::mpsc;
-use std::thread;
 
 use anyhow::{Result, bail};
 use lockstep_node::{Client, CoordinatorOptions, WorkerOptions};
@@ -62,11 +61,11 @@ pub fn cluster(args: ClusterArgs) -> Result<()> {
     display::note(format_args!("Started a coordinator and {} workers; Ctrl-C stops them.", args.workers));
     display::note(format_args!("Try: lockstep submit pagerank --store {store_url} --input ... --output ..."));
     let mut client = Client::connect(store_url)?;
-    thread::spawn(move || {
+    lockstep_store::start_thread("link", move || {
         if let Some(link) = client.cluster_status().ok().and_then(|_| client.link(None)) {
             display::note(display::link(&link));
         }
-    });
+    })?;
     match alarms.recv()? {
         Alarm::Interrupted => Ok(()),
         Alarm::Broken(reason) => bail!(reason),

@@ -57,7 +57,9 @@ impl LocalCluster {
     {
         let raise = move |alarm: Alarm| drop(alarms.send(alarm.into()));
         let (mut signals, raise_signal) = (Signals::new([SIGINT, SIGTERM])?, raise.clone());
-        thread::spawn(move || signals.forever().for_each(|_| raise_signal(Alarm::Interrupted)));
+        lockstep_store::start_thread("signals", move || {
+            signals.forever().for_each(|_| raise_signal(Alarm::Interrupted))
+        })?;
 
         let (folder, sweeper) = sweeper::temporary_folder()?;
         let mut coordinator_options = plan.coordinator_options;

@@ -10,7 +10,6 @@ use std::io::{self, PipeWriter};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
-use std::thread;
 
 use anyhow::Result;
 use lockstep_node::own_program;
@@ -81,9 +80,9 @@ impl Supervisor {
         starting.start(Role::Coordinator);
         (0..workers).all(|_| starting.start(Role::Worker));
         drop(starting);
-        let reaped = family.clone();
-        thread::spawn(move || reap(&reaped));
-        Ok(Supervisor { family })
+        let supervisor = Supervisor { family: family.clone() };
+        lockstep_store::start_thread("reaper", move || reap(&family))?;
+        Ok(supervisor)
     }
 
     pub fn has_coordinator(&self) -> bool {

@@ -29,8 +29,13 @@ pub struct Sweeper {
 pub fn temporary_folder() -> Result<(String, Sweeper)> {
     let (pipe, lifeline) = io::pipe()?;
     // Its own process group spares it a SIGKILL that is sent to the whole of ours.
-    let sweeper =
-        own_program::command().arg("sweep").stdin(pipe).stdout(Stdio::piped()).process_group(0).spawn()?;
+    let sweeper = own_program::command()
+        .arg("sweep")
+        .stdin(pipe)
+        .stdout(Stdio::piped())
+        .process_group(0)
+        .spawn()
+        .context("cannot start a process")?;
     let pid = Pid::from_child(&sweeper);
     let mut answer = BufReader::new(sweeper.stdout.expect("it was piped")).lines();
     let path = answer.next().context("there is no temporary folder; set TMPDIR to a place for one")??;
@@ -47,7 +52,9 @@ pub fn sweep() -> Result<()> {
     for line in io::stdin().lock().split(b'\n') {
         display::note(String::from_utf8_lossy(&line?));
     }
-    remove_files(folder.path());
+    if rayon::ThreadPoolBuilder::new().build_global().is_ok() {
+        remove_files(folder.path());
+    }
     Ok(folder.close()?)
 }
 

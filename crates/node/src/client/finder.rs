@@ -1,13 +1,12 @@
 //! Finds the leader by the beacons in the store, and the secret to call it with, without ever waiting long for the store.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::thread;
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, StoreCall};
 use lockstep_control::log;
 use lockstep_protocol::Beacon;
-use lockstep_store::{Error, Object, Store};
+use lockstep_store::{Error, Object, Store, start_thread};
 
 use crate::connection::Keyring;
 use crate::operations::Operations;
@@ -59,12 +58,7 @@ impl Finder {
 
     /// A look that outlasts `patience` goes on, and the next call picks it up.
     pub fn look(&mut self, patience: Duration) -> Result<(), Error> {
-        let lookup = self.lookup.take().unwrap_or_else(|| {
-            let (store, keyring) = (self.store.clone(), self.keyring.clone());
-            let (sender, receiver) = mpsc::channel();
-            thread::spawn(move || drop(sender.send(leader_and_secret(&store, &keyring))));
-            receiver
-        });
+        let lookup = self.lookup.take().map_or_else(|| self.start_lookup(), Ok)?;
         match lookup.recv_timeout(patience) {
             Ok(found) => found.map(|Sighting { leader, has_log }| {
                 (self.leader, self.is_used) = (leader, self.is_used.max(Some(has_log)));
@@ -74,6 +68,14 @@ impl Finder {
                 Err(Error::Unavailable(format!("{} does not answer", self.store.url())))
             }
         }
+    }
+
+    fn start_lookup(&self) -> Result<Receiver<Result<Sighting, Error>>, Error> {
+        let (store, keyring) = (self.store.clone(), self.keyring.clone());
+        let (sender, receiver) = mpsc::channel();
+        start_thread("lookup", move || drop(sender.send(leader_and_secret(&store, &keyring))))
+            .map(|()| receiver)
+            .map_err(|error| Error::Unavailable(error.to_string()))
     }
 }
 

@@ -31,7 +31,7 @@ impl LogCheck {
         if self.running.is_none() && Instant::now() >= self.due {
             let store = store.clone();
             let check = move || log::find_fault(store.url(), |batch| Operations::perform_all(&store, batch));
-            self.running = Some(thread::spawn(check));
+            self.running = thread::Builder::new().spawn(check).ok();
         }
         let finished = self.running.take_if(|check| check.is_finished())?;
         self.due = Instant::now() + INTERVAL;

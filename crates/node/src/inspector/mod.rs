@@ -115,7 +115,7 @@ pub fn inspect() -> io::Result<()> {
     let _not_allowed = std::fs::write("/proc/self/oom_score_adj", "1000");
     let (question, patience): (Question, Duration) = channel::receive(io::stdin())?;
     let tell = |report| channel::send(io::stdout().lock(), &report);
-    thread::Builder::new().spawn(move || {
+    lockstep_store::start_thread("report", move || {
         while tell(Report::Read(input_bytes_read())).is_ok() {
             thread::sleep(REPORT_EVERY);
         }

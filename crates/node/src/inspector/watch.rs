@@ -3,6 +3,7 @@
 use std::io::{self, BufReader, ErrorKind, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -120,8 +121,11 @@ pub(super) fn run(mut command: Command, question: Vec<u8>, limits: Limits) -> Re
     });
     let outcome = listening.map_err(unstarted).and_then(|()| follow(&mut child, &reports, limits));
     child.kill().ok();
-    // A process that waits for a mount may take long to die.
-    let _left_unreaped = spawn("reap-inspector", move || drop(child.wait()));
+    // A process that waits for a mount may take long to die. But one that is never reaped keeps its id, and so makes
+    // a lack of threads last.
+    let child = Arc::new(Mutex::new(child));
+    let reap = move || drop(child.lock().wait());
+    spawn("reap-inspector", reap.clone()).unwrap_or_else(|_| reap());
     outcome
 }
 

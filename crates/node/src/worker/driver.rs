@@ -80,7 +80,8 @@ impl WorkerDriver {
             tracing::debug!("no connection to the coordinator at {address}: {error}");
             tell(Event::Closed(id));
         };
-        if spawn("receive", converse).is_err() {
+        if let Err(error) = spawn("receive", converse) {
+            tracing::warn!("cannot connect to a coordinator: {error}");
             self.teller()(Event::Closed(id));
         }
     }

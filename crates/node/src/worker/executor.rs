@@ -56,6 +56,12 @@ impl Executor {
             let mut child = child.lock().take().expect("only this thread takes the child");
             child.kill().ok();
             on_exit(child.wait().map_or_else(|error| format!("was lost: {error}"), describe));
+        })
+        .inspect_err(|_| {
+            // A child that is never reaped keeps its id, and so makes a lack of threads last.
+            if let Some(mut child) = executor.child.lock().take() {
+                child.kill().and_then(|()| child.wait()).ok();
+            }
         })?;
         spawn("to-executor", move || {
             let send = |(message, socket): (ToExecutor, Option<OwnedFd>)| match socket {

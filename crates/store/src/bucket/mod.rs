@@ -14,7 +14,6 @@ mod upload;
 mod upload_listing;
 
 use std::ops::Range;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +21,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
-use tokio::runtime::Runtime;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::{Location, Provider, join};
@@ -41,10 +41,18 @@ const DELETE_BATCH_KEYS: usize = 16;
 const DELETE_BATCHES_AT_ONCE: usize = 64;
 const ABORTS_AT_ONCE: usize = 128;
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(2).thread_name("store").enable_all().build().expect("two threads can be started")
-});
+static RUNTIME: Mutex<Option<&Runtime>> = Mutex::new(None);
+
+/// A lack of threads counts as an outage, and the next request tries again.
+fn runtime() -> Result<&'static Runtime> {
+    let mut started = RUNTIME.lock();
+    if let Some(runtime) = *started {
+        return Ok(runtime);
+    }
+    let built = Builder::new_multi_thread().worker_threads(2).thread_name("store").enable_all().build();
+    let runtime = built.map_err(|error| Error::Unavailable(crate::no_thread(error).to_string()))?;
+    Ok(started.insert(Box::leak(Box::new(runtime))))
+}
 
 pub(crate) struct Bucket {
     /// The store's root, whose key is the prefix of every other.
@@ -89,7 +97,7 @@ impl Bucket {
     fn list_at_most(&self, folder: &str, most: usize) -> Result<Vec<Object>> {
         let remote = self.remote(folder)?;
         let key_prefix = key_prefix(&remote);
-        RUNTIME.block_on(async {
+        runtime()?.block_on(async {
             let mut listing = remote.client.api.list(Some(&remote.key));
             let mut objects = Vec::new();
             while objects.len() < most
@@ -110,7 +118,7 @@ impl Bucket {
         let records = objects.iter().filter(|it| pending::is_record(&it.path));
         let records = stream::iter(records.map(|record| self.remote(&record.path)));
         let abort = async |record: Remote| pending::abort(s3, &record).await;
-        RUNTIME.block_on(records.try_for_each_concurrent(ABORTS_AT_ONCE, abort))
+        runtime()?.block_on(records.try_for_each_concurrent(ABORTS_AT_ONCE, abort))
     }
 
     /// `is_doomed` is given paths that are relative to the folder.
@@ -131,28 +139,28 @@ impl Bucket {
             }
         };
         let batches = stream::iter(keys.chunks(DELETE_BATCH_KEYS)).map(Ok);
-        RUNTIME.block_on(batches.try_for_each_concurrent(DELETE_BATCHES_AT_ONCE, delete))
+        runtime()?.block_on(batches.try_for_each_concurrent(DELETE_BATCHES_AT_ONCE, delete))
     }
 }
 
 impl Backend for Bucket {
     fn background_time(&self) -> Duration {
-        let metrics = RUNTIME.metrics();
+        let Some(metrics) = RUNTIME.lock().map(Runtime::metrics) else { return Duration::ZERO };
         (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
     }
 
     fn get(&self, path: &str) -> Result<Bytes> {
-        RUNTIME.block_on(self.remote(path)?.get())
+        runtime()?.block_on(self.remote(path)?.get())
     }
 
     fn head(&self, path: &str) -> Result<Object> {
-        Ok(describe(path.to_owned(), &RUNTIME.block_on(self.remote(path)?.head())?.meta))
+        Ok(describe(path.to_owned(), &runtime()?.block_on(self.remote(path)?.head())?.meta))
     }
 
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
         let remote = self.remote(&object.path)?;
         let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
-        RUNTIME.block_on(async {
+        runtime()?.block_on(async {
             let reply = remote.ask("read", remote.client.api.get_opts(&remote.key, options)).await?;
             if version(&reply.meta) != object.version {
                 return Err(Error::changed(&remote.url));
@@ -173,7 +181,7 @@ impl Backend for Bucket {
     }
 
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
-        RUNTIME.block_on(self.remote(path)?.put(content, existing))
+        runtime()?.block_on(self.remote(path)?.put(content, existing))
     }
 
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
@@ -182,7 +190,7 @@ impl Backend for Bucket {
 
     fn stage(&self, folder: &str, name: &str, destination: &Location) -> Result<(String, Box<dyn Upload>)> {
         let target = self.beside(destination)?;
-        match RUNTIME.block_on(PendingUpload::begin(self, folder, name, &target))? {
+        match runtime()?.block_on(PendingUpload::begin(self, folder, name, &target))? {
             Some((path, upload)) => Ok((path, Box::new(BucketUpload::new(target, Some(Box::new(upload)))))),
             None => Ok((join(folder, name), self.upload(&join(folder, name))?)),
         }
@@ -191,7 +199,7 @@ impl Backend for Bucket {
     fn publish(&self, from: &str, to: &str) -> Result<()> {
         let (source, target) = (self.remote(from)?, self.remote(to)?);
         if let Some(s3) = source.client.s3.as_ref().filter(|_| pending::is_record(from)) {
-            return RUNTIME.block_on(pending::publish(s3, &source, &target));
+            return runtime()?.block_on(pending::publish(s3, &source, &target));
         }
         let unfinished = || Error::Unavailable(format!("the server has not finished copying {}", target.url));
         // This gives whether the target is now a copy of the source, or `None` if the server cannot say.
@@ -231,7 +239,7 @@ impl Backend for Bucket {
                 _ => Ok(is_ours),
             }
         };
-        match RUNTIME.block_on(copy)? {
+        match runtime()?.block_on(copy)? {
             Some(true) => Ok(()),
             None if have_same_bytes(self, [from, to])? => Ok(()),
             _ => Err(Error::already_exists(&target.url)),
@@ -239,30 +247,30 @@ impl Backend for Bucket {
     }
 
     fn unpublish(&self, eraser: &str, path: &str) -> Result<()> {
-        RUNTIME.block_on(erasure::erase(&self.remote(eraser)?, &self.remote(path)?))
+        runtime()?.block_on(erasure::erase(&self.remote(eraser)?, &self.remote(path)?))
     }
 
     fn put_labelled(&self, path: &str, label: &str) -> Result<()> {
-        RUNTIME.block_on(self.remote(path)?.put_labelled(label))
+        runtime()?.block_on(self.remote(path)?.put_labelled(label))
     }
 
     fn label(&self, path: &str) -> Result<Bytes> {
-        RUNTIME.block_on(self.remote(path)?.label())
+        runtime()?.block_on(self.remote(path)?.label())
     }
 
     fn origin(&self, path: &str) -> Result<Option<String>> {
         let remote = self.remote(path)?;
         if pending::is_record(path) {
-            return RUNTIME.block_on(pending::origin(&remote)).map(Some);
+            return runtime()?.block_on(pending::origin(&remote)).map(Some);
         }
-        Ok(write_id(&RUNTIME.block_on(remote.head())?).map(str::to_owned))
+        Ok(write_id(&runtime()?.block_on(remote.head())?).map(str::to_owned))
     }
 
     fn list_uploads(&self, folder: &str) -> Result<Vec<IncompleteUpload>> {
         let Some(s3) = &self.root.client.s3 else { return Ok(Vec::new()) };
         let remote = self.remote(folder)?;
         let key_prefix = key_prefix(&remote);
-        let listed = RUNTIME.block_on(upload_listing::list(s3, &remote, &key_prefix))?;
+        let listed = runtime()?.block_on(upload_listing::list(s3, &remote, &key_prefix))?;
         let uploads = listed.into_iter().filter_map(|upload| {
             let path = join(folder, upload.key.strip_prefix(&key_prefix)?);
             Some(IncompleteUpload { path, tag: pending::tag(&upload.upload_id), id: upload.upload_id })
@@ -273,12 +281,12 @@ impl Backend for Bucket {
     fn abort_upload(&self, path: &str, id: &str) -> Result<()> {
         let Some(s3) = &self.root.client.s3 else { return Ok(()) };
         let (remote, id) = (self.remote(path)?, id.to_owned());
-        ignore_absence(RUNTIME.block_on(remote.ask("abort", s3.abort_multipart(&remote.key, &id))))
+        ignore_absence(runtime()?.block_on(remote.ask("abort", s3.abort_multipart(&remote.key, &id))))
     }
 
     fn delete(&self, path: &str) -> Result<()> {
         let remote = self.remote(path)?;
-        ignore_absence(RUNTIME.block_on(remote.ask("delete", remote.client.api.delete(&remote.key))))
+        ignore_absence(runtime()?.block_on(remote.ask("delete", remote.client.api.delete(&remote.key))))
     }
 
     fn delete_folder(&self, folder: &str) -> Result<()> {

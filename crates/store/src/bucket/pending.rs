@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::manners::completing_only_if_absent;
 use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
-use super::{Bucket, RUNTIME, ignore_absence, upload_listing};
+use super::{Bucket, ignore_absence, upload_listing};
 use crate::backend::Existing;
 use crate::outputs::WITNESS_PREFIX;
 use crate::url::join;
@@ -163,7 +163,7 @@ impl MultipartUpload for PendingUpload {
         let written = self.s3.put(&self.finished.key, self.record.to_bytes().into()).await?;
         // This only spares the folder's deletion some work, so nobody waits for it.
         let begun = self.begun.clone();
-        RUNTIME.spawn(async move { begun.ask("delete", begun.client.api.delete(&begun.key)).await });
+        tokio::spawn(async move { begun.ask("delete", begun.client.api.delete(&begun.key)).await });
         Ok(written)
     }
 

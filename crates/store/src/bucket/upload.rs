@@ -7,8 +7,8 @@ use std::mem;
 use object_store::{MultipartUpload, ObjectStore};
 use tokio::task::JoinSet;
 
-use super::RUNTIME;
 use super::remote::{Remote, Work, new_write_id, with_write_id};
+use super::runtime;
 use crate::backend::{Existing, Upload};
 use crate::{Error, Result};
 
@@ -89,7 +89,9 @@ impl Upload for BucketUpload {
         while !bytes.is_empty() {
             // A full part waits for more, so the last part is never empty.
             if self.part.len() == PART_BYTES {
-                RUNTIME.block_on(self.send_part()).map_err(|error| self.forgotten_upload_may_pass(error))?;
+                runtime()?
+                    .block_on(self.send_part())
+                    .map_err(|error| self.forgotten_upload_may_pass(error))?;
                 self.part.reserve_exact(PART_BYTES);
             }
             let (fitting, rest) = bytes.split_at(bytes.len().min(PART_BYTES - self.part.len()));
@@ -100,16 +102,18 @@ impl Upload for BucketUpload {
     }
 
     fn finish(mut self: Box<Self>) -> Result<()> {
-        RUNTIME.block_on(self.complete()).map_err(|error| self.forgotten_upload_may_pass(error))
+        runtime()?.block_on(self.complete()).map_err(|error| self.forgotten_upload_may_pass(error))
     }
 }
 
 impl Drop for BucketUpload {
     /// Frees the server's parts without waiting. If that fails they stay invisible, and only cost space.
     fn drop(&mut self) {
-        if let Some(mut multipart) = self.multipart.take() {
+        if let Some(mut multipart) = self.multipart.take()
+            && let Ok(runtime) = runtime()
+        {
             let remote = self.remote.clone();
-            RUNTIME.spawn(async move { remote.ask("abandon", multipart.abort()).await });
+            runtime.spawn(async move { remote.ask("abandon", multipart.abort()).await });
         }
     }
 }

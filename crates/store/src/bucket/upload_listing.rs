@@ -130,7 +130,7 @@ mod tests {
     use object_store::aws::AwsCredential;
 
     use super::*;
-    use crate::bucket::RUNTIME;
+    use crate::bucket::runtime;
 
     #[test]
     fn a_listing_on_s3_express_is_not_sent_with_one_keys_token_and_anothers_signature() {
@@ -142,7 +142,7 @@ mod tests {
         let signature = "AWS4-HMAC-SHA256 Credential=session/20260101/north/s3/aws4_request, Signature=0";
         request.headers_mut().insert("authorization", signature.parse().unwrap());
         request.headers_mut().insert("x-amz-s3session-token", "token".parse().unwrap());
-        RUNTIME.block_on(page.rewrite(&mut request)).unwrap();
+        runtime().unwrap().block_on(page.rewrite(&mut request)).unwrap();
         let signature = request.headers()["authorization"].to_str().unwrap();
         assert!(
             signature.contains("Credential=own/") && signature.contains("/north/s3express/"),

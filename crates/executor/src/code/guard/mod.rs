@@ -54,7 +54,7 @@ pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources) -> io::Resu
         most_items: 0,
         stays: BTreeMap::new(),
     };
-    thread::Builder::new().name("guard".into()).spawn(move || {
+    lockstep_store::start_thread("guard", move || {
         loop {
             thread::sleep(TICK);
             if let Some(trouble) = guard.look() {

@@ -123,8 +123,11 @@ pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {
     let above = ancestors(&[root]);
     // Each request to a bucket waits for a round trip, so the folders above the root are asked at once.
     thread::scope(|scope| {
-        let asked: Vec<_> = above.iter().map(|folder| scope.spawn(move || check_folder(folder))).collect();
-        asked.into_iter().try_for_each(|thread| thread.join().expect("listing a folder does not panic"))
+        let ask = |folder| (folder, thread::Builder::new().spawn_scoped(scope, move || check_folder(folder)));
+        Vec::from_iter(above.iter().map(ask)).into_iter().try_for_each(|(folder, thread)| match thread {
+            Ok(thread) => thread.join().expect("listing a folder does not panic"),
+            Err(_) => check_folder(folder),
+        })
     })
 }
 

@@ -64,7 +64,7 @@ pub(super) fn check(
         thread::sleep(POLL_INTERVAL);
     };
     // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
-    within(TIDYING_PATIENCE, move || store.delete_own(&status.job.folder(), Owned::Checkup));
+    within(TIDYING_PATIENCE, move || store.delete_own(&status.job.folder(), Owned::Checkup)).ok();
     Ok(())
 }
 
@@ -81,7 +81,7 @@ fn verdict(args: &DoctorArgs, present: Vec<String>, status: &JobStatus) -> Optio
 /// If the coordinator does not answer, it ends the checkup by itself once the time limit has passed.
 pub(super) fn cancel(url: &str, job: JobId, patience: Duration) {
     let url = url.to_owned();
-    within(patience, move || Client::connect(&url)?.cancel(&job));
+    within(patience, move || Client::connect(&url)?.cancel(&job)).ok();
 }
 
 /// Gives the first status that shows a worker of any build.

@@ -9,14 +9,14 @@ mod progress;
 mod text;
 
 use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use lockstep_protocol::{CheckupStep, JobId, JobStatus, MachineFault, Measurements, Problem, Times};
-use lockstep_store::Store;
+use lockstep_store::{Store, start_thread};
 use parking_lot::Mutex;
 use serde::Serialize;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -82,12 +82,12 @@ pub fn doctor(args: DoctorArgs) -> Result<()> {
     let reserve = LONGEST_RESERVE.min(args.time_limit / 5);
     let shared = Arc::new(Mutex::new(Examination::default()));
     let (sender, outcome) = mpsc::channel();
-    thread::spawn({
+    start_thread("examination", {
         let (args, shared) = (args.clone(), shared.clone());
         let checkup_limit = args.time_limit - reserve;
         let time_left = move || checkup_limit.saturating_sub(began.elapsed());
         move || sender.send(examine(&args, time_left, &shared))
-    });
+    })?;
 
     let mut progress = Progress::default();
     let (outcome, stop) = loop {
@@ -175,7 +175,7 @@ fn try_store(url: &str, id: &JobId) -> Result<StoreReport> {
         let samples = store.time_small_requests(&path, LATENCY_REQUESTS);
         store.delete(&path).and(samples)
     };
-    let samples = within(STORE_PATIENCE, trial).ok_or_else(|| {
+    let samples = within(STORE_PATIENCE, trial)?.ok_or_else(|| {
         anyhow!("the store {url} has not answered in {STORE_PATIENCE:?}; check the URL and the way there")
     })?;
     let (writes, reads) = samples?.into_iter().unzip();
@@ -183,8 +183,11 @@ fn try_store(url: &str, id: &JobId) -> Result<StoreReport> {
 }
 
 /// Leaves `work` behind if it takes longer.
-fn within<T: Send + 'static>(patience: Duration, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+fn within<T: Send + 'static>(
+    patience: Duration,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<Option<T>> {
     let (sender, outcome) = mpsc::channel();
-    thread::spawn(move || sender.send(work()));
-    outcome.recv_timeout(patience).ok()
+    start_thread("within", move || sender.send(work()))?;
+    Ok(outcome.recv_timeout(patience).ok())
 }

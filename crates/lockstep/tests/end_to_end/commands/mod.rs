@@ -3,6 +3,7 @@
 mod doctor;
 mod jobs;
 mod local_cluster;
+mod refused_starts;
 mod resubmission;
 mod retention;
 mod usage;

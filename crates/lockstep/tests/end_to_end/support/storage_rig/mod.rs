@@ -14,7 +14,7 @@ use lockstep_store::Store;
 use lockstep_testkit::Proxy;
 
 pub use self::job::Job;
-pub use self::tap::{Outage, Tap};
+pub use self::tap::{Outage, Tap, build_shim};
 use crate::support::graphs::{self, Graph};
 use crate::support::{self, Cluster, Process, Storage, private_address};
 

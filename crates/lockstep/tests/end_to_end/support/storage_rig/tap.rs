@@ -16,17 +16,21 @@ use tempfile::{NamedTempFile, TempDir};
 use super::STAGING;
 use crate::support::{Storage, eventually};
 
-static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
+static SHIM: LazyLock<PathBuf> = LazyLock::new(|| build_shim("support/storage_rig/shim.c"));
+
+/// Makes a library to preload from a C file among these tests.
+pub fn build_shim(name: &str) -> PathBuf {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR"));
     let built = NamedTempFile::new_in(folder).unwrap().into_temp_path();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/support/storage_rig/shim.c");
+    let source = &format!("{}/tests/end_to_end/{name}", env!("CARGO_MANIFEST_DIR"));
     let mut cc = Command::new("cc");
     assert!(
         cc.args(["-shared", "-fPIC", "-O1", source, "-ldl", "-o"]).arg(&built).status().unwrap().success()
     );
-    built.persist(folder.join("shim.so")).unwrap();
-    folder.join("shim.so")
-});
+    let library = folder.join(Path::new(name).with_extension("so").file_name().unwrap());
+    built.persist(&library).unwrap();
+    library
+}
 
 /// Faults add up until [`Tap::heal`]. Each `fragment` chooses the paths that contain it.
 pub struct Tap {
