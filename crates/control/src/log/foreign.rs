@@ -10,7 +10,6 @@ use lockstep_store::Error;
 use serde::Deserialize;
 
 use super::path;
-use crate::Tick;
 use crate::io::Io;
 use crate::sealed::unseal;
 
@@ -75,11 +74,11 @@ pub fn skim(position: u64, object: &[u8]) -> Vec<Milestone> {
         .collect()
 }
 
-/// It is false in any doubt, and if the answer is not found by the deadline.
-pub(crate) async fn has_ended(io: &Io, store_url: &str, job: &JobId, key: JobKey, deadline: Tick) -> bool {
+/// It is false in any doubt. It waits for as long as that log's store is down, so the caller must set a deadline.
+pub(crate) async fn has_ended(io: &Io, store_url: &str, job: &JobId, key: JobKey) -> bool {
     let (store, mut retries) = (io.store(store_url), io.retries());
     let (mut position, mut is_submitted, mut batch) = (0, false, 1);
-    while io.now() < deadline {
+    loop {
         let peek = |position| store.peek(&path(position), MOST_ENTRY_BYTES);
         let reads = Vec::from_iter((position..position + batch).map(peek));
         batch = MOST_READS_AT_ONCE.min(2 * batch);
@@ -107,5 +106,4 @@ pub(crate) async fn has_ended(io: &Io, store_url: &str, job: &JobId, key: JobKey
             position += 1;
         }
     }
-    false
 }

@@ -477,5 +477,5 @@ async fn is_stale(io: &Io, key: JobKey, claim: &Claim, deadline: Tick) -> bool {
     {
         return true;
     }
-    foreign::has_ended(io, &claim.store, &claim.job, key, deadline).await
+    io.within(deadline - io.now(), foreign::has_ended(io, &claim.store, &claim.job, key)).await == Some(true)
 }

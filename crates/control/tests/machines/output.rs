@@ -316,6 +316,17 @@ fn a_stale_claim_is_broken_even_if_its_clusters_store_is_down_at_first() {
 }
 
 #[test]
+fn a_claim_is_taken_to_stand_if_its_clusters_store_never_answers() {
+    let mut world = World::running(2, spec("out", 2));
+    world.kill_coordinator(0);
+    let other = add_other_cluster(&mut world);
+    world.hanging_prefix = Some("/store");
+    world.send(other, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+    world.run(80 * SECOND);
+    world.assert_job(Failed, 1, "If its cluster is gone for good");
+}
+
+#[test]
 fn a_part_that_lands_just_after_a_cancel_is_deleted_too() {
     let mut world = World::running(1, spec("out", 1));
     let late_part = format!("{}/1/part-00000.tsv", world.executor(0).setup.as_ref().unwrap().staging_url);

@@ -58,7 +58,7 @@ pub struct World {
     pub read_only_mounts: Vec<usize>,
     /// A worker that gets the short messages of standbys, but no directive.
     pub loses_directives: Option<usize>,
-    /// Operations on paths that start with this are not answered, unless [`World::answer_late`] is called.
+    /// Operations on paths that start with this, or on the store at this URL, are not answered, unless [`World::answer_late`] is called.
     pub hanging_prefix: Option<&'static str>,
     hanging: Vec<(usize, OperationId, Operation)>,
     /// A worker that hears nothing from coordinators for now, and what it has yet to hear.
@@ -265,8 +265,8 @@ impl World {
 
     fn perform_for_coordinator(&mut self, index: usize, id: OperationId, operation: Operation) {
         let outcome = match operation {
-            Operation::Store { ref path, .. }
-                if self.hanging_prefix.is_some_and(|it| path.starts_with(it)) =>
+            Operation::Store { ref url, ref path, .. }
+                if self.hanging_prefix.is_some_and(|it| path.starts_with(it) || url == it) =>
             {
                 return self.hanging.push((index, id, operation));
             }
