@@ -146,6 +146,45 @@ fn a_program_that_crashes_wherever_its_vertex_is_fails_its_job_in_three_attempts
 }
 
 #[test]
+fn a_program_that_always_crashes_fails_its_job_although_no_other_machine_has_room_for_its_partitions() {
+    for large in [1, 3] {
+        let mut world = World::with_workers(0);
+        world.add_worker_with(|config| (config.machine, config.memory_bytes) = ("small".into(), 8 << 20));
+        (0..large).for_each(|_| _ = world.add_worker_with(|config| config.machine = "large".into()));
+        world.run(SECOND);
+        let spec = JobSpec { min_workers: Some(large + 1), ..spec("out", large + 1) };
+        world.submit("job", spec);
+        world.checkpoint(7);
+        let footprint = Footprint { fixed_bytes: 0, partition_bytes: 2 << 20 };
+        for _ in 0..100 {
+            for (&worker, executor) in &mut world.executors {
+                let partitions = executor.partitions();
+                executor.progress.trouble = match worker {
+                    0 if partitions.len() > 4 => Some(Trouble::OutOfMemory(footprint)),
+                    _ => (worker > 0 && partitions.len() > 4).then(crash),
+                };
+            }
+            // Nothing computes until every member has room for its partitions.
+            if world.executors.get(&0).is_some_and(|it| it.progress.trouble.is_some()) {
+                world.executors.range_mut(1..).for_each(|(_, it)| it.progress.trouble = None);
+            }
+            world.run(SECOND);
+        }
+        let status = world.status();
+        assert_eq!(status.state, Failed, "{:?}", status.reason);
+        assert!(status.reason.unwrap().contains("an illegal instruction at vertex 7"));
+    }
+}
+
+#[test]
+fn a_job_that_has_nothing_to_keep_does_not_wait_for_a_machine_on_which_its_program_may_not_crash() {
+    let mut world = World::on_machines(2, 2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    // The faster machine always gets to the crash first.
+    keep_complaining(&mut world, &[0], crash(), 100);
+    world.assert_job(Failed, 3, "an illegal instruction at vertex 7");
+}
+
+#[test]
 fn workers_that_storage_refuses_are_replaced_while_they_are_a_minority() {
     let mut world = World::running(10, spec("out", 7));
     world.checkpoint(7);

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Rank, WorkerInfo};
+use lockstep_protocol::{PartitionId, Rank, WorkerInfo};
 
 use super::Eviction;
 use crate::job::staffing::Prospects;
@@ -65,6 +65,8 @@ pub(super) struct Culprits {
     has_had_all_workers: bool,
     /// The workers that were convicted before the job last advanced. The job cannot expect their help.
     earlier_convicts: BTreeSet<String>,
+    /// The partitions that have been on the machine of every crash. The program may crash on one of them anywhere.
+    suspect_partitions: Option<BTreeSet<PartitionId>>,
 }
 
 #[derive(Default)]
@@ -151,7 +153,13 @@ impl Culprits {
         let is_hopeless = match kind {
             Kind::Crash => {
                 let has_followed = convicted.len() >= 2 && (is_general || self.attempts >= MOST_CRASHES);
-                has_followed || is_one_machine || !can_try_elsewhere
+                let owners = (0..).map(PartitionId).zip(attempt.plan().owners.iter());
+                let there = owners.filter(|(_, owner)| is_on_their_machines(attempt.worker(**owner)));
+                let is_inconclusive = self.narrow_suspects(there.map(|(partition, _)| partition).collect());
+                // Only a job that has something to keep waits for a machine to take the place of a faulty one.
+                let has_nothing = record.checkpoints.is_empty() && !tally.has_peer_checkpoints;
+                let is_futile = self.attempts >= MOST_CRASHES && (is_inconclusive || has_nothing);
+                has_followed || is_futile || is_one_machine || !can_try_elsewhere
             }
             Kind::Breakdown => {
                 let has_followed = convicted.len() >= 2 && struck.len() >= 3;
@@ -202,6 +210,13 @@ impl Culprits {
         self.attempts += u32::from(kind != Kind::Refusal || self.records.len() > known);
         self.tries += 1;
         convicts
+    }
+
+    /// Returns whether some partitions are still suspects, and this crash has cleared none.
+    fn narrow_suspects(&mut self, mut partitions: BTreeSet<PartitionId>) -> bool {
+        partitions.retain(|it| self.suspect_partitions.as_ref().is_none_or(|earlier| earlier.contains(it)));
+        let are_left = !partitions.is_empty();
+        self.suspect_partitions.replace(partitions) == self.suspect_partitions && are_left
     }
 
     /// A worker that has changed ranks and had the same trouble again is at fault itself, so each does that once.
