@@ -3,6 +3,7 @@
 
 use std::cmp::Ordering;
 use std::hint::black_box;
+use std::os::fd::AsRawFd;
 use std::process::{self, ExitCode};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
@@ -158,10 +159,14 @@ impl Faulty {
     fn go_wrong(&self) {
         match &*self.fault {
             "none" => {}
-            "segfault-once" if fs::File::create_new("crashed").is_err() => {}
+            "bus-error-once" if fs::File::create_new("crashed").is_err() => {}
             "panic" => panic!("as asked"),
             // SAFETY: there is none. Nothing is mapped there, and the crash is what is wanted.
-            "segfault" | "segfault-once" => unsafe { (black_box(8_usize) as *mut u64).write_volatile(1) },
+            "segfault" => unsafe { (black_box(8_usize) as *mut u64).write_volatile(1) },
+            "bus-error" | "bus-error-once" => read_beyond_a_mapped_file(),
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: the instruction only crashes.
+            "trap" => unsafe { std::arch::asm!("ud2") },
             "abort" => process::abort(),
             "overflow" => _ = black_box(recurse(0)),
             "exit" => process::exit(0),
@@ -176,6 +181,24 @@ impl Faulty {
             other => unreachable!("there is no fault {other}"),
         }
     }
+}
+
+fn read_beyond_a_mapped_file() {
+    unsafe extern "C" {
+        fn mmap(
+            address: usize,
+            length: usize,
+            protection: i32,
+            flags: i32,
+            file: i32,
+            offset: i64,
+        ) -> *const u8;
+    }
+    let (readable, shared) = (1, 1);
+    fs::write("empty", "").unwrap();
+    let file = fs::File::open("empty").unwrap();
+    // SAFETY: there is none. The file has no such page, and the crash is what is wanted.
+    black_box(unsafe { mmap(0, 1, readable, shared, file.as_raw_fd(), 0).read_volatile() });
 }
 
 fn recurse(depth: u64) -> u64 {

@@ -18,10 +18,10 @@ const CRASHES: [(c_int, &str); 6] = [
     (libc::SIGTRAP, "crashed with a trap"),
     (libc::SIGABRT, "aborted"),
 ];
-/// Bad memory or a processor that lacks an instruction causes these too.
-const MACHINE_FAULTS: [c_int; 3] = [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL];
 /// In place of a signal.
 const EXIT: c_int = 0;
+/// Added to a signal that points at the machine.
+const OF_THE_MACHINE: c_int = 1 << 16;
 
 /// Of the first crash: the thread's id in the high half, and the signal in the low.
 static FIRST: AtomicU64 = AtomicU64::new(0);
@@ -36,8 +36,9 @@ pub struct Crash {
 
 pub fn first() -> Option<Crash> {
     let first = FIRST.load(Relaxed);
-    let what = CRASHES.iter().find(|(signal, _)| *signal == first as c_int).map_or("called exit", |it| it.1);
-    let may_be_the_machines = MACHINE_FAULTS.contains(&(first as c_int));
+    let signal = first as c_int & !OF_THE_MACHINE;
+    let what = CRASHES.iter().find(|it| it.0 == signal).map_or("called exit", |it| it.1);
+    let may_be_the_machines = first as c_int & OF_THE_MACHINE != 0;
     (first != 0).then_some(Crash { thread: (first >> 32) as i32, what, may_be_the_machines })
 }
 
@@ -57,8 +58,12 @@ pub fn intercept(hold_for: Duration) -> io::Result<()> {
 }
 
 extern "C" fn on_signal(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
-    // SAFETY: the kernel gives a valid `info`, which has the sender's id unless its code is positive.
-    if unsafe { (*info).si_code > 0 || (*info).si_pid() == libc::getpid() } {
+    // SAFETY: the kernel gives a valid `info`.
+    let info = unsafe { &*info };
+    if info.si_code > 0 {
+        hold(if points_at_the_machine(info) { signal | OF_THE_MACHINE } else { signal });
+    // SAFETY: `info` has the sender's id, since its code is not positive.
+    } else if unsafe { info.si_pid() == libc::getpid() } {
         hold(signal);
     }
     // SAFETY: both may be called in a handler. The signal is delivered when this one returns.
@@ -66,6 +71,17 @@ extern "C" fn on_signal(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
     }
+}
+
+/// Bad memory and a bad disk under the program's code cause bus errors, and a processor may lack an instruction.
+/// `ud2` is no such instruction: compilers use it to stop a program.
+fn points_at_the_machine(fault: &siginfo_t) -> bool {
+    // SAFETY: the address of an illegal instruction is that of code, and one that begins with 0x0f has a second byte.
+    let is_ud2 = || unsafe {
+        let code = fault.si_addr().cast::<u8>();
+        cfg!(target_arch = "x86_64") && *code == 0x0f && *code.add(1) == 0x0b
+    };
+    fault.si_signo == libc::SIGBUS || (fault.si_signo == libc::SIGILL && !is_ud2())
 }
 
 extern "C" fn on_exit() {

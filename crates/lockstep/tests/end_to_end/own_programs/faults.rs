@@ -77,13 +77,21 @@ fn a_crash_that_the_hardware_may_have_caused_fails_the_job_only_if_it_recurs_on_
         cluster.add_worker(machine, &format!("--threads 1 --machine {machine}"));
     }
     cluster.await_workers(2);
-    for (fault, attempt, phrase) in [("abort", 1, "aborted"), ("segfault", 2, "or a stack overflow")] {
+    let faults = [
+        ("abort", 1, "aborted"),
+        ("segfault", 1, "or a stack overflow"),
+        ("overflow", 1, "or a stack overflow"),
+        #[cfg(target_arch = "x86_64")]
+        ("trap", 1, "an illegal instruction"),
+        ("bus-error", 2, "a bus error"),
+    ];
+    for (fault, attempt, phrase) in faults {
         let job = submit(&cluster, &format!("--workers 1 --fault {fault}"));
         let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
         assert!(status.reason.as_ref().unwrap().contains(&format!("{phrase} at vertex 19439")), "{status:?}");
-        assert_eq!(status.attempt, Attempt(attempt));
+        assert_eq!(status.attempt, Attempt(attempt), "{fault}");
     }
-    let job = submit(&cluster, "--workers 1 --fault segfault-once");
+    let job = submit(&cluster, "--workers 1 --fault bus-error-once");
     assert_eq!(cluster.await_done(&job).attempt, Attempt(2));
 }
 
