@@ -211,7 +211,7 @@ fn a_machine_that_has_lately_paused_gets_longer_until_that_is_long_over_and_othe
 #[test]
 fn a_worker_that_runs_only_in_short_spells_is_never_given_up_for_its_silence() {
     for (machines, workers) in [(1, 3), (3, 3)] {
-        for millis in [100, 400] {
+        for millis in [100, 400, 800] {
             let mut job = Watched::start(machines, workers);
             for (is_frozen, length) in [(true, Duration::from_millis(millis)), (false, STEP)].repeat(100) {
                 job.set_frozen([1], is_frozen);
