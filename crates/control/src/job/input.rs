@@ -193,11 +193,13 @@ async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
     }
 }
 
-/// Whether this coordinator finds the file or folder missing, or may not read it.
-pub(super) async fn is_unreadable(io: Io, url: String) -> bool {
+/// Whether this coordinator finds the file or folder missing, or may not read it. A refusal may pass, so it does not
+/// count against a job that has a checkpoint.
+pub(super) async fn is_unreadable(io: Io, url: String, has_checkpoint: bool) -> bool {
     let Some((folder, name)) = url.rsplit_once('/') else { return false };
     let store = io.store(if folder.is_empty() { "/" } else { folder });
-    io.persist(|| store.peek(name, 1)).await.is_err()
+    let is_final = |error| !has_checkpoint || !matches!(error, Error::Refused(_));
+    io.persist(|| store.peek(name, 1)).await.is_err_and(is_final)
         && !io.persist(|| store.sample_names(name, 1)).await.is_ok_and(|names| !names.is_empty())
 }
 

@@ -412,6 +412,22 @@ fn an_input_file_that_a_worker_cannot_read_fails_the_job_only_if_the_coordinator
 }
 
 #[test]
+fn a_job_that_has_a_checkpoint_outlasts_a_denial_of_its_input_but_not_for_ever() {
+    for is_mended in [true, false] {
+        let mut world = World::running(2, spec("out", 2));
+        world.checkpoint(7);
+        world.storage.meddler = Some(|url, _| {
+            url.starts_with("/edges").then(|| Err(lockstep_store::Error::Refused("denied".into())))
+        });
+        let denial = Trouble::Unreadable { url: "/edges/0".into(), why: "denied".into() };
+        keep_complaining(&mut world, &[0, 1], denial.clone(), 60);
+        assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
+        keep_complaining(&mut world, if is_mended { &[] } else { &[0, 1] }, denial, 200);
+        assert_eq!(world.status().state, if is_mended { Running } else { Failed });
+    }
+}
+
+#[test]
 fn members_that_alone_are_kept_from_storage_are_left_out_whatever_keeps_them() {
     type Fault = fn(&mut Progress);
     let faults: [(&[usize], Fault); 4] = [

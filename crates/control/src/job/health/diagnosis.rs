@@ -89,7 +89,7 @@ impl Diagnosis {
         {
             return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
         }
-        if let Some(reason) = self.confirm_unreadable_input(io, attempt) {
+        if let Some(reason) = self.confirm_unreadable_input(io, record, attempt) {
             return Health::Hopeless(reason);
         }
         if let Some(verdict) = &self.verdict {
@@ -182,10 +182,16 @@ impl Diagnosis {
     }
 
     /// Gives a member's complaint about an input file, once the coordinator has found that it cannot read that either.
-    fn confirm_unreadable_input(&mut self, io: &Io, attempt: &LiveAttempt) -> Option<String> {
+    fn confirm_unreadable_input(
+        &mut self,
+        io: &Io,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+    ) -> Option<String> {
+        let has_checkpoint = record.newest_checkpoint().is_some();
         let try_file = |(rank, trouble): (_, &Trouble)| {
             let Trouble::Unreadable { url, why } = trouble else { return None };
-            let trial = Task::start(io, |io| input::is_unreadable(io, url.clone()));
+            let trial = Task::start(io, |io| input::is_unreadable(io, url.clone(), has_checkpoint));
             Some((format!("{why} (on worker {})", attempt.name(rank)), trial))
         };
         self.second_opinion = self.second_opinion.take().or_else(|| attempt.troubles().find_map(try_file));
