@@ -12,6 +12,7 @@ use super::manners::NoCredentials;
 use crate::{Error, mask_credentials};
 
 pub(super) const LIST: &str = "list";
+pub(super) const WRITE: &str = "write";
 
 /// Codes whose status misleads: a 409 that wrote nothing, a 403 for a wrong clock, and a 400 for a request that
 /// was cut short or damaged, or for an upload that must be begun again.
@@ -32,7 +33,7 @@ const PASSING: [&str; 12] = [
 const EXPIRED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 const DENIED: [&str; 2] = ["AccessDenied", "403"];
-const REJECTED_STATUSES: [u16; 7] = [402, 405, 411, 413, 414, 451, 501];
+const REJECTED_STATUSES: [u16; 5] = [405, 411, 413, 414, 501];
 
 /// The library gives these no type or status. Each ends its message.
 const LASTING: [&str; 2] = ["incorrectly configured region", "non-partial response when range requested"];
@@ -72,15 +73,17 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
             &message,
             "check the endpoint's host and whether it takes https://, and that this machine trusts its certificate",
         ),
-        _ if status == Some(407) => Error::wrong_server(&message, "check the proxy in the environment"),
+        _ if matches!(status, Some(402 | 407 | 451)) => {
+            Error::wrong_server(&message, "check the proxy in the environment")
+        }
         _ if is_one_of(&PASSING) => Error::Unavailable(message),
         _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
         _ if is_one_of(&EXPIRED) => Error::Unavailable(message),
         _ if is_one_of(&NO_BUCKET) => {
             Error::Refused(format!("cannot {action} {url}: its bucket does not exist; create it first"))
         }
-        // A folder that does not exist has an empty listing, so this reply is a proxy's or another service's.
-        _ if status == Some(404) && code.is_none() && action == LIST => {
+        // A missing folder has an empty listing and takes writes, so this reply is a proxy's or another service's.
+        _ if status == Some(404) && code.is_none() && [LIST, WRITE].contains(&action) => {
             Error::wrong_server(&message, "check the endpoint in the environment, and that the bucket exists")
         }
         Cause::NotFound { .. } => Error::not_found(url),

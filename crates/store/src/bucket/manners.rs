@@ -7,7 +7,7 @@
 //! This is also where a wrong clock, and a machine that has no credentials, are told from other failures.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
@@ -31,6 +31,9 @@ const BUSY_STATUSES: [u16; 2] = [429, 503];
 
 /// How Google, Azure and Amazon say the same of one deletion, inside a reply that succeeds.
 const BUSY_PARTS: [&str; 3] = ["\nHTTP/1.1 429 ", "\nHTTP/1.1 503 ", "<Code>SlowDown</Code>"];
+
+/// Amazon, Azure and Google number their replies with these headers, which a proxy's own replies lack.
+const REPLY_IDS: [&str; 3] = ["x-amz-request-id", "x-ms-request-id", "x-guploader-uploadid"];
 
 /// Amazon and Azure refuse a request whose date is 15 minutes off.
 const WRONG_CLOCK: Duration = Duration::from_secs(14 * 60);
@@ -67,6 +70,7 @@ pub(super) struct Manners {
     last_reply: Arc<Mutex<Instant>>,
     /// Whether any request has been signed. If so, a metadata service that fails has an outage.
     has_had_credentials: Arc<AtomicBool>,
+    doubtful_absences: Arc<AtomicU64>,
     is_google: bool,
 }
 
@@ -74,12 +78,22 @@ impl Manners {
     pub fn new(provider: Provider) -> Manners {
         let (last_reply, is_google) =
             (Arc::new(Mutex::new(Instant::now())), matches!(provider, Provider::Google));
-        Manners { last_reply, has_had_credentials: Arc::default(), is_google }
+        Manners {
+            last_reply,
+            has_had_credentials: Arc::default(),
+            doubtful_absences: Arc::default(),
+            is_google,
+        }
     }
 
     /// When the server last answered any request, in any way.
     pub fn last_reply(&self) -> Instant {
         *self.last_reply.lock()
+    }
+
+    /// How many replies have been a 404 with neither a provider's header nor an error code.
+    pub fn doubtful_absences(&self) -> u64 {
+        self.doubtful_absences.load(Ordering::Relaxed)
     }
 }
 
@@ -157,10 +171,16 @@ impl Polite {
                 return Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)));
             }
             let mut is_busy = BUSY_STATUSES.contains(&reply.status().as_u16());
-            if is_batch_of_deletions(&request) {
+            let is_bare_404 =
+                reply.status() == 404 && !REPLY_IDS.iter().any(|id| reply.headers().contains_key(*id));
+            if is_bare_404 || is_batch_of_deletions(&request) {
                 let (head, body) = reply.into_parts();
                 let body = body.bytes().await?;
-                is_busy |= BUSY_PARTS.iter().any(|part| String::from_utf8_lossy(&body).contains(part));
+                let says = |part: &&str| String::from_utf8_lossy(&body).contains(part);
+                is_busy |= BUSY_PARTS.iter().any(says);
+                if is_bare_404 && !says(&"<Code>") {
+                    self.manners.doubtful_absences.fetch_add(1, Ordering::Relaxed);
+                }
                 reply = HttpResponse::from_parts(head, body.into());
             }
             if !is_busy || began.elapsed() > RETRY_LIMIT {

@@ -161,7 +161,7 @@ impl Backend for Bucket {
         let remote = self.remote(&object.path)?;
         let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
         runtime()?.block_on(async {
-            let reply = remote.ask("read", remote.client.api.get_opts(&remote.key, options)).await?;
+            let reply = remote.read(options).await?;
             if version(&reply.meta) != object.version {
                 return Err(Error::changed(&remote.url));
             }

@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::errors::WRITE;
 use super::manners::completing_only_if_absent;
 use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
 use super::{Bucket, ignore_absence, upload_listing};
@@ -120,8 +121,7 @@ impl PendingUpload {
     ) -> Result<Option<(String, PendingUpload)>> {
         let Some(s3) = target.client.s3.clone() else { return Ok(None) };
         let (id, key) = (new_write_id(), target.key.clone());
-        let upload_id =
-            target.ask("write", s3.create_multipart_opts(&key, with_write_id(&id).into())).await?;
+        let upload_id = target.ask(WRITE, s3.create_multipart_opts(&key, with_write_id(&id).into())).await?;
         let records = join(folder, &format!("{}/{RECORDS}", tag(&upload_id)));
         let path = join(&records, name);
         let (begun, finished) = (bucket.remote(&format!("{records}/begun-{id}"))?, bucket.remote(&path)?);

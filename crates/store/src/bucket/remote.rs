@@ -13,13 +13,11 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::path::Path;
-use object_store::{
-    Attribute, Attributes, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
-};
+use object_store::{Attribute, Attributes, GetOptions, GetResult, ObjectStore, PutMode, PutOptions};
 use tokio::time::{sleep, timeout};
 
 use super::client::Client;
-use super::errors;
+use super::errors::{self, WRITE};
 use crate::backend::Existing;
 use crate::{Error, Result};
 
@@ -77,15 +75,34 @@ impl Remote {
     /// The reply's body is not to be read.
     pub async fn head(&self) -> Result<GetResult> {
         let options = GetOptions { head: true, ..GetOptions::default() };
-        match self.ask("read", self.client.api.get_opts(&self.key, options)).await {
+        match self.read(options).await {
             // The reply to a HEAD has no body to say why, and a wrong clock, which may pass, looks the same.
-            Err(Error::Refused(_)) => self.ask("read", self.client.api.get(&self.key)).await,
+            Err(Error::Refused(_)) => self.read(GetOptions::default()).await,
+            outcome => outcome,
+        }
+    }
+
+    /// A proxy that has lost its server finds no object either. So a 404 that may be a proxy's counts only if the
+    /// same comes again after a listing, which such a proxy fails.
+    pub async fn read(&self, options: GetOptions) -> Result<GetResult> {
+        let (api, manners) = (&self.client.api, &self.client.manners);
+        let try_once = || self.ask("read", api.get_opts(&self.key, options.clone()));
+        let doubts_before = manners.doubtful_absences();
+        match try_once().await {
+            Err(Error::NotFound(_)) if manners.doubtful_absences() != doubts_before => {
+                match self.ask(errors::LIST, api.list(Some(&self.key)).try_next()).await {
+                    Err(error) if matches!(error.clone().after_contact(), Error::Unavailable(_)) => {
+                        Err(error)
+                    }
+                    _ => try_once().await,
+                }
+            }
             outcome => outcome,
         }
     }
 
     pub async fn get(&self) -> Result<Bytes> {
-        let reply = self.ask("read", self.client.api.get(&self.key)).await?;
+        let reply = self.read(GetOptions::default()).await?;
         let mut content = Vec::with_capacity(reply.meta.size as usize);
         self.append_body(reply, &mut content).await?;
         Ok(content.into())
@@ -109,7 +126,7 @@ impl Remote {
         let options =
             PutOptions { mode, attributes: with_write_id(&new_write_id()), ..PutOptions::default() };
         let put = self.client.api.put_opts(&self.key, content.into(), options);
-        self.ask_for(work, "write", put).await.map(drop)
+        self.ask_for(work, WRITE, put).await.map(drop)
     }
 
     pub async fn put_labelled(&self, label: &str) -> Result<()> {
@@ -118,7 +135,7 @@ impl Remote {
             attributes.insert(LABEL, label.to_owned().into());
         }
         let put = self.client.api.put_opts(&self.key, Bytes::new().into(), attributes.into());
-        self.ask_for(Work::Upload { bytes: 0 }, "write", put).await.map(drop)
+        self.ask_for(Work::Upload { bytes: 0 }, WRITE, put).await.map(drop)
     }
 
     pub async fn label(&self) -> Result<Bytes> {

@@ -7,6 +7,7 @@ use std::mem;
 use object_store::{MultipartUpload, ObjectStore};
 use tokio::task::JoinSet;
 
+use super::errors::WRITE;
 use super::remote::{Remote, Work, new_write_id, with_write_id};
 use super::runtime;
 use crate::backend::{Existing, Upload};
@@ -41,13 +42,13 @@ impl BucketUpload {
             none => {
                 let metadata = with_write_id(&new_write_id());
                 let started = remote.client.api.put_multipart_opts(&remote.key, metadata.into());
-                none.insert(remote.ask("write", started).await?)
+                none.insert(remote.ask(WRITE, started).await?)
             }
         };
         let bytes = self.part.len() as u64;
         self.sent_bytes += bytes;
         let reply = multipart.put_part(mem::take(&mut self.part).into());
-        self.in_flight.spawn(async move { remote.ask_for(Work::Upload { bytes }, "write", reply).await });
+        self.in_flight.spawn(async move { remote.ask_for(Work::Upload { bytes }, WRITE, reply).await });
         Ok(())
     }
 
@@ -67,7 +68,7 @@ impl BucketUpload {
         self.send_part().await?;
         self.wait_until_in_flight(0).await?;
         let reply = self.multipart.as_mut().expect("a part was sent").complete();
-        self.remote.ask_for(Work::OnServer { bytes: self.sent_bytes }, "write", reply).await?;
+        self.remote.ask_for(Work::OnServer { bytes: self.sent_bytes }, WRITE, reply).await?;
         self.multipart = None;
         Ok(())
     }

@@ -63,7 +63,7 @@ fn blob(headers: &str, content: &str) -> Reply {
 }
 
 fn absent() -> Reply {
-    (404, String::new(), String::new())
+    (404, "x-ms-request-id: 1\r\n".to_owned(), String::new())
 }
 
 #[test]

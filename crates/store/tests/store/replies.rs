@@ -113,6 +113,32 @@ fn a_proxy_that_has_lost_its_server_does_not_say_that_a_folder_is_gone() {
 }
 
 #[test]
+fn a_proxy_that_blocks_a_bucket_or_has_lost_it_is_an_outage_after_contact() {
+    for status in ["402 Pay", "404 No Route", "451 Blocked"] {
+        let store = s3(&serve(move |_| (status.to_owned(), "no".to_owned())), &[]).unwrap();
+        let object = Object { path: "a".into(), bytes: 1, version: String::new(), modified_unix_seconds: 0 };
+        for outcome in [
+            store.get("a").map(drop),
+            store.head("a").map(drop),
+            store.read_range(&object, 0..1, &mut Vec::new()),
+            store.put("a", "b".into()),
+        ] {
+            assert_fails!(outcome.map_err(Error::after_contact), Unavailable, "bucket's server");
+        }
+    }
+}
+
+#[test]
+fn a_404_without_a_code_is_believed_from_a_server_that_can_be_listed() {
+    let plain = serve(|request| match request.contains("list-type") {
+        true => ("200 OK".to_owned(), "<ListBucketResult></ListBucketResult>".to_owned()),
+        false => ("404 Not Found".to_owned(), "not found".to_owned()),
+    });
+    assert_fails!(s3(&plain, &[]).unwrap().get("a"), NotFound);
+    assert_fails!(s3(&plain, &[]).unwrap().head("a"), NotFound);
+}
+
+#[test]
 fn a_machine_without_credentials_is_told_so() {
     // Nothing listens on the first, and the second is the service of a machine that has no role.
     for service in ["http://127.0.0.1:9", &always("404 Not Found", "")] {
@@ -144,7 +170,7 @@ fn the_variables_of_azures_own_tools_are_read() {
     let (sender, requests) = mpsc::channel();
     let endpoint = serve(move |request| {
         sender.send(request.to_owned()).unwrap();
-        ("404 Not Found".to_owned(), String::new())
+        ("404 Not Found\r\nx-ms-request-id: 1".to_owned(), String::new())
     });
     let request_with = |settings: &[(&str, &str)]| {
         assert_fails!(open("az://box", settings).unwrap().get("a"), NotFound);

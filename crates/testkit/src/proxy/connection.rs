@@ -76,8 +76,8 @@ async fn carry(client: &mut TcpStream, server: &mut TcpStream, shared: &Shared) 
             tokio::select! {
                 ready = reader.fill_buf() => if ready?.is_empty() { return Ok(()) },
                 () = turn_away.notified() => {
-                    let reply = if shared.faults.borrow().demanding_login { http::LOGIN_REPLY } else { http::BUSY_REPLY };
-                    wire.send(Ok(reply.to_vec())).await;
+                    let reply = http::reply_to_turn_away(&shared.faults.borrow());
+                    wire.send(Ok(reply)).await;
                     continue;
                 }
             }

@@ -12,8 +12,11 @@ use super::connection::{Reader, Wire, forward_chunk};
 use super::{Faults, Selector, Shared};
 
 const METHODS: [&str; 5] = ["DELETE /", "GET /", "HEAD /", "POST /", "PUT /"];
-pub(super) const BUSY_REPLY: &[u8] = b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n";
-pub(super) const LOGIN_REPLY: &[u8] = b"HTTP/1.1 407 Log In\r\nContent-Length: 0\r\n\r\n";
+
+pub(super) fn reply_to_turn_away(faults: &Faults) -> Vec<u8> {
+    let status = faults.status_for_all.unwrap_or(503);
+    format!("HTTP/1.1 {status} Turned Away\r\nContent-Length: 0\r\n\r\n").into_bytes()
+}
 
 /// Forwards requests, and returns at the first bytes that are not one.
 pub(super) async fn forward_requests(

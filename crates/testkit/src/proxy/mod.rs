@@ -37,7 +37,7 @@ struct Faults {
     bytes_per_second: Option<u64>,
     held_requests: Option<Selector>,
     turned_away: Option<Selector>,
-    demanding_login: bool,
+    status_for_all: Option<u16>,
     swallowed_replies: Option<Selector>,
     replies_left_to_swallow: usize,
     stripping_if_none_match: bool,
@@ -115,11 +115,11 @@ impl Proxy {
         self.set(|faults| faults.turned_away = Some(Box::new(select)));
     }
 
-    /// Answers all HTTP requests with a 407, even those that were held.
-    pub fn demand_login(&self) {
+    /// Answers all HTTP requests with this status and no body, even those that were held.
+    pub fn answer_all_with(&self, status: u16) {
         self.set(|faults| {
             faults.turned_away = Some(Box::new(|_| true));
-            (faults.held_requests, faults.demanding_login) = (None, true);
+            (faults.held_requests, faults.status_for_all) = (None, Some(status));
         });
     }
 

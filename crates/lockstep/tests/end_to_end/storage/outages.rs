@@ -106,12 +106,18 @@ fn a_job_waits_for_a_store_that_is_down_in_any_phase() {
 
 #[test]
 fn a_job_that_has_reached_its_bucket_waits_while_something_else_answers_in_its_place() {
-    in_each_case([Moment::Loading, Moment::Writing].map(|moment| (BUCKET, moment)), |rig, moment| {
+    use Moment::*;
+    let cases = [(Loading, 407), (Writing, 407), (Loading, 404), (Recovering, 404)];
+    in_each_case(cases.map(|case| (BUCKET, case)), |rig, (moment, reply)| {
         let job = bring_to(moment, rig);
         let before = rig.cluster.status(&job.id);
-        [&rig.coordinator_tap, &rig.worker_tap].iter().for_each(|tap| tap.proxy().demand_login());
+        [&rig.coordinator_tap, &rig.worker_tap].iter().for_each(|tap| tap.proxy().answer_all_with(reply));
         let held_up = job.statuses.until(|status| {
-            status.state.has_ended() || status.reason.as_ref().is_some_and(|reason| reason.contains("407"))
+            status.state.has_ended()
+                || status
+                    .reason
+                    .as_ref()
+                    .is_some_and(|reason| reason.contains(&format!("status code: {reply}")))
         });
         assert!(!held_up.state.has_ended(), "{held_up:?}");
         rig.taps().iter().for_each(|tap| tap.heal());
