@@ -233,6 +233,24 @@ fn an_owner_and_its_holder_that_have_notice_stay_for_an_attempt_that_another_tro
 }
 
 #[test]
+fn a_worker_that_has_notice_stays_through_losses_although_nobody_has_reported_the_first_checkpoint() {
+    let mut world = World::running(8, spec("out", 5));
+    world.advance_to(1);
+    let executor = world.executor(1).id;
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.kill_worker(4);
+    world.run(SECOND);
+    world.give_notice(1);
+    for (attempt, lost) in [(3, 3), (4, 0)] {
+        world.kill_worker(lost);
+        world.run(SECOND);
+        assert_eq!(world.plan().attempt.0, attempt);
+        assert!(world.member_names().contains(&"w1".to_owned()), "it may have the only copies");
+        assert_eq!(world.executor(1).id, executor);
+    }
+}
+
+#[test]
 fn a_silent_member_is_waited_for_while_nobody_knows_which_checkpoint_the_peers_still_have() {
     let mut world = with_copies(8, 4);
     world.begins_by_loading = true;
@@ -314,6 +332,17 @@ fn an_unfit_worker_hands_its_states_on_each_time_that_it_has_the_only_copies() {
         world.add_worker();
         world.run(SECOND);
     }
+}
+
+#[test]
+fn a_donor_does_not_show_as_one_of_the_jobs_workers() {
+    let mut world = with_copies(6, 4);
+    world.complain(1, Trouble::Refused("read-only file system".into()));
+    world.kill_executor(2);
+    world.run(SECOND);
+    assert_eq!(donors(&world).len(), 1);
+    let names = Vec::from_iter(world.status().workers.into_iter().map(|it| it.name));
+    assert!(names.len() == 4 && !names.contains(&"w1".to_owned()), "{names:?}");
 }
 
 #[test]

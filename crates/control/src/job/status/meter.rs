@@ -450,7 +450,7 @@ fn larger(a: Footprint, b: Footprint) -> Footprint {
     }
 }
 
-/// Those that hold part of the job: the living, and any that wrote their part of the output first.
+/// Those that hold part of the job: the living, and any that wrote their part of the output first. Donors hold none.
 fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> {
     let has_finished =
         |rank| attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
@@ -472,6 +472,7 @@ fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> 
     };
     attempt
         .ranks()
+        .filter(|&rank| !attempt.is_donor(rank))
         .filter(|&rank| has_finished(rank) || !attempt.is_lost(rank, membership))
         .map(member)
         .collect()
