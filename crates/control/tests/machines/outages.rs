@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::{Done, Queued, Recovering, Running};
-use lockstep_protocol::{CheckpointId, JobSpec, Phase, Rank, Trouble};
+use lockstep_protocol::{CheckpointId, Footprint, JobSpec, Phase, Rank, Trouble};
 
 use crate::world::*;
 
@@ -402,6 +402,32 @@ fn a_donor_that_an_owner_cannot_reach_is_given_up_if_the_job_cannot_do_without_t
         let mut world = World::running(4, JobSpec { min_workers: Some(3), ..spec("out", 4) });
         world.checkpoint_on_peers(50);
         world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
+        world.kill_executor(2);
+        world.run(SECOND);
+        assert_eq!(donors(&world).len(), 1);
+        for _ in 0..10 {
+            if !donors(&world).is_empty() {
+                let named = world.executor(named).rank;
+                world.complain(reporter, Trouble::Unreachable(named));
+            }
+            world.run(TIMEOUT);
+        }
+        assert_eq!((world.status().state, donors(&world)), (Running, Vec::new()));
+    }
+}
+
+#[test]
+fn a_donor_that_is_too_small_to_take_the_place_of_an_owner_which_cannot_reach_it_is_given_up() {
+    for [reporter, named] in [[0, 4], [4, 0]] {
+        let mut world = World::running(4, JobSpec { min_workers: Some(3), ..spec("out", 4) });
+        world.add_worker_with(|config| config.memory_bytes = 20 << 20);
+        world.run(SECOND);
+        world.kill_worker(1);
+        world.run(SECOND);
+        let footprint = Some(Footprint { fixed_bytes: 30 << 20, partition_bytes: 1 });
+        world.executor(0).progress.own.footprint = footprint;
+        world.checkpoint_on_peers(50);
+        world.complain(4, Trouble::Unfit("its scratch disk is full".into()));
         world.kill_executor(2);
         world.run(SECOND);
         assert_eq!(donors(&world).len(), 1);
