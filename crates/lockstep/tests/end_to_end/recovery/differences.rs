@@ -6,7 +6,7 @@ use std::{fs, thread};
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::replicas::{advance_past_copy, block_saving, finish, outrun_the_store};
+use super::replicas::{advance_past_copy, block_saving, finish, oldest, outrun_the_store};
 use crate::support::Storage::Bucket;
 use crate::support::network_rig::{CHECKSUM, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, SSSP, Target, WCC};
 use crate::support::{graphs, side_by_side};
@@ -58,7 +58,7 @@ fn lose_a_worker_after_many_copies(schedule: &str) {
         };
         rig.kill("w1", Target::Both);
         let (_, resumed) = finish(&mut job);
-        assert!(resumed[0] >= copied, "resumed from {resumed:?}, not from {copied}");
+        assert!(oldest(&resumed) >= copied, "resumed from {resumed:?}, not from {copied}");
     });
 }
 
@@ -89,7 +89,8 @@ fn lose_a_worker_of_a_short_job(schedule: &str, path_edges: u64) {
         let copied = status.peer_checkpoint_superstep;
         rig.kill("w1", Target::Both);
         let (report, resumed) = finish(&mut job);
-        assert!(Some(resumed[0]) >= copied && resumed[0] < report.superstep, "{resumed:?}, not {copied:?}");
+        assert!(Some(oldest(&resumed)) >= copied, "{resumed:?}, not {copied:?}");
+        assert!(resumed[0] < report.superstep, "{resumed:?}");
     });
 }
 
@@ -120,5 +121,5 @@ fn after_a_base_is_found_damaged_the_next_checkpoint_is_sent_whole() {
     rig.await_log("w0", "its base is missing or damaged");
     rig.kill("w1", Target::Both);
     let (_, resumed) = finish(&mut job);
-    assert!(resumed[0] >= copied, "resumed from {resumed:?}, not from {copied}");
+    assert!(oldest(&resumed) >= copied, "resumed from {resumed:?}, not from {copied}");
 }

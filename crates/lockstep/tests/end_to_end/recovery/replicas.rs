@@ -41,6 +41,11 @@ pub(super) fn finish(job: &mut Job) -> (JobStatus, Vec<u64>) {
     (report, resumed)
 }
 
+/// An attempt that resumes from a damaged copy is followed by one that goes further back.
+pub(super) fn oldest(resumed: &[u64]) -> u64 {
+    *resumed.iter().min().unwrap()
+}
+
 #[test]
 fn with_nothing_in_the_store_a_lost_worker_costs_only_the_supersteps_since_the_last_copy() {
     let cases = [
@@ -86,7 +91,7 @@ fn a_renumbered_graph_is_copied_so_that_a_loss_does_not_renumber_it_again() {
         assert!(before.phases.regions > 0.0 && before.state == JobState::Running);
         rig.kill(&before.workers[1].name, Target::Both);
         let (report, resumed) = finish(&mut job);
-        assert!(resumed[0] >= 1 && report.checkpoint_superstep.is_none(), "{resumed:?}");
+        assert!(oldest(&resumed) >= 1 && report.checkpoint_superstep.is_none(), "{resumed:?}");
         assert_eq!(
             (report.phases.regions, report.input_bytes_read),
             (before.phases.regions, before.input_bytes_read)
@@ -105,7 +110,7 @@ fn components_resume_from_the_copies() {
     rig.kill("w1", Target::Both);
     let (report, resumed) = finish(&mut job);
     assert!(before.superstep + 4 < report.superstep, "the kill came too late");
-    assert!(Some(resumed[0]) >= before.peer_checkpoint_superstep, "{resumed:?}");
+    assert!(Some(oldest(&resumed)) >= before.peer_checkpoint_superstep, "{resumed:?}");
 }
 
 #[test]
