@@ -8,6 +8,8 @@
 
 **Fix.** If a store's path has a link in it, its note names all of the machine's mounts. The coordinator waits if the path ends under any of them that is missing, which also covers the loss of the link's mount alone.
 
-**Test.** `a_store_is_not_founded_anew_while_the_link_to_it_is_gone_with_a_mount_of_its_own`.
+At first no note was kept if the link led to the root file system, and a note was dropped as a deleted store's if another coordinator started while the link was gone. Both are mended.
+
+**Test.** `a_store_is_not_founded_anew_while_the_link_to_it_is_gone_with_a_mount_of_its_own` and `a_link_on_a_mount_is_remembered_wherever_it_leads_and_whatever_starts_while_it_is_gone`.
 
 **Cost.** Such a note is longer. One from before names a single mount until its coordinator next starts.

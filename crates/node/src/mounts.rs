@@ -44,7 +44,7 @@ impl Mounts {
             return Ok(());
         }
         let (url, real) = (store.url(), PathBuf::from(real_url(store.url())?));
-        let is_missing = |point: &Path| real.starts_with(point) && !self.present.iter().any(|it| it == point);
+        let is_missing = |point: &Path| self.is_missing_above(point, &real);
         let by_note = self.note_of(url).and_then(|note| {
             let point = read_note(&note)?.0.into_iter().find(|point| is_missing(point))?;
             Some((point, format!("delete {}", note.display())))
@@ -73,26 +73,35 @@ impl Mounts {
         let (real, folder) = (PathBuf::from(real_url(store.url()).ok()?), note.parent()?);
         let point = self.present.iter().filter(|it| real.starts_with(it)).max()?;
         let _call = calls::begin_if_folder(&folder.to_string_lossy().into());
-        if point == Path::new("/") {
+        let has_link = real != Path::new(store.url());
+        if point == Path::new("/") && !has_link {
             return fs::remove_file(note).ok();
         }
         fs::create_dir_all(folder).ok()?;
         let mut others = Vec::from_iter(fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()));
         others.retain(|other| *other != note);
         others.sort_by_cached_key(|other| Reverse(fs::metadata(other).and_then(|it| it.modified()).ok()));
-        let is_deleted =
-            |(points, url): (Vec<_>, _)| points[0] == *point && matches!(fs::exists(url), Ok(false));
+        let is_deleted = |(points, url): (Vec<PathBuf>, String)| {
+            let is_hidden = |real: String| points.iter().any(|it| self.is_missing_above(it, real.as_ref()));
+            points[0] == *point
+                && matches!(fs::exists(&url), Ok(false))
+                && !real_url(&url).is_ok_and(is_hidden)
+        };
         for (newer, other) in others.into_iter().enumerate() {
             if newer + 1 >= MOST_NOTES || read_note(&other).is_some_and(is_deleted) {
                 fs::remove_file(other).ok();
             }
         }
         // A link that leads to the store may lie on any mount. Without that mount, the store's path ends under it.
-        let others = self.present.iter().filter(|it| real != Path::new(store.url()) && *it != point);
+        let others = self.present.iter().filter(|it| has_link && *it != point);
         let others = others.filter_map(|it| it.to_str()).filter(|it| !it.contains('\n'));
         let points = Vec::from_iter([point.to_str()?].into_iter().chain(others));
         let content = format!("{}\n{}", points.join("\0"), store.url());
         Store::open(folder.to_str()?).ok()?.put(note.file_name()?.to_str()?, content.into()).ok()
+    }
+
+    fn is_missing_above(&self, point: &Path, path: &Path) -> bool {
+        path.starts_with(point) && !self.present.iter().any(|it| it == point)
     }
 
     fn note_of(&self, store_url: &str) -> Option<PathBuf> {
@@ -199,6 +208,27 @@ mod tests {
             assert!(outage(mounts(present).check(&store)).contains(&format!("at {},", near.display())));
         }
         mounts(table(&[&near])).check(&store).unwrap();
+    }
+
+    #[test]
+    fn a_link_on_a_mount_is_remembered_wherever_it_leads_and_whatever_starts_while_it_is_gone() {
+        let site = tempfile::tempdir().unwrap();
+        let [near, far] = ["near", "far"].map(|name| site.path().canonicalize().unwrap().join(name));
+        fs::create_dir(&near).unwrap();
+        std::os::unix::fs::symlink(&far, site.path().join("link")).unwrap();
+        let [store, other] = [near.join("link/store"), site.path().join("link/other")]
+            .map(|path| Store::open(path.to_str().unwrap()).unwrap());
+        let notes = Some(site.path().join("notes"));
+        let mounts = |present| Mounts { present, expected: Vec::new(), notes: notes.clone() };
+        for staying in [&[][..], &[&*far]] {
+            std::os::unix::fs::symlink(&far, near.join("link")).unwrap();
+            mounts(table(&[staying, &[&near]].concat())).note(&store);
+            fs::remove_file(near.join("link")).unwrap();
+            mounts(table(staying)).note(&other);
+            assert!(
+                outage(mounts(table(staying)).check(&store)).contains(&format!("at {},", near.display()))
+            );
+        }
     }
 
     #[test]
