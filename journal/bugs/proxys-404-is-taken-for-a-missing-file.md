@@ -11,4 +11,4 @@
 
 **Test.** `a_proxy_that_blocks_a_bucket_or_has_lost_it_is_an_outage_after_contact`, `a_404_without_a_code_is_believed_from_a_server_that_can_be_listed`, and two cases of `a_job_that_has_reached_its_bucket_waits_while_something_else_answers_in_its_place`.
 
-**Cost.** On an emulator whose 404 is bare, finding an object missing takes three requests.
+**Cost.** On an emulator whose 404 is bare, finding an object missing takes three requests. A worker whose own endpoint gives only such replies for the input is left out after twelve failure timeouts instead of at once, and if all workers have one, the job waits and says why.
