@@ -147,6 +147,8 @@ fn a_loss_in_the_middle_of_a_copy_goes_back_to_the_copy_before() {
             _ => assert!(rig.signal("w1", Target::Both, signal)),
         }
         job.until(|status| status.attempt > copying.attempt);
+        // The network still has the rest of its copy, which a holder that has yet to hear of the new attempt would take.
+        ["w0", "w2"].into_iter().for_each(|peer| rig.network().block("w1", peer));
         let (report, resumed) = finish(&mut job);
         assert_eq!((resumed, report.supersteps_redone), (vec![copied], 8 - copied));
     });
