@@ -75,6 +75,46 @@ fn a_worker_whose_notice_comes_during_a_stop_or_a_move_also_hands_over() {
     assert_eq!((status.attempt.0, status.moves, status.workers.len()), (1, 2, 3));
 }
 
+/// All workers but the first have been given notice, and the entry of their move is on its way to the log.
+fn logging_a_move(leavers: usize) -> World {
+    let spec = JobSpec { min_workers: Some(1), ..spec("out", leavers as u32 + 1) };
+    let mut world = World::running(leavers + 1, spec);
+    world.checkpoint_on_peers(50);
+    (world.hanging_prefix, world.begins_by_loading, world.never_resumes) = (Some("log/"), true, true);
+    (1..=leavers).for_each(|worker| world.give_notice(worker));
+    world.run(MOMENT);
+    assert!(world.executors.values().all(|it| it.progress.stopped.is_some()) && world.status().moves == 0);
+    world
+}
+
+/// Gives whether worker 1 still has its executor once the move is logged.
+fn keeps_leaver(mut world: World) -> bool {
+    world.answer_late();
+    world.run(MOMENT);
+    assert!(world.plan().attempt.0 > 1);
+    !world.workers[1].is_dead && world.executors.contains_key(&1)
+}
+
+#[test]
+#[should_panic(expected = "known bug: the leaver has gone with the only copies")]
+fn a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logged() {
+    let mut world = logging_a_move(2);
+    // The two hold copies for each other, and have handed over only the checkpoint at which they stopped.
+    world.ignores_stops = true;
+    world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
+    world.checkpoint_on_peers(70);
+    assert!(keeps_leaver(world), "known bug: the leaver has gone with the only copies");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the leaver has gone with the only copies")]
+fn a_leaver_stays_if_the_executor_of_its_holder_ends_while_its_move_is_being_logged() {
+    let mut world = logging_a_move(1);
+    world.kill_executor(0);
+    world.run(MOMENT);
+    assert!(keeps_leaver(world), "known bug: the leaver has gone with the only copies");
+}
+
 #[test]
 fn a_job_waits_for_a_move_no_longer_than_the_grace_allows() {
     let mut world = running_at(104, seldom_saved());
