@@ -277,4 +277,6 @@ pub enum Trouble {
     /// A user's program has crashed in a way that bad hardware could cause too, and the executor has ended. Go on without
     /// the member, and fail the job if the crash follows it to other machines, or if there are none.
     Crashed(String),
+    /// The member could not rebuild lost partitions, and the next attempt will get them another way. Roll back.
+    RebuildFailed(String),
 }

@@ -349,7 +349,7 @@ fn after_a_rebuild_that_was_chosen_for_its_speed_has_failed_the_saved_graph_is_r
     for trouble in [Trouble::Fatal("the input is gone".into()), OUT_OF_MEMORY] {
         let mut team = Team::with_a_stuck_upload(true);
         team.lose(1);
-        assert!(matches!(team.fail_rebuild(trouble), Some(Trouble::Broken(_))));
+        assert!(matches!(team.fail_rebuild(trouble), Some(Trouble::RebuildFailed(_))));
         assert!(matches!(team.run_until(is_loading), Some(Task::ReadGraph { .. })));
     }
 }
@@ -359,7 +359,7 @@ fn a_rebuild_that_does_not_fit_beside_the_graph_is_tried_once_more_as_the_first_
     let mut team = Team::start(true);
     team.run(3);
     team.lose(1);
-    assert!(matches!(team.fail_rebuild(OUT_OF_MEMORY), Some(Trouble::Broken(_))));
+    assert!(matches!(team.fail_rebuild(OUT_OF_MEMORY), Some(Trouble::RebuildFailed(_))));
     assert!(matches!(
         team.run_until(|task| is_loading(task) || matches!(task, Task::Spill(_))),
         Some(Task::Spill(_))

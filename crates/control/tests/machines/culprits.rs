@@ -101,6 +101,23 @@ fn a_crash_that_follows_a_partition_fails_the_job_in_a_few_attempts_on_any_clust
     }
 }
 
+#[test]
+fn a_failed_rebuild_is_no_breakdown_unless_it_recurs() {
+    for (breakdowns, failed_rebuilds, state) in [(4, 1, Running), (4, 2, Failed), (0, 6, Failed)] {
+        let mut world = World::running(4, JobSpec { min_workers: Some(2), ..spec("out", 4) });
+        for nth in 0..breakdowns + failed_rebuilds {
+            let worker = world.owner_of_last_partition();
+            match nth < breakdowns {
+                true => world.kill_executor(worker),
+                false => world.complain(worker, Trouble::RebuildFailed("its scratch disk is full".into())),
+            }
+            world.run(MOMENT);
+        }
+        let status = world.status();
+        assert_eq!(status.state, state, "{:?}", status.reason);
+    }
+}
+
 fn crash() -> Trouble {
     Trouble::Crashed("the program crashed with an illegal instruction at vertex 7".into())
 }

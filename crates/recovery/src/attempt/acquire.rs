@@ -41,7 +41,7 @@ impl Rebuild {
             trouble => return trouble,
         };
         kept.has_failed_to_rebuild = true;
-        Trouble::Broken(format!(
+        Trouble::RebuildFailed(format!(
             "it could not rebuild the lost partitions, and will get them another way: {why}"
         ))
     }

@@ -413,7 +413,12 @@ impl LiveAttempt {
     /// Whether the member's executor may have ended, and taken what it held with it.
     pub(super) fn has_broken_down(&self, rank: Rank) -> bool {
         self.progress(rank).is_some_and(|it| {
-            matches!(it.trouble, Some(Trouble::Broken(_) | Trouble::Crashed(_) | Trouble::Unfit(_)))
+            matches!(
+                it.trouble,
+                Some(
+                    Trouble::Broken(_) | Trouble::Crashed(_) | Trouble::Unfit(_) | Trouble::RebuildFailed(_)
+                )
+            )
         })
     }
 

@@ -50,8 +50,9 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
-    /// This and the next four are since the frontier last moved.
+    /// This and the next five are since the frontier last moved.
     troubled_attempts: u32,
+    has_failed_to_rebuild: bool,
     breakdowns: Culprits,
     crashes: Culprits,
     overflows: Culprits,
@@ -146,6 +147,10 @@ impl Diagnosis {
             self.computed_at_refusal = computed;
         }
         self.troubled_attempts += u32::from(evidence.own_trouble.is_some());
+        // The next attempt avoids what a rebuild has failed on, so that is a breakdown only if it recurs.
+        if !evidence.failed_rebuilds.is_empty() && std::mem::replace(&mut self.has_failed_to_rebuild, true) {
+            evidence.breakdowns.append(&mut evidence.failed_rebuilds);
+        }
         let has_loaded = record.tally.loaded || self.frontier != (None, None);
         for (kind, culprits, troubled) in [
             (Kind::Refusal, &mut self.refusals, &evidence.refusals),
@@ -211,6 +216,7 @@ impl Diagnosis {
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
             (self.troubled_attempts, self.breakdowns, self.crashes, self.links) = Default::default();
+            self.has_failed_to_rebuild = false;
             self.overflows.begin_again();
         }
     }

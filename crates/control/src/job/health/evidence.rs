@@ -19,6 +19,7 @@ pub(super) struct Evidence {
     pub own_trouble: Option<String>,
     pub unfit: Vec<Eviction>,
     pub breakdowns: Vec<Eviction>,
+    pub failed_rebuilds: Vec<Eviction>,
     pub crashes: Vec<Eviction>,
     pub refusals: Vec<Eviction>,
     pub overflows: Vec<Eviction>,
@@ -97,6 +98,10 @@ impl Evidence {
             }
             Trouble::Fatal(why) | Trouble::Broken(why) | Trouble::ListingDamaged(why) => {
                 has_broken_down = true;
+                format!("broke down: {why}")
+            }
+            Trouble::RebuildFailed(why) => {
+                self.failed_rebuilds.push((rank, format!("broke down: {why}")));
                 format!("broke down: {why}")
             }
             Trouble::Crashed(why) => {
