@@ -34,6 +34,20 @@ fn a_paused_job_gets_the_worker_that_it_has_evicted_back_from_a_younger_paused_j
 }
 
 #[test]
+#[should_panic(expected = "known bug: the younger job has given up its only checkpoint")]
+fn a_younger_paused_job_keeps_the_workers_that_alone_have_its_checkpoint() {
+    let mut world = World::running(4, all_of("out", 2));
+    world.submit("younger", all_of("younger", 2));
+    world.checkpoint_on_peers(50);
+    let holder = world.executor(2).id;
+    [1, 3].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(TIMEOUT);
+    assert_eq!((states(&mut world, ["job", "younger"]), world.executor(2).id), ([Paused; 2], holder));
+    world.run(5 * TIMEOUT);
+    assert_eq!(world.executor(2).id, holder, "known bug: the younger job has given up its only checkpoint");
+}
+
+#[test]
 fn a_job_that_is_paused_for_memory_gets_the_workers_that_fitted_back_from_a_younger_paused_job() {
     let footprint = |mebibytes: u64| Footprint { fixed_bytes: 0, partition_bytes: mebibytes << 20 };
     let mut world = World::running(3, all_of("out", 2));
