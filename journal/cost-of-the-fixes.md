@@ -7,18 +7,18 @@
 The main job is 50 iterations of PageRank on 268 million edges, on 16 workers of one thread, with default settings. The two commits took turns on a
 machine that ran nothing else, through `bench/main-job --pin`, and every answer was verified. The figures are the medians of three runs, with their ranges.
 
-| | `2fdcd74` | `c1e02c9` |
+| | `2fdcd74` | `6245e1f` |
 |---|--:|--:|
-| Seconds without losses | 7.25 (7.00–7.38) | 6.64 (6.60–7.07) |
-| Seconds with three losses | 9.90 (8.99–10.67) | 8.92 (8.78–9.98) |
-| Supersteps redone with three losses | 6 (1–7) | 1 (1–7) |
-| Peak memory without losses, MiB | 3,564 (3,553–4,339) | 4,395 (3,589–4,409) |
-| Peak memory with three losses, MiB | 3,357 (3,334–3,373) | 3,434 (3,425–3,434) |
-| Seconds with three losses, on 800 workers | 38.9 and 41.3 | 42.2 (40.0–42.3) |
-| Peak memory of those 800 workers, MiB | 34,252 and 34,310 | 35,856 (35,845–35,897) |
+| Seconds without losses | 6.54 (6.40–7.01) | 6.62 (6.44–6.84) |
+| Seconds with three losses | 9.12 (9.03–9.32) | 9.24 (8.45–9.75) |
+| Supersteps redone with three losses | 5 (1–6) | 1 (1–4) |
+| Peak memory without losses, MiB | 3,548 (3,540–3,551) | 3,618 (3,599–3,619) |
+| Peak memory with three losses, MiB | 3,348 (3,311–3,362) | 3,404 (3,386–3,408) |
 
-The ranges of the times overlap, so no cost shows there. Without losses, the peak of either commit is near 3,570 MiB in some runs and near 4,400 in others.
-With losses it has grown by 2%, and on 800 workers by 2 MiB for each. Those 800 shared the machine's 32 cores (`bench/main-job --workers 800 --faults wide`),
+The ranges of the times overlap, so no cost shows there. The peak of memory has grown by 2%.
+
+On 800 workers with three losses, `c1e02c9` took 42.2 s (40.0–42.3) against 38.9 and 41.3, and 2 MiB more for each worker.
+Those 800 shared the machine's 32 cores (`bench/main-job --workers 800 --faults wide`),
 and each job ended on exactly the 797 that were sound. In one run of `2fdcd74` the last kill came too late, so that run is left out.
 Shortest paths, buckets and the run at full size have not been timed again.
 
@@ -33,6 +33,7 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - The format of prepared graphs is now 5, so they must be prepared again.
 - The protocol has changed, so users' Rust programs must be built again.
 - The names of a job's files in the store end in the job's key. Checkpoints and the saved survey hold a hash of the input.
+- A commit records where each part came from, and the store has two copies of a job's list of input files.
 - `generate` leaves a hidden marker in its folder.
 - `_SUCCESS` carries a receipt, as an extended attribute or as an object's metadata.
 - Saved files and staged parts are named after the leader that began their attempt, and clients' folders in the store begin with `lockstep-`.
@@ -47,6 +48,9 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - A leader lists the files of each checkpoint before it logs it, and looks for a hole in the log before each entry that cannot be taken back.
 - All of a worker's states are copied over one link, to one holder. A dead link is given up 0.1 s later, and later still on overloaded cores.
 - A dead worker whose port gives no answer is given up after 2.85 s instead of 2 s, and after up to 3.85 s among more than 500.
-- A worker that may have the only copies is kept for one more attempt before it is evicted, and queued jobs get it later.
+- A worker that is left out and may have the only copies first [hands them on](bugs/worker-stuck-in-a-write-takes-the-only-copies.md), in an attempt of its own. Queued jobs get it later.
+- A bus error or an instruction that the processor lacks is tried on one or two other machines before it fails a user's program.
+- A job whose staging is lost fails, and removes nothing, if its published parts have been touched too.
 - A job that storage refuses on all of its workers waits for as long as it had worked before it fails.
+- Joined Parquet files and unfinished copies in a folder are refused.
 - Input that has two readings [needs an option](../docs/input.md#input-that-needs-an-option), and a store that a stranger could have prepared is refused.
