@@ -159,11 +159,15 @@ impl Faulty {
     fn go_wrong(&self) {
         match &*self.fault {
             "none" => {}
-            "bus-error-once" if fs::File::create_new("crashed").is_err() => {}
+            "lost-code-once" if fs::File::create_new("crashed").is_err() => {}
             "panic" => panic!("as asked"),
             // SAFETY: there is none. Nothing is mapped there, and the crash is what is wanted.
             "segfault" => unsafe { (black_box(8_usize) as *mut u64).write_volatile(1) },
-            "bus-error" | "bus-error-once" => read_beyond_a_mapped_file(),
+            "bus-error" => read_beyond_a_mapped_file(false),
+            "lost-code" | "lost-code-once" => read_beyond_a_mapped_file(true),
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: the instruction only crashes, since no 64-bit processor has it.
+            "unknown-instruction" => unsafe { std::arch::asm!(".byte 0x06") },
             #[cfg(target_arch = "x86_64")]
             // SAFETY: the instruction only crashes.
             "trap" => unsafe { std::arch::asm!("ud2") },
@@ -183,7 +187,7 @@ impl Faulty {
     }
 }
 
-fn read_beyond_a_mapped_file() {
+fn read_beyond_a_mapped_file(is_code: bool) {
     unsafe extern "C" {
         fn mmap(
             address: usize,
@@ -194,11 +198,12 @@ fn read_beyond_a_mapped_file() {
             offset: i64,
         ) -> *const u8;
     }
-    let (readable, shared) = (1, 1);
+    let (readable, executable, shared) = (1, 4, 1);
+    let protection = if is_code { readable | executable } else { readable };
     fs::write("empty", "").unwrap();
     let file = fs::File::open("empty").unwrap();
     // SAFETY: there is none. The file has no such page, and the crash is what is wanted.
-    black_box(unsafe { mmap(0, 1, readable, shared, file.as_raw_fd(), 0).read_volatile() });
+    black_box(unsafe { mmap(0, 1, protection, shared, file.as_raw_fd(), 0).read_volatile() });
 }
 
 fn recurse(depth: u64) -> u64 {

@@ -83,7 +83,10 @@ fn a_crash_that_the_hardware_may_have_caused_fails_the_job_only_if_it_recurs_on_
         ("overflow", 1, "or a stack overflow"),
         #[cfg(target_arch = "x86_64")]
         ("trap", 1, "an illegal instruction"),
-        ("bus-error", 2, "a bus error"),
+        #[cfg(target_arch = "x86_64")]
+        ("unknown-instruction", 2, "an illegal instruction"),
+        ("bus-error", 1, "a bus error"),
+        ("lost-code", 2, "a bus error"),
     ];
     for (fault, attempt, phrase) in faults {
         let job = submit(&cluster, &format!("--workers 1 --fault {fault}"));
@@ -91,7 +94,7 @@ fn a_crash_that_the_hardware_may_have_caused_fails_the_job_only_if_it_recurs_on_
         assert!(status.reason.as_ref().unwrap().contains(&format!("{phrase} at vertex 19439")), "{status:?}");
         assert_eq!(status.attempt, Attempt(attempt), "{fault}");
     }
-    let job = submit(&cluster, "--workers 1 --fault bus-error-once");
+    let job = submit(&cluster, "--workers 1 --fault lost-code-once");
     assert_eq!(cluster.await_done(&job).attempt, Attempt(2));
 }
 
