@@ -57,7 +57,7 @@ use crate::output::Output;
 /// Yielding costs a job what its members hold in memory, so restarting workers get this long to return.
 const YIELD_AFTER_TIMEOUTS: u32 = 4;
 
-/// That time may have passed in an outage, so it must also be this long since the last worker has returned.
+/// That time may have passed in an outage, so it must also be this long since the store and the last worker have returned.
 const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
 
 /// A job is stranded once it has waited this long for workers that the cluster does not have, or has tried bad ones in vain.
@@ -646,8 +646,10 @@ impl Job {
                 self.is_stranded = has_lasted
                     && !needs_only_busy_workers
                     && self.io.has_reached(since + STRANDED_TIMEOUTS * timeout);
+                // A worker that has restarted finds the coordinator only through the store.
+                let could_have_returned = context.store_contact >= YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout;
                 let yields = gives_way
-                    || (context.older_needs_workers && has_lasted)
+                    || (context.older_needs_workers && has_lasted && could_have_returned)
                     || (context.several_wait && self.is_stranded && has_all_in_store);
                 context.older_needs_workers |= needs_only_busy_workers;
                 // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
