@@ -181,6 +181,8 @@ impl Leader {
             free: free.collect(),
             ahead: None,
             older_needs_workers: false,
+            older_would_lose: false,
+            younger_needs_workers: self.jobs.iter().any(Job::asks_older_jobs_to_yield),
             has_several_jobs: self.jobs.len() > 1,
             has_queue: ledger.open_records().any(|job| job.start.is_none() && job.spec.checkup.is_none()),
             log_obstacle: log.obstacle(),

@@ -86,6 +86,10 @@ pub(crate) struct Context<'a> {
     pub ahead: Option<JobId>,
     /// Whether an older job could resume with the workers of others, so that no paused job may keep its own for long.
     pub older_needs_workers: bool,
+    /// Whether such a job would lose a checkpoint if it gave its own workers up.
+    pub older_would_lose: bool,
+    /// Whether some job [asks for the workers of older ones](Job::asks_older_jobs_to_yield).
+    pub younger_needs_workers: bool,
     pub has_several_jobs: bool,
     /// Whether more than one job lacks workers.
     pub several_wait: bool,
@@ -126,8 +130,11 @@ pub(crate) struct Job {
     kept_workers_at: Tick,
     /// When it first paused without getting further since, and at which superstep.
     first_pause: Option<(Tick, u64)>,
+    /// When it has first kept its workers from an older job since then.
+    first_refusal: Option<Tick>,
     /// As of the last step.
     is_stranded: bool,
+    asks_older_jobs_to_yield: bool,
     pace: Pace,
     monitor: Monitor,
     mover: Mover,
@@ -171,7 +178,9 @@ impl Job {
             keeps_workers: false,
             kept_workers_at: io.now(),
             first_pause: None,
+            first_refusal: None,
             is_stranded: false,
+            asks_older_jobs_to_yield: false,
             pace: Pace::default(),
             monitor: Monitor::new(io, record),
             mover: Mover::default(),
@@ -282,6 +291,11 @@ impl Job {
         self.is_stranded
     }
 
+    /// Whether the job would lose a checkpoint by yielding to older ones that have none to lose, and could resume with their workers.
+    pub fn asks_older_jobs_to_yield(&self) -> bool {
+        self.asks_older_jobs_to_yield
+    }
+
     /// Whether this coordinator's own calls to storage hold the job up.
     pub fn is_held_up_here(&self) -> bool {
         self.meter.is_held_up_here() || self.preparation.as_ref().is_some_and(|it| it.obstacle().is_some())
@@ -312,7 +326,7 @@ impl Job {
 
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
         self.meter.advance();
-        self.is_stranded = false;
+        (self.is_stranded, self.asks_older_jobs_to_yield) = (false, false);
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
         let mut events = if record.stage != Stage::Active {
@@ -641,17 +655,27 @@ impl Job {
                 let has_lasted = self.vacancies.have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * timeout)
                     && membership.arrivals_have_stopped(YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout);
                 let superstep = self.meter.counters().superstep;
-                self.first_pause.take_if(|(_, paused_at)| superstep > *paused_at);
+                if self.first_pause.take_if(|(_, paused_at)| superstep > *paused_at).is_some() {
+                    self.first_refusal = None;
+                }
                 let (since, _) = *self.first_pause.get_or_insert((self.io.now(), superstep));
-                self.is_stranded = has_lasted
-                    && !needs_only_busy_workers
-                    && self.io.has_reached(since + STRANDED_TIMEOUTS * timeout);
+                let is_long_ago = |time: Tick| self.io.has_reached(time + STRANDED_TIMEOUTS * timeout);
+                self.is_stranded = has_lasted && !needs_only_busy_workers && is_long_ago(since);
                 // A worker that has restarted finds the coordinator only through the store.
                 let could_have_returned = context.store_contact >= YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout;
-                let yields = gives_way
-                    || (context.older_needs_workers && has_lasted && could_have_returned)
-                    || (context.several_wait && self.is_stranded && has_all_in_store);
+                let is_asked = context.older_needs_workers && has_lasted && could_have_returned;
+                // Age decides who yields, unless only the younger job has a checkpoint to lose.
+                let would_lose = self.keeps_workers && !has_all_in_store;
+                let refuses = is_asked
+                    && would_lose
+                    && !context.older_would_lose
+                    && !is_long_ago(*self.first_refusal.get_or_insert(self.io.now()));
+                self.asks_older_jobs_to_yield = refuses && needs_only_busy_workers;
+                let is_wanted_elsewhere = (context.younger_needs_workers && has_lasted)
+                    || (context.several_wait && self.is_stranded);
+                let yields = gives_way || (is_asked && !refuses) || (is_wanted_elsewhere && has_all_in_store);
                 context.older_needs_workers |= needs_only_busy_workers;
+                context.older_would_lose |= needs_only_busy_workers && would_lose;
                 // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
                 let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, context.membership));
                 match record.paused_for() {

@@ -70,19 +70,11 @@ fn a_job_that_is_paused_for_memory_gets_the_workers_that_fitted_back_from_a_youn
     assert_eq!(states(&mut world, ["job", "younger"]), [Running, Paused]);
 }
 
-/// The younger of two jobs has its only checkpoint on its peers. The older saves nothing, so it has nothing to lose.
-fn two_jobs_on_two_workers_each() -> World {
-    let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
-    world.submit("younger", all_of("younger", 2));
-    [2, 3].into_iter().for_each(|worker| world.executor(worker).progress.peer_checkpoint = Some(7));
-    world.advance_to(7);
-    assert_eq!(world.status_of("younger").peer_checkpoint_superstep, Some(7));
-    world
-}
-
 #[test]
 fn a_younger_job_does_not_yield_while_an_outage_of_the_store_keeps_restarted_workers_away() {
-    let mut world = two_jobs_on_two_workers_each();
+    let mut world = World::running(4, all_of("out", 2));
+    world.submit("younger", all_of("younger", 2));
+    world.checkpoint_on_peers(7);
     let holder = world.executor(3).id;
     [0, 2].into_iter().for_each(|worker| world.kill_worker(worker));
     world.run(SECOND);
@@ -97,14 +89,37 @@ fn a_younger_job_does_not_yield_while_an_outage_of_the_store_keeps_restarted_wor
 }
 
 #[test]
-#[should_panic(expected = "known bug: ")]
-fn a_younger_job_keeps_its_only_checkpoint_if_an_older_one_has_nothing_to_lose() {
-    let mut world = two_jobs_on_two_workers_each();
+fn an_older_job_that_has_nothing_to_lose_yields_to_a_younger_one_that_has() {
+    for time_between_losses in [MOMENT, 30 * TIMEOUT] {
+        let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
+        world.submit("younger", all_of("younger", 2));
+        (2..4).for_each(|worker| world.executor(worker).progress.peer_checkpoint = Some(7));
+        world.advance_to(7);
+        let holder = world.executor(3).id;
+        world.kill_worker(2);
+        world.run(time_between_losses);
+        world.kill_worker(0);
+        world.run(5 * TIMEOUT);
+        assert_eq!(states(&mut world, ["job", "younger"]), [Paused, Running]);
+        assert_eq!(world.executor(3).id, holder);
+        (0..2).for_each(|_| world.add_worker());
+        world.run(TIMEOUT);
+        assert_eq!(states(&mut world, ["job", "younger"]), [Running; 2]);
+    }
+}
+
+#[test]
+fn a_younger_job_that_cannot_resume_keeps_its_checkpoint_from_an_older_one_only_for_a_while() {
+    let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 1) });
+    world.submit("younger", all_of("younger", 3));
+    (1..4).for_each(|worker| world.executor(worker).progress.peer_checkpoint = Some(7));
+    world.advance_to(7);
     let holder = world.executor(3).id;
-    [0, 2].into_iter().for_each(|worker| world.kill_worker(worker));
-    world.run(30 * TIMEOUT);
-    assert!(states(&mut world, ["job", "younger"]).contains(&Running));
-    assert!(world.executor(3).id == holder, "known bug: the only holder of a checkpoint went to another job");
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.run(25 * TIMEOUT);
+    assert_eq!((states(&mut world, ["job", "younger"]), world.executor(3).id), ([Paused; 2], holder));
+    world.run(5 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "younger"]), [Running, Paused]);
 }
 
 /// The job needs all of its six workers, and has lost all but two. The rest of the cluster is idle.
