@@ -10,7 +10,7 @@ waits to try an evicted worker again, whose fault has passed, and the older has 
 
 **Fix.** If only the younger has a checkpoint that the store lacks, it keeps its workers for another 24 failure timeouts. If it could resume with the workers of others, paused jobs that lose no superstep by it give theirs up meanwhile.
 If both have such a checkpoint, or that time has passed, the younger still yields and goes back to the store's. The only other choice is that both wait for workers that may never come, since a job cannot save part of a checkpoint.
-`docs/guarantees.md` states that limit. The simulator's check makes no exception for it.
+That [stays open](a-younger-job-yields-its-only-checkpoint.md), and the simulator's check makes no exception for it.
 
 **Test.** `an_older_job_that_has_nothing_to_lose_yields_to_a_younger_one_that_has`, `a_younger_job_that_cannot_resume_keeps_its_checkpoint_from_an_older_one_only_for_a_while`
 

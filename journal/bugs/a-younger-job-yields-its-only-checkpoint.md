@@ -6,9 +6,10 @@
 for a while. The younger has computed all its supersteps and has a checkpoint on the peers, but none in the store. It is paused, gives the workers up to the older job, and later starts over.
 
 **Cause.** Of two paused jobs, the younger yields if the older could resume with its workers, which ends their executors. Unlike the other reasons to yield, this one
-does not ask whether the store has the newest checkpoint.
+holds even if the store lacks the newest checkpoint.
 
-**Fix.** None has been tried. To ask that here too would leave both jobs paused until another worker joins, and break the guarantee that the older one gets those workers.
+**Fix.** [In part](a-job-yields-its-checkpoint-to-one-that-has-none-to-lose.md), which covers that run. The younger job still loses its checkpoint if the older has one to lose too, or if it has not got
+further after 24 failure timeouts. Never to yield then would leave both jobs paused until another worker joins, and break the guarantee that the older one gets those workers.
 Keeping both needs a way for a paused job's survivors to save all that they hold to the store, copies included, before they are given up.
 
 **Test.** `a_younger_paused_job_keeps_the_workers_that_alone_have_its_checkpoint` is expected to fail. A fix that saves the checkpoint first would have to assert that instead.
