@@ -427,6 +427,8 @@ impl Job {
         if let Some(over) = &self.attempt {
             self.vacancies.end_attempt(over);
         }
+        let is_late = self.attempt.as_ref().is_some_and(|over| over.has_outrun_move(record));
+        let with_executors = self.attempt.as_ref().map(LiveAttempt::members_with_executors);
         self.reserves = Reserves::of(logged);
         self.retire_attempt(context.membership);
         if logged.is_retracted {
@@ -438,7 +440,8 @@ impl Job {
         // An earlier leader may have counted on any member.
         let counted_on = self.counted_on.take().unwrap_or_else(|| attempt.members_with_executors());
         if !self.reserves.is_empty() {
-            attempt.counted_on = counted_on;
+            attempt.lost_meanwhile = with_executors.map(|it| &counted_on - &it).unwrap_or_default();
+            (attempt.counted_on, attempt.is_late) = (counted_on, is_late);
         }
         let is_move = logged.moved.is_some();
         self.mover.begin_attempt(&attempt, is_move);
@@ -487,7 +490,7 @@ impl Job {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         attempt.lose_files(lost_files);
         self.meter.observe(record, attempt, context.membership);
-        self.reserves.release_if_needless(record, attempt);
+        self.reserves.release_if_needless(record, attempt, context.membership);
         if self.reserves.is_empty() {
             self.had_no_reserves_at = self.io.now();
         }
@@ -497,7 +500,10 @@ impl Job {
         let (timeout, log_obstacle) = (context.config.failure_timeout, log_obstacle.as_ref());
         self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
         self.sweeper.step(&self.io, &context.config.store_url, record);
-        let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
+        let health = match self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter) {
+            Health::Sound if attempt.is_late => Health::Over("a move took too long to be logged".into()),
+            health => health,
+        };
         let is_due = self.pacer.is_due(&self.io, context.store_transfers, record, attempt, self.meter.age());
         let is_graph_saved = checkpoints::is_graph_saved(record, attempt);
         attempt.order(record.newest_checkpoint(), is_graph_saved, is_due || self.monitor.wants_checkpoint());

@@ -87,32 +87,53 @@ fn logging_a_move(leavers: usize) -> World {
     world
 }
 
-/// Gives whether worker 1 still has its executor once the move is logged.
-fn keeps_leaver(mut world: World) -> bool {
+/// Once the move is logged, worker 1 is a donor with the executor that it had. It leaves when the members compute again.
+fn assert_leaver_hands_on(mut world: World) {
+    let executor = world.executor(1).id;
     world.answer_late();
     world.run(MOMENT);
-    assert!(world.plan().attempt.0 > 1);
-    !world.workers[1].is_dead && world.executors.contains_key(&1)
+    assert!(!world.workers[1].is_dead, "the leaver has gone with the only copies");
+    let (plan, leaver) = (world.plan(), world.executor(1));
+    assert_eq!((leaver.id, leaver.progress.attempt), (executor, plan.attempt));
+    assert!(plan.is_donor(leaver.rank));
+    (world.begins_by_loading, world.never_resumes) = (false, false);
+    world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
+    world.run(MOMENT);
+    assert!(world.workers[1].is_dead);
+    assert_eq!(world.member_names(), ["w0"]);
 }
 
 #[test]
-#[should_panic(expected = "known bug: the leaver has gone with the only copies")]
 fn a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logged() {
     let mut world = logging_a_move(2);
     // The two hold copies for each other, and have handed over only the checkpoint at which they stopped.
     world.ignores_stops = true;
     world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
     world.checkpoint_on_peers(70);
-    assert!(keeps_leaver(world), "known bug: the leaver has gone with the only copies");
+    assert_leaver_hands_on(world);
 }
 
 #[test]
-#[should_panic(expected = "known bug: the leaver has gone with the only copies")]
 fn a_leaver_stays_if_the_executor_of_its_holder_ends_while_its_move_is_being_logged() {
     let mut world = logging_a_move(1);
     world.kill_executor(0);
     world.run(MOMENT);
-    assert!(keeps_leaver(world), "known bug: the leaver has gone with the only copies");
+    assert_leaver_hands_on(world);
+}
+
+#[test]
+fn a_leaver_stays_until_its_move_has_resumed_but_never_beyond_the_grace() {
+    for resumes in [true, false] {
+        let mut world = logging_a_move(1);
+        world.answer_late();
+        world.run(SECOND);
+        assert!(world.status().moves == 1 && !world.workers[1].is_dead);
+        if resumes {
+            world.executor(0).progress.phase = Phase::Running;
+        }
+        world.run(if resumes { MOMENT } else { GRACE - SECOND - MOMENT });
+        assert!(world.workers[1].is_dead);
+    }
 }
 
 #[test]

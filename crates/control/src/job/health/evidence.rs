@@ -97,7 +97,7 @@ impl Evidence {
                 format!("complains of rank {peer}, which does not exist")
             }
             Trouble::Fatal(why) | Trouble::Broken(why) | Trouble::ListingDamaged(why) => {
-                has_broken_down = true;
+                has_broken_down = !attempt.lost_meanwhile.contains(&attempt.worker(rank).incarnation);
                 format!("broke down: {why}")
             }
             Trouble::RebuildFailed(why) => {

@@ -69,7 +69,7 @@ impl<'a> Prospects<'a> {
     /// Gives the roster of a move without those members.
     pub fn roster_without(&self, ranks: &[Rank]) -> Option<Roster> {
         let roster = self.roster(&self.team_without(ranks)?);
-        Some(Roster { reserves: Reserves::of_move(&roster.seats, self), ..roster })
+        Some(Roster { reserves: Reserves::default().beside(&roster.seats, self), ..roster })
     }
 
     /// Gives up to `wanted` of the free workers that could be added to the members.

@@ -3,6 +3,7 @@
 //! A worker may be evicted for another's fault, or given up and still be alive. If the next attempt then loses a member too,
 //! the two may have had the only copies of some partitions. So such a worker is only halted until the members compute again.
 //! It would end its executor if another job took it, so for a bounded time none may, except an older one that is paused.
+//! One that has notice would exit if it were halted, so it is only held, and stays while its time lasts and the job is not paused.
 //! Reserves are logged with each attempt, so a new leader keeps them.
 //!
 //! Invariant: a reserve's executor is trusted only beside a member of every attempt that it has missed. That member knows
@@ -14,70 +15,78 @@ use std::collections::{BTreeMap, BTreeSet};
 use lockstep_protocol::{Duty, Incarnation, JobKey, Orders, WorkerInfo};
 
 use super::Prospects;
-use crate::coordinator::membership::Standing;
+use crate::coordinator::membership::{Membership, Standing};
 use crate::job::LiveAttempt;
 use crate::ledger::{AttemptRecord, JobRecord, Reserve, Roster, Seat};
 
-/// Each comes with its witnesses.
 #[derive(Default)]
-pub(crate) struct Reserves(BTreeMap<Incarnation, (Reserve, BTreeSet<Incarnation>)>);
+pub(crate) struct Reserves {
+    /// Each comes with its witnesses.
+    all: BTreeMap<Incarnation, (Reserve, BTreeSet<Incarnation>)>,
+    /// Those that have notice, and are asked to stay.
+    leavers: BTreeSet<Incarnation>,
+}
 
 impl Reserves {
     pub fn of(logged: &AttemptRecord) -> Reserves {
-        Reserves(logged.reserves.iter().map(|it| (it.0.seat.worker.incarnation, it.clone())).collect())
+        let all = logged.reserves.iter().map(|it| (it.0.seat.worker.incarnation, it.clone())).collect();
+        Reserves { all, leavers: BTreeSet::new() }
     }
 
-    pub fn release_if_needless(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+    pub fn release_if_needless(
+        &mut self,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        membership: &Membership,
+    ) {
         let is_copied = attempt.peer_checkpoint().is_some() || attempt.furthest().is_some();
         if is_copied || record.seats().is_empty() {
-            self.0.clear();
+            self.all.clear();
         }
+        let stays = |it: &&WorkerInfo| membership.standing(it) == Standing::Leaving && !attempt.is_halted();
+        self.leavers = self.workers().filter(stays).map(|it| it.incarnation).collect();
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all.is_empty()
     }
 
     pub fn workers(&self) -> impl Iterator<Item = &WorkerInfo> {
-        self.0.values().map(|(reserve, _)| &reserve.seat.worker)
+        self.all.values().map(|(reserve, _)| &reserve.seat.worker)
     }
 
     pub fn duty(&self, worker: Incarnation, job: JobKey) -> Option<Duty> {
-        let attempt = self.0.get(&worker)?.0.last_attempt;
-        Some(Duty { job, orders: Orders { attempt, halt: true, ..Orders::default() }, transfer: 0 })
+        let attempt = self.all.get(&worker)?.0.last_attempt;
+        let hold = self.leavers.contains(&worker);
+        Some(Duty { job, orders: Orders { attempt, halt: !hold, hold, ..Orders::default() }, transfer: 0 })
     }
 
-    /// Gives the seats of the reserves that are free, and can be trusted beside these members.
+    /// Gives the seats of the reserves that are free or leaving, and can be trusted beside these members.
     pub fn available(&self, seats: &[Seat], prospects: &Prospects) -> Vec<Seat> {
         let Prospects { record, context, .. } = *prospects;
         let is_available = |(Reserve { seat, last_attempt }, witnesses): &&(_, BTreeSet<_>)| {
             let is_trusted = last_attempt.0 + 1 == record.last_attempt.0
                 || seats.iter().any(|it| witnesses.contains(&it.worker.incarnation));
-            is_trusted && context.free.contains(&&seat.worker)
+            is_trusted
+                && (context.free.contains(&&seat.worker) || self.leavers.contains(&seat.worker.incarnation))
         };
-        self.0.values().filter(is_available).map(|(reserve, _)| reserve.seat.clone()).collect()
+        self.all.values().filter(is_available).map(|(reserve, _)| reserve.seat.clone()).collect()
     }
 
-    /// Gives the seats of newcomers to the reserves that are available and under no bar.
+    /// Gives the seats of newcomers to the reserves that are available and under no bar. Leavers can only be donors.
     pub fn recall(&self, roster: &mut Roster, prospects: &Prospects) {
-        for seat in self.available(&roster.seats, prospects) {
+        let available = self.available(&roster.seats, prospects).into_iter();
+        for seat in available.filter(|it| !self.leavers.contains(&it.worker.incarnation)) {
             let own = roster.seats.iter().position(|it| it.worker == seat.worker);
             let newcomer = roster.seats.iter().position(|it| {
                 it.since == prospects.record.next_attempt()
-                    && !self.0.contains_key(&it.worker.incarnation)
+                    && !self.all.contains_key(&it.worker.incarnation)
                     && prospects.room_of(&it.worker) <= prospects.room_of(&seat.worker)
             });
             if let Some(position) = own.or(newcomer.filter(|_| !prospects.bars.is_barred(&seat.worker))) {
                 roster.seats[position] = seat;
             }
         }
-    }
-
-    /// Gives the reserves of a move to these seats. Members that have notice would only be kept from leaving.
-    pub fn of_move(seats: &[Seat], prospects: &Prospects) -> Vec<Reserve> {
-        let mut reserves = Reserves::default().beside(seats, prospects);
-        reserves.retain(|it| prospects.context.membership.standing(&it.seat.worker) != Standing::Leaving);
-        reserves
     }
 
     /// Gives the reserves of a next attempt that has these seats.
@@ -93,6 +102,6 @@ impl Reserves {
         let is_kept = |Reserve { seat: Seat { worker, .. }, .. }: &Reserve| {
             !names.contains(&worker.name) && !context.membership.has_just_died(worker.incarnation)
         };
-        self.0.values().map(|(reserve, _)| reserve.clone()).chain(members).filter(is_kept).collect()
+        self.all.values().map(|(reserve, _)| reserve.clone()).chain(members).filter(is_kept).collect()
     }
 }

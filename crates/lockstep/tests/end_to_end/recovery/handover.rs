@@ -74,6 +74,7 @@ fn a_spare_goes_on_from_the_notice() {
     give_notice(&rig, &["w1"], Target::Both);
     let after = job.creep_until(|_| 256, |status| status.moves == 1);
     assert!(after.superstep >= before.superstep, "{after:?}");
+    job.advance_until(|status| status.superstep > after.superstep);
     await_leaving(&mut rig, &["w1"]);
     let report = job.finish_with_the_same_bits();
     assert_eq!((report.attempt, names(&report)), (Attempt(1), vec!["w0", "w2", "w3"]));
@@ -91,6 +92,7 @@ fn survivors_go_on_from_the_notice() {
     leavers.iter().for_each(|worker| rig.await_log(worker, "given notice"));
     let after = job.creep_until(|_| 256, |status| status.moves == 1);
     assert!(after.superstep >= before.superstep, "{after:?}");
+    job.advance_until(|status| status.superstep > after.superstep);
     await_leaving(&mut rig, &leavers);
     let report = job.finish();
     assert_eq!((report.attempt, names(&report)), (Attempt(1), vec!["w1", "w4"]));
