@@ -137,6 +137,23 @@ fn a_leaver_stays_until_its_move_has_resumed_but_never_beyond_the_grace() {
 }
 
 #[test]
+fn members_that_all_have_notice_hand_their_checkpoint_on_to_spares() {
+    let mut world = World::running(4, spec("out", 2));
+    world.checkpoint_on_peers(50);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(SECOND);
+    let plan = world.plan();
+    assert_eq!((plan.attempt.0, plan.members), (2, 4));
+    assert!((0..2).all(|worker| plan.is_donor(world.executor(worker).rank)));
+    (world.begins_by_loading, world.never_resumes) = (false, false);
+    world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
+    world.run(MOMENT);
+    assert!(world.workers[0].is_dead && world.workers[1].is_dead);
+    assert_eq!(world.member_names(), ["w2", "w3"]);
+}
+
+#[test]
 fn a_job_waits_for_a_move_no_longer_than_the_grace_allows() {
     let mut world = running_at(104, seldom_saved());
     world.ignores_stops = true;

@@ -45,7 +45,10 @@ pub(super) fn seat(
         let has_failed = !matches!(trouble, None | Some(Trouble::Unreachable(_)));
         let stays = match context.membership.standing(attempt.worker(rank)) {
             Standing::Present | Standing::Quiet => true,
-            Standing::Leaving => !(are_leavers_given_up || has_failed || attempt.is_halted()),
+            // One that could not hand over in time still has a turn as a donor.
+            Standing::Leaving => {
+                !((are_leavers_given_up && attempt.is_donor(rank)) || has_failed || attempt.is_halted())
+            }
             Standing::Expected | Standing::Lost => false,
         };
         stays
