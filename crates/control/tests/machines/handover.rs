@@ -154,6 +154,22 @@ fn members_that_all_have_notice_hand_their_checkpoint_on_to_spares() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: the stop is ordered anew")]
+fn a_further_notice_leaves_the_stop_alone_while_its_move_is_being_logged() {
+    let mut world = World::running(4, spec("out", 4));
+    world.checkpoint_on_peers(50);
+    world.hanging_prefix = Some("log/");
+    world.give_notice(1);
+    world.run(MOMENT);
+    let stop = world.executor(0).orders.stop.expect("a stop is ordered");
+    assert!(world.executors.values().all(|it| it.progress.stopped.is_some()) && world.status().moves == 0);
+    world.give_notice(2);
+    world.run(MOMENT / 4);
+    let later = world.executor(0).orders.stop.expect("the members still stop");
+    assert!(later.id == stop.id, "known bug: the stop is ordered anew");
+}
+
+#[test]
 fn a_job_waits_for_a_move_no_longer_than_the_grace_allows() {
     let mut world = running_at(104, seldom_saved());
     world.ignores_stops = true;
