@@ -219,6 +219,9 @@ impl Post {
 
     fn pass_on(&mut self, orders: Orders, outbox: &mut Outbox) {
         let orders = Orders { permit: self.work.permit, halt: self.work.halted, ..orders };
+        if orders.stop.is_some() && orders.stop != self.orders.and_then(|it| it.stop) {
+            self.span().in_scope(|| tracing::info!("this worker is to stop for a move"));
+        }
         if self.orders.replace(orders) != Some(orders) {
             outbox.extend(self.executor().map(|id| Action::Instruct(id, ToExecutor::Orders(orders))));
         }

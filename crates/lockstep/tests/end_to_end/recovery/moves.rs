@@ -278,6 +278,8 @@ fn members_that_have_stopped_compute_on_when_their_coordinator_is_frozen() {
     let mut job = rig.submit("job", CHECKSUM, [2, 3], NEVER_SAVED);
     job.advance_until(|status| status.superstep >= 3);
     give_notice(&rig, &job, &["w1"]);
+    // The status can show the notice before the coordinator has sent its orders.
+    ["w0", "w1", "w2"].iter().for_each(|name| rig.await_log(name, "is to stop for a move"));
     assert!(rig.signal("c0", Target::Parent, Signal::STOP));
     let opened_at = Instant::now();
     rig.network().set_gate_open(true);
