@@ -326,6 +326,31 @@ fn a_reset_link_is_retried_once_and_then_costs_one_worker() {
 }
 
 #[test]
+fn a_wide_job_tells_a_silent_link_from_a_reset_one_although_its_members_report_late() {
+    // With so many members and this timeout, their routine reports are four of these steps apart.
+    let (members, timeout, step) = (200, SECOND, SECOND / 20);
+    for steps_since_report in 0..4 {
+        // The coordinator's clock may be slower than the one by which the member waits for the timeout.
+        for (stall, evictions) in [(timeout * 17 / 20, 1), (timeout / 2, 0)] {
+            let mut world = World::default();
+            world.add_coordinator_with(|config| config.failure_timeout = timeout);
+            (0..members).for_each(|_| world.add_worker());
+            world.run(SECOND);
+            world.submit("job", spec("out", members));
+            world.run(MOMENT + step * steps_since_report);
+            world.executors.values_mut().for_each(|executor| executor.progress.superstep = 1);
+            world.run(stall);
+            // The first few ranks report all along.
+            let last = world.executors.values_mut().max_by_key(|executor| executor.rank).unwrap();
+            last.progress.trouble = Some(Trouble::Unreachable(Rank(0)));
+            world.run(MOMENT);
+            assert_eq!(world.plan().attempt.0, 2);
+            assert_eq!(world.plan().members, members - evictions, "after {stall:?}");
+        }
+    }
+}
+
+#[test]
 fn a_worker_that_reaches_nobody_does_not_get_each_of_its_partners_evicted() {
     let mut world = World::running(3, spec("out", 2));
     for partner in ["w1", "w2"] {

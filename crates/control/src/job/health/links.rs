@@ -14,6 +14,7 @@ use super::{Verdict, loss};
 use crate::job::LiveAttempt;
 use crate::job::staffing::Bars;
 use crate::ledger::JobRecord;
+use crate::periods::{heartbeat_interval, report_gap};
 
 const MOST_RETRIES: u32 = 2;
 
@@ -84,8 +85,11 @@ impl BrokenLinks {
         timeout: Duration,
         caution: u32,
     ) -> bool {
+        // A member's last advance is heard of only with its next report, which makes its stall look that much shorter.
+        let members = attempt.seats().len() as u32;
+        let least_stall = timeout * 3 / 4 - report_gap(members).min(heartbeat_interval(timeout, members));
         let has_had_its_chance = |&link: &Complaint| {
-            attempt.stalled_for(link.0) > timeout * 3 / 4 || self.broken.contains(&ends(attempt, link))
+            attempt.stalled_for(link.0) > least_stall || self.broken.contains(&ends(attempt, link))
         };
         let is_suspected = |&link: &Complaint| {
             let ends = ends(attempt, link);
