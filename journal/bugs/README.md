@@ -6,11 +6,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [An unfit worker is evicted with the only copies of its states if its holder has no room for them](evicted-worker-takes-states-that-its-holder-has-no-room-for.md)
-- [A committed job that has lost only its marker deletes all of its parts if one was an upload](lost-marker-retracts-uploaded-parts.md)
-- [Two paused jobs wait for good if the older needs a worker that it has evicted and the younger holds](paused-jobs-wait-for-an-evicted-worker.md)
-- [A retraction removes the equal parts of a job that knows the folder by another name](retraction-removes-an-equal-jobs-parts.md)
-- [A worker that is stuck in a call to storage as its holder dies is evicted with the only copies of its states](worker-stuck-in-a-write-takes-the-only-copies.md)
+- [A worker that had been given notice left with the only copies of the checkpoint as soon as its move was logged](a-leaver-goes-before-its-move-has-resumed.md)
+- [A paused job gave its workers up to an older one although they alone had its checkpoint](a-younger-job-yields-its-only-checkpoint.md)
 
 ## Lost data
 
@@ -21,13 +18,17 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [On S3, a job was done without `_SUCCESS` if the server gave its copy up after saying 200](done-without-success.md)
 - [A Python that exited while a thread's job ran deleted that job's input](exiting-driver-deletes-a-running-jobs-table.md)
 - [A value with a field named `id` made a result that could not be read](field-named-id-makes-the-result-unreadable.md)
+- [A job that had lost its staging marked or removed a file of other content, if that had its part's size and time](file-of-a-parts-size-and-time-is-taken-for-it.md)
 - [A new cluster deleted old files in its store's folder that were named like a client's](files-older-than-the-cluster-are-swept.md)
 - [`generate --share` replaced files that it had not written](generate-share-overwrites-users-files.md)
 - [A job on S3 aborted other programs' uploads below its output](job-aborts-other-programs-uploads.md)
+- [A marker that a bucket finished copying after its commit was retracted stayed on an empty or a damaged output](late-marker-of-a-retracted-commit.md)
 - [A `run` whose coordinator had been replaced lost its output to a second job](live-run-loses-its-claim.md)
 - [A committed job that had lost only its marker deleted all of its sound parts](lost-marker-retracts-sound-parts.md)
+- [A committed job that has lost only its marker deletes all of its parts if one was an upload](lost-marker-retracts-uploaded-parts.md)
 - [One submission with a very large `--workers` wrote a log entry that no coordinator could read](one-submission-makes-the-log-unreadable.md)
 - [A worker that lacked the output's mount staged its part on its own disk, and the job failed after its commit](part-on-the-wrong-disk-is-committed.md)
+- [A part that was replaced in a bucket just after it was written was published, and the job was done](part-replaced-before-its-seal.md)
 - [One passing I/O error just before the commit failed a job that had computed everything](passing-error-fails-a-finished-job.md)
 - [On Azure, a copy that was still pending counted as published](pending-copy-counts-as-done.md)
 - [`--report` replaced any file that began with `{`, and any file under `/dev/shm`](report-replaces-a-users-file.md)
@@ -35,12 +36,14 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A Python result gave only some of its rows, or those of a later job](result-silently-lacks-rows.md)
 - [The retention deleted a result that a Python client still held](retention-deletes-a-live-clients-result.md)
 - [A retraction that was held up deleted files that had been put in the output since it began](retraction-removes-a-later-file.md)
+- [A retraction removes the equal parts of a job that knows the folder by another name](retraction-removes-an-equal-jobs-parts.md)
 - [A write that was tried again never synced the folders that its first try had made](retried-write-leaves-parent-folders-unsynced.md)
 - [`run` that was interrupted after the commit reported `cancelled`, and left parts in the output](run-says-cancelled-after-the-commit.md)
 - [A staged part that was cut short was published, and the job was done with rows missing](short-part-is-published.md)
 - [SIGTERM to a Ray driver cancelled its job and deleted the checkpoints](sigterm-to-a-ray-driver-cancels-the-job.md)
 - [A worker of a cancelled job woke, and staged its part inside a later job's finished output](sleeper-writes-into-a-finished-output.md)
 - [On S3, one lost reply to a slow completion of an upload failed a committed job](slow-completion-fails-a-committed-job.md)
+- [A coordinator founded a new store if the link to its own lay on a mount that was missing](store-founded-anew-behind-a-link-on-a-missing-mount.md)
 - [A job whose claim was removed added a part of another format to a later job's finished output](stray-part-lands-after-success.md)
 - [On S3, another program's upload was aborted if it lay in a job's output and was named exactly like a part](upload-named-like-a-part-is-aborted.md)
 - [A user's file in a job's folder was deleted if the job could have chosen its name](users-file-in-a-jobs-folder-is-deleted.md)
@@ -68,6 +71,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [`--header` dropped the first edge below a header that starts with `#`](header-option-drops-the-edge-below-a-commented-header.md)
 - [A compiled variable that was sometimes a float computed with its ints as floats](int-beside-a-float-became-a-float.md)
 - [What an interrupted `generate` had left was taken for a whole graph](interrupted-generate-passes-for-a-whole-graph.md)
+- [Parquet files that were joined were read as if there were only one](joined-parquet-files-are-read-as-one-of-them.md)
 - [A first line with the numbers of vertices and edges became an edge](line-of-counts-becomes-an-edge.md)
 - [Rows and headers that start with `#` or `%` were passed over as comments](line-that-starts-with-a-hash-is-taken-for-a-comment.md)
 - [With string ids, a list of ids was written as the engine's own numbers](list-of-string-ids-is-written-as-numbers.md)
@@ -88,10 +92,12 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Preparing an undirected graph from NetworkX doubled its self-loops, and so changed its ranks](self-loops-of-a-prepared-networkx-graph-count-twice.md)
 - [`verify-shares` accepted an output whose parts held the ranks of different updates](shares-accept-ranks-of-two-updates.md)
 - [A compiled `sum` was rounded differently from that of Python 3.12 and later](sum-rounded-unlike-python.md)
+- [A compiled `sum` that started at a bool, or met a subclass of a number, was rounded unlike that of Python 3.12](sum-that-starts-at-a-bool-is-rounded-unlike-python.md)
 - [pandas' header became an edge if its numbered columns had been swapped](swapped-header-of-pandas-becomes-an-edge.md)
 - [Some tables and graphs in Python were read as another graph than they hold](table-in-memory-is-read-as-another-graph.md)
 - [With a tight tolerance, the last update depended on the number of workers](tight-tolerance-stops-by-the-number-of-workers.md)
 - [A transactional Hive table was read with its replaced and aborted rows](transactional-hive-table-is-read.md)
+- [A file that was named as an unfinished copy or download was read as data](unfinished-copy-is-read-as-edges.md)
 - [Unfinished output of Spark was read as the whole graph](unfinished-spark-output-is-read.md)
 - [Where pandas' unnamed index held the ids, another column was read as the vertices](unnamed-index-that-holds-the-ids-is-passed-over.md)
 - [`verify` rejected right weighted ranks if a vertex had millions of out-edges](verify-rejects-right-weighted-ranks.md)
@@ -104,6 +110,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [After a second loss the coordinator took the checkpoint on the peers for lost, and so lost it](a-cautious-guess-gave-the-checkpoint-up.md)
 - [A job that had lost its workers and its saved graph could renumber otherwise, and start over](a-checkpoint-did-not-say-how-it-was-renumbered.md)
+- [A rebuild that failed and was then done another way counted towards failing the job](a-failed-rebuild-counted-as-a-breakdown.md)
+- [A paused job gave its only checkpoint up to an older job a moment before restarted workers could join](a-job-yields-as-an-outage-of-the-store-ends.md)
+- [A paused job gave its only checkpoint up to an older job that had none to lose](a-job-yields-its-checkpoint-to-one-that-has-none-to-lose.md)
 - [After a worker with many threads had left, the job paused for good on workers that had held all of it](a-large-worker-that-left-pauses-the-job-for-good.md)
 - [A new leader let go of evicted workers that still held part of the newest checkpoint](a-new-leader-lets-the-reserves-go.md)
 - [A store that was read-only for all workers for a moment failed the job and deleted its checkpoints](a-passing-refusal-of-all-workers-fails-the-job.md)
@@ -111,29 +120,44 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker that storage refused was evicted with the only copies, if its holder died at the same time](a-refused-worker-was-evicted-with-the-only-copies.md)
 - [A restore wrote the messages of a snapshot to scratch a second time](a-restore-needed-room-for-its-messages-twice.md)
 - [An outage of the network for a few seconds started the job over](a-short-outage-of-the-network-starts-the-job-over.md)
+- [A stalled job gave its workers to the queue although they had a newer checkpoint than they had reported](a-stalled-job-gives-an-unreported-checkpoint-away.md)
+- [A standby that took the lead for one job's sake could roll another job back](a-standbys-turn-rolls-another-job-back.md)
 - [A worker that was evicted by a move dropped its states before they had been copied again](a-worker-that-left-by-a-move-was-no-reserve.md)
 - [A worker that had the only copies was left out, because it had been kept for them once before](a-worker-was-kept-for-its-copies-only-once.md)
 - [After an outage the store first got the checkpoint from before it](an-outage-of-the-store-ended-with-an-old-checkpoint.md)
+- [A replaced leader acted on an attempt or a checkpoint that it had logged in the place of its successor's lost entry](attempt-counts-in-the-place-of-a-lost-entry.md)
 - [A job failed, even after its last superstep, if the store lost or damaged its list of input files](damaged-list-of-input-files-fails-the-job.md)
 - [A Python job failed for good after a loss, because the engine's own memory was blamed on the program](engines-memory-failed-a-python-job.md)
+- [An unfit worker was evicted with the only copies of its states if its holder had no room for them](evicted-worker-takes-states-that-its-holder-has-no-room-for.md)
+- [An evicted worker was not asked for its copies if their holder's executor ended while the eviction was being logged](executor-lost-while-an-attempt-is-logged.md)
 - [A complete checkpoint was dropped for a newer one that had never had its copies](fallback-was-dropped-after-one-loss.md)
+- [A job's first checkpoint on the peers was not protected until a member had reported it](first-checkpoint-on-the-peers-was-not-protected-until-it-was-reported.md)
 - [Copies of the graph could take the room of every later checkpoint on the peers](graph-copies-crowded-out-checkpoints.md)
 - [A job failed when another user of the group took over, if its output lay directly in a folder such as `/tmp`](group-member-cannot-take-over-in-a-sticky-folder.md)
 - [After a restart, a job for the whole cluster took only the first workers back, and failed for memory](job-takes-the-first-workers-back-and-fails.md)
+- [A part that a bucket finished copying after its commit was retracted failed the job](late-part-of-a-retracted-commit.md)
+- [Workers whose notice came while loading took the only copies of a checkpoint that was made just afterwards](leaver-is-given-up-although-its-attempt-has-got-under-way.md)
 - [Workers that had notice were dropped with the only copies when an attempt ended without a loss](leavers-were-dropped-with-the-only-copies.md)
 - [With ordinary memory limits, one loss during a checkpoint lost the checkpoint before it](loss-during-a-checkpoint-started-over.md)
 - [One loss just after another worker's SIGTERM started the job over](loss-during-a-hand-over-starts-over.md)
 - [Losses that came faster than a file of the graph was saved kept every checkpoint from the store](losses-kept-the-graph-from-the-store.md)
+- [A job that had lost its list of input files failed if a file was added to its input or removed from it](lost-list-of-input-files-and-an-added-file-fail-the-job.md)
 - [Up to 17 workers, nearly any two losses together took both copies of some state](most-pairs-of-losses-took-both-copies.md)
 - [After the secret had been replaced, one closed connection cost a worker and a rollback](new-secret-breaks-reconnection.md)
 - [One worker whose links broke a moment apart started the job over](one-cut-off-worker-starts-the-job-over.md)
+- [One machine on which a user's program crashed failed the job, although others stood by](one-machines-hardware-fault-fails-the-job.md)
 - [One worker whose mount turned read-only failed the job](one-read-only-mount-fails-the-job.md)
 - [One worker whose executors kept dying failed the job, although a spare stood by](one-unfit-worker-fails-the-job.md)
 - [One worker's word, or a want of memory in superstep 0, still failed some jobs that could have gone on](one-workers-word-still-fails-some-jobs.md)
 - [A part that was lost between the commit and `_SUCCESS` failed the job](part-lost-after-the-commit-fails-the-job.md)
+- [A job that had checkpoints failed at once if its input was denied for a moment during a rebuild](passing-denial-of-the-input-fails-a-rebuild.md)
+- [A job that had computed its whole answer failed if its bucket refused the coordinator for a moment](passing-refusal-of-the-store-fails-a-finished-job.md)
+- [A certificate that was wrong for a moment ended the attempts of a job that had already reached its bucket](passing-wrong-certificate-fails-a-running-job.md)
+- [A proxy's own 404 was taken for a missing file, and failed a job that was loading](proxys-404-is-taken-for-a-missing-file.md)
 - [A job failed after its last superstep if only the leader's mount of its output turned read-only](read-only-leader-fails-a-finished-job.md)
 - [A job that had run within its memory was failed as too large when lost partitions were built again](rebuild-beside-the-graph-failed-the-job.md)
 - [Without scratch space, a survivor threw away the copies that it was about to resume from](recovery-dropped-the-copies-that-it-needed.md)
+- [An evicted worker was not asked for its copies when their holder lost only its executor](reserve-was-not-recalled-for-a-lost-executor.md)
 - [An attempt that resumed from a checkpoint without copies dropped the complete one before it](resuming-dropped-the-complete-checkpoint.md)
 - [A job whose graph was saved failed after a loss, because it preferred to read an input that was gone](saved-graph-was-passed-over-for-a-deleted-input.md)
 - [A second loss while the first worker's partitions were being rebuilt made the job start over](second-loss-during-a-rebuild-started-over.md)
@@ -141,12 +165,15 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A second SIGTERM during a move started the job over](second-sigterm-during-a-move-starts-over.md)
 - [A worker that got SIGTERM left although nobody had kept what it handed over](sigterm-without-room-for-copies-started-over.md)
 - [One worker's breakdowns failed a job whose only spare was too small and on another machine](small-spare-lets-one-worker-fail-the-job.md)
+- [Beside a spare that was too small, one worker still failed the job if its neighbour had broken down once, or by filling its disk](small-spare-still-let-one-worker-fail-the-job.md)
 - [A job that had been running was failed for memory after a spare changed its exchange](spare-on-another-machine-fails-the-job.md)
 - [After an outage, spares replaced members that were on their way back, and the job started over](spares-replace-members-that-are-on-their-way-back.md)
 - [The store's first checkpoint was of superstep 1, however late it arrived](store-got-the-first-checkpoint.md)
 - [With two jobs in a cluster, an outage of over 20 s started them over](two-jobs-start-over-after-an-outage.md)
+- [An unfit worker was evicted with the only copies if it had ever been kept for them before](unfit-worker-had-one-chance-in-a-jobs-life.md)
 - [A worker whose scratch disk was full was evicted at once, although it had the only copies of its states](unfit-worker-is-evicted-with-the-only-copies.md)
 - [An unfit worker that was kept for its copies kept a reserve out that had them](unfit-worker-keeps-a-reserves-seat.md)
+- [A worker that is stuck in a call to storage as its holder dies was evicted with the only copies of its states](worker-stuck-in-a-write-takes-the-only-copies.md)
 
 ## Security
 
@@ -163,18 +190,24 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Hangs
 
+- [A job stayed queued for as long as another cluster's store did not answer](a-claim-from-a-dead-mount-keeps-a-job-queued.md)
+- [A job's fourth hung mount, or two at once, held it for ever while spares stood by](a-fourth-hung-mount-holds-the-job-for-ever.md)
 - [One worker whose scratch disk hung held its job up for ever](a-hung-scratch-disk-hangs-the-job.md)
+- [A paused job that the cluster could not staff held up others for which the live workers were enough](a-job-that-cannot-resume-holds-all-others-up.md)
 - [In a cluster that had shrunk for good, a job with the old `--workers` blocked the queue for ever](a-job-too-large-for-a-shrunken-cluster-blocks-the-queue.md)
 - [A standby that every worker can reach does not replace a leader that half of them have lost](a-leader-that-reaches-half-keeps-the-lead.md)
 - [A leader whose own mount of the output or the input was bad held a job up beside sound standbys](a-leaders-bad-mount-holds-a-job-up.md)
 - [A panic in an operation's thread was never answered](a-panic-in-an-operation-is-never-answered.md)
+- [A program that always crashes was tried again for ever if its crash could not be shown on a second machine](a-program-that-always-crashes-is-tried-for-ever.md)
 - [A job that waited for room on scratch kept its workers from the queue](a-stalled-job-blocks-the-queue.md)
+- [A thread or a process that could not be started hung a run, crippled a process for good, or failed the job](a-thread-that-cannot-start-hangs-or-fails-the-job.md)
 - [An input file that was replaced by a named pipe held its reader for ever](an-input-that-becomes-a-pipe-hangs-its-reader.md)
 - [A user's binary that left a child process behind kept its job loading](binarys-child-holds-up-its-job.md)
 - [A broken link in the place of a log entry or of a published part was taken for an outage](broken-link-in-the-log-is-waited-for.md)
 - [A job waited for ever for a dead mount that had been mounted anew](call-to-a-dead-mount-outlives-the-remount.md)
 - [With a full store, `cancel` and `submit` said nothing for 90 s and then blamed the coordinator](cancel-is-silent-when-the-store-is-full.md)
 - [A job that fitted its scratch disk without checkpoints lost sound workers again and again with them](checkpoints-take-the-scratch-of-messages.md)
+- [With `umask 0`, a cluster refused the folders that it had made in its store, and `run` never ended](cluster-without-a-umask-distrusts-its-own-store.md)
 - [A job whose output had no hard links, or could not be written, could neither end nor be cancelled](committed-job-can-never-end.md)
 - [Workers behind long queues called each other unreachable](congested-network-unreachable.md)
 - [Each record whose length was damaged stalled its link eight times as long as the one before](damaged-lengths-stall-a-link-ever-longer.md)
@@ -193,10 +226,13 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job waited for ever at its last step if the store had been restored, or its claim had been removed](job-without-its-claim-waits-for-ever.md)
 - [A wrong endpoint or key for a bucket was taken for an outage, and waited for without end](lasting-error-of-a-bucket-is-waited-for.md)
 - [A server that gave the same page of uploads for ever kept a claim from ending](listing-of-uploads-never-ends.md)
+- [A job whose list of input files was being made again waited without saying why, and no standby tried](listing-the-input-again-hides-its-obstacle.md)
 - [An output whose name held one of S3's error codes made its job hang after the commit](name-of-an-output-is-read-as-an-s3-error.md)
+- [Notes of mounts piled up, and one could hold up a new store that no longer lay on its mount](notes-of-mounts-outlast-their-stores.md)
 - [On SeaweedFS, a job whose output was named `a\b`, `.uploads` or `a.versions` never ended](odd-output-name-hangs-the-commit.md)
 - [A job waited for ever for a worker whose own mount hung, although spares stood by](one-workers-bad-mount-hangs-the-job.md)
 - [A job whose bucket denied deletions published its answer, and then never ended](output-without-deletion-never-ends.md)
+- [Two paused jobs waited for good if the older needed a worker that it had evicted and the younger held](paused-jobs-wait-for-an-evicted-worker.md)
 - [A user's Rust program that hung in a destructor held its job for ever](program-hangs-in-a-destructor.md)
 - [A user's program that hung anywhere but in a vertex's call or the master step could hold its job for ever](program-hangs-outside-a-vertex.md)
 - [Some refusals that no waiting mends paused a job for ever](refusals-that-are-retried-for-ever.md)
@@ -206,6 +242,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A link that was slow but alive was replaced again and again, so its job never ended](slow-link-redialled.md)
 - [A Slurm batch job held its nodes for ever when the node of its script died](slurm-first-node-lost.md)
 - [A job waited for ever for a worker that hung in one of the calls that nobody timed](some-calls-to-a-dead-mount-were-not-timed.md)
+- [A job stays paused for good beside a standby that reaches all its workers, if that standby has led before](standby-never-counts-a-worker-again.md)
+- [An endpoint with an untrusted certificate, or without TLS, was waited for without end and without the reason](untrusted-certificate-of-a-bucket-is-waited-for.md)
 - [On S3, an incomplete upload of the output folder's own marker made the coordinator panic](upload-of-a-folders-marker-stops-the-coordinator.md)
 - [`wait` on a mistyped store never ended, and printed nothing](wait-hangs-silently-on-a-wrong-store.md)
 - [`wait` never ended if the store kept refusing it, or if the coordinator's look at the output hung](wait-outlasts-what-it-cannot-mend.md)
@@ -227,6 +265,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [A deposed leader that could not reach the store showed a running job as paused, without a word of doubt](a-deposed-leader-shows-a-running-job-as-paused.md)
+- [A job's seconds lacked the time that the log took to accept it](a-jobs-age-lacks-the-time-of-its-submission.md)
 - [A change of leader made a paused or queued job lose the time that it had waited](a-new-leader-forgets-a-jobs-age.md)
 - [Members that had lost their leader computed on while the job showed as paused](a-paused-job-advances-without-its-leader.md)
 - [A rollout on Kubernetes could stop the leader while its only standby was still reading a long log](a-rollout-outruns-a-long-log.md)
@@ -259,7 +299,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job outlived the cancellation of a batch job that was waiting after a requeue](slurm-cancelled-while-pending.md)
 - [A batch job whose coordinators started late left an abandoned job running](slurm-late-coordinator-cancels-nothing.md)
 - [A sound worker was evicted in place of a machine that lost many packets](sound-worker-is-evicted-beside-a-lossy-machine.md)
+- [The status listed donors among a job's workers](status-listed-donors-among-a-jobs-workers.md)
 - [The status named a checkpoint on the peers whose copies had given way to messages](status-named-a-checkpoint-that-had-been-shed.md)
+- [A submission left a stray entry in a bucket that had been emptied under its leader, and no coordinator would use it](submission-spoils-an-emptied-bucket.md)
 - [A member that only waited for a core was accused of silence](tests-of-relays-starve.md)
 - [`doctor` cannot check the workers of a paused job](the-doctor-cannot-check-a-paused-jobs-workers.md)
 - [A connection that closed at the leader's end alone cost a sound worker and a rollback](unheard-close-costs-a-sound-worker.md)
@@ -269,7 +311,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Tests
 
 - [The audit excused rollbacks, moves and freezes that it should have reported, and never dealt several kinds of fault](audit-excused-too-much.md)
+- [The test of a lost owner and holder missed a checkpoint that was logged late](test-of-a-lost-holder-misses-a-late-checkpoint.md)
 - [The test of a lost Slurm node sometimes ended the watcher too](test-of-a-lost-slurm-node-races.md)
+- [The test of a slow worker sometimes froze it instead](test-of-a-slow-worker-freezes-it.md)
 - [The test of copies on scratch could lose its worker when the store was ahead](test-of-copies-on-scratch-races-an-upload.md)
 - [The test of interrupted uploads often made a worker look faulty](test-of-interrupted-uploads-convicts-a-worker.md)
 - [The test of a loss in the middle of a copy sometimes found its job already writing](test-of-loss-in-a-copy-races.md)
@@ -277,12 +321,17 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The test of a whole attempt that wakes sometimes let its later job end first](test-of-sleepers-races-a-later-job.md)
 - [The test of a slow link failed when the slow machine left by a move](test-of-slow-link-expects-rollback.md)
 - [The test of short jobs on the default schedule let its job end before the third copy](test-of-the-default-schedule-pauses-too-soon.md)
+- [The tests of incremental checkpoints passed although the job started over](tests-of-incremental-checkpoints-miss-a-start-over.md)
 - [Two tests of joiners took a slow job for a hang](tests-of-joiners-outlast-one-wait.md)
+- [Tests of links froze each other's members, because they shared one process](tests-of-links-freeze-each-other.md)
 - [The tests of outages sometimes counted an attempt that came before the outage](tests-of-outages-count-two-deaths-as-one.md)
 - [The tests of relief did not slow their worker down on an overloaded host](tests-of-relief-miss-their-fault.md)
 - [Two tests of small scratch disks passed where no such disk could be made](tests-of-small-scratch-disks-pass-without-one.md)
+- [On two cores the fault tests ran so many clusters at once that they starved](tests-starve-each-other-on-two-cores.md)
 - [Fault tests starved each other when the host gave CI only part of its cores](tests-starve-each-other.md)
 - [Several tests had lost cases or bounds](tests-that-were-loosened.md)
 - [The simulator excused any rollback after two losses or any damage](the-simulator-excused-any-two-losses.md)
 - [The simulator blamed a leader for not counting a worker that joined after its decision](the-simulator-judged-a-failure-by-later-workers.md)
 - [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)
+- [Three tests took a slow host for a hang](three-tests-depend-on-the-hosts-speed.md)
+- [The simulator's seeds missed two of the planted bugs](two-planted-bugs-were-missed.md)
