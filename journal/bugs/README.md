@@ -6,7 +6,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A worker that had been given notice left with the only copies of the checkpoint as soon as its move was logged](a-leaver-goes-before-its-move-has-resumed.md)
+- [A notice that comes while a move is being logged can make the move redo a superstep](a-further-notice-spoils-a-move-that-is-being-logged.md)
 - [A paused job gave its workers up to an older one although they alone had its checkpoint](a-younger-job-yields-its-only-checkpoint.md)
 
 ## Lost data
@@ -114,6 +114,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A paused job gave its only checkpoint up to an older job a moment before restarted workers could join](a-job-yields-as-an-outage-of-the-store-ends.md)
 - [A paused job gave its only checkpoint up to an older job that had none to lose](a-job-yields-its-checkpoint-to-one-that-has-none-to-lose.md)
 - [After a worker with many threads had left, the job paused for good on workers that had held all of it](a-large-worker-that-left-pauses-the-job-for-good.md)
+- [A worker that had been given notice left with the only copies of the checkpoint as soon as its move was logged](a-leaver-goes-before-its-move-has-resumed.md)
 - [A new leader let go of evicted workers that still held part of the newest checkpoint](a-new-leader-lets-the-reserves-go.md)
 - [A store that was read-only for all workers for a moment failed the job and deleted its checkpoints](a-passing-refusal-of-all-workers-fails-the-job.md)
 - [A job from the queue could take an evicted worker whose copies another job still needed](a-queued-job-takes-a-reserve.md)
@@ -296,6 +297,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A short file was refused for a zstd window that it would never have filled](short-file-is-refused-for-its-zstd-window.md)
 - [SIGTERM just after its start killed a coordinator or a worker, and one that came blocked was never heard](sigterm-at-the-start-kills-the-process.md)
 - [A worker that got SIGTERM near the end was not let finish its parts](sigterm-near-the-end-costs-a-rollback.md)
+- [On a wide job, a worker that was cut off could cost a second attempt before it was evicted](silent-link-taken-for-reset-on-wide-job.md)
 - [A job outlived the cancellation of a batch job that was waiting after a requeue](slurm-cancelled-while-pending.md)
 - [A batch job whose coordinators started late left an abandoned job running](slurm-late-coordinator-cancels-nothing.md)
 - [A sound worker was evicted in place of a machine that lost many packets](sound-worker-is-evicted-beside-a-lossy-machine.md)
@@ -311,6 +313,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Tests
 
 - [The audit excused rollbacks, moves and freezes that it should have reported, and never dealt several kinds of fault](audit-excused-too-much.md)
+- [A test could freeze the coordinator before it had told the members to stop](test-froze-the-coordinator-before-its-order-to-stop.md)
 - [The test of a lost owner and holder missed a checkpoint that was logged late](test-of-a-lost-holder-misses-a-late-checkpoint.md)
 - [The test of a lost Slurm node sometimes ended the watcher too](test-of-a-lost-slurm-node-races.md)
 - [The test of a slow worker sometimes froze it instead](test-of-a-slow-worker-freezes-it.md)
