@@ -12,6 +12,8 @@ waits to try an evicted worker again, whose fault has passed, and the older has 
 If both have such a checkpoint, or that time has passed, the younger still yields and goes back to the store's. The only other choice is that both wait for workers that may never come, since a job cannot save part of a checkpoint.
 That [stays open](a-younger-job-yields-its-only-checkpoint.md), and the simulator's check makes no exception for it.
 
-**Test.** `an_older_job_that_has_nothing_to_lose_yields_to_a_younger_one_that_has`, `a_younger_job_that_cannot_resume_keeps_its_checkpoint_from_an_older_one_only_for_a_while`
+At first a third paused job still yielded, for the sake of the second, and the oldest took its workers. A job that refuses to yield now presses no younger one to give up a checkpoint.
+
+**Test.** `no_third_job_yields_its_checkpoint_while_the_oldest_has_nothing_to_lose`, `an_older_job_that_has_nothing_to_lose_yields_to_a_younger_one_that_has`, `a_younger_job_that_cannot_resume_keeps_its_checkpoint_from_an_older_one_only_for_a_while`
 
 **Cost.** An older job that is paused can wait 24 failure timeouts longer, or until the younger has ended or workers have joined, and then loads its graph again.

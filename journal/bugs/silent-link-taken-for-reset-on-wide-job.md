@@ -15,5 +15,5 @@ checkpoint on the peers is still put off as before.
 
 **Test.** `a_wide_job_tells_a_silent_link_from_a_reset_one_although_its_members_report_late`.
 
-**Cost.** A link that is reset late in a long superstep already cost a worker instead of a retry. That now begins earlier, by a
+**Cost.** A link that is reset, and cannot be replaced, late in a long superstep already cost a worker instead of a retry. That now begins earlier, by a
 millisecond for each member and at most a fifth of the failure timeout: after 2.95 s instead of 3.75 s on 800 workers.

@@ -681,7 +681,7 @@ impl Job {
                     || (context.several_wait && self.is_stranded);
                 let yields = gives_way || (is_asked && !refuses) || (is_wanted_elsewhere && has_all_in_store);
                 context.older_needs_workers |= needs_only_busy_workers;
-                context.older_would_lose |= needs_only_busy_workers && would_lose;
+                context.older_would_lose |= needs_only_busy_workers && would_lose && !refuses;
                 // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
                 let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, context.membership));
                 match record.paused_for() {

@@ -1,5 +1,7 @@
 //! How long a job waits for workers that have been given notice.
 
+use std::time::Duration;
+
 use lockstep_control::{GRACE, coordinator};
 use lockstep_protocol::JobState::{Done, Paused, Running};
 use lockstep_protocol::{Beacon, JobSpec, Phase, Term, Trouble};
@@ -114,6 +116,31 @@ fn a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logge
 }
 
 #[test]
+fn a_leaver_stays_while_the_attempt_after_a_late_move_is_slow_to_be_logged_too() {
+    let mut world = logging_a_move(2);
+    world.ignores_stops = true;
+    world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
+    world.checkpoint_on_peers(70);
+    world.answer_late();
+    world.hanging_prefix = Some("log/");
+    world.run(4 * SECOND);
+    assert_leaver_hands_on(world);
+}
+
+#[test]
+fn a_leaver_in_reserve_stays_when_it_has_to_connect_again() {
+    let mut world = logging_a_move(1);
+    world.answer_late();
+    world.run(SECOND);
+    world.disconnect_worker(1);
+    world.run(SECOND);
+    assert!(world.status().moves == 1 && !world.workers[1].is_dead);
+    world.executor(0).progress.phase = Phase::Running;
+    world.run(MOMENT);
+    assert!(world.workers[1].is_dead);
+}
+
+#[test]
 fn a_leaver_stays_if_the_executor_of_its_holder_ends_while_its_move_is_being_logged() {
     let mut world = logging_a_move(1);
     world.kill_executor(0);
@@ -138,8 +165,20 @@ fn a_leaver_stays_until_its_move_has_resumed_but_never_beyond_the_grace() {
 
 #[test]
 fn members_that_all_have_notice_hand_their_checkpoint_on_to_spares() {
+    [Duration::ZERO, 20 * SECOND].into_iter().for_each(assert_spares_get_the_checkpoint);
+}
+
+fn assert_spares_get_the_checkpoint(superstep_time: Duration) {
     let mut world = World::running(4, spec("out", 2));
-    world.checkpoint_on_peers(50);
+    for superstep in 46..=50 {
+        for executor in world.executors.values_mut() {
+            let timing = &mut executor.progress.own.timing;
+            timing.supersteps = superstep;
+            timing.superstep_micros = superstep * superstep_time.as_micros() as u64;
+        }
+        world.run(superstep_time);
+        world.checkpoint_on_peers(superstep);
+    }
     (world.begins_by_loading, world.never_resumes) = (true, true);
     (0..2).for_each(|worker| world.give_notice(worker));
     world.run(SECOND);

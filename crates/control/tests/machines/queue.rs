@@ -109,6 +109,19 @@ fn an_older_job_that_has_nothing_to_lose_yields_to_a_younger_one_that_has() {
 }
 
 #[test]
+fn no_third_job_yields_its_checkpoint_while_the_oldest_has_nothing_to_lose() {
+    let mut world = World::running(6, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
+    ["second", "third"].into_iter().for_each(|name| _ = world.submit(name, all_of(name, 2)));
+    (2..6).for_each(|worker| world.executor(worker).progress.peer_checkpoint = Some(7));
+    world.advance_to(7);
+    let holders = [3, 5].map(|worker| world.executor(worker).id);
+    [0, 2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(5 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "second", "third"]), [Paused, Running, Paused]);
+    assert_eq!([3, 5].map(|worker| world.executor(worker).id), holders);
+}
+
+#[test]
 fn a_younger_job_that_cannot_resume_keeps_its_checkpoint_from_an_older_one_only_for_a_while() {
     let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 1) });
     world.submit("younger", all_of("younger", 3));

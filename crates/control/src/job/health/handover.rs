@@ -77,7 +77,8 @@ impl Handover {
             Some(progress) if !is_by_move => {
                 patience_to_save(record, progress, status, supersteps, superstep_time)
             }
-            _ if is_under_way && superstep_time <= LONGEST_WAIT => LONGEST_WAIT,
+            // Donors need no barrier.
+            _ if is_under_way && (attempt.has_donors() || superstep_time <= LONGEST_WAIT) => LONGEST_WAIT,
             _ => Duration::ZERO,
         };
         *self = match io.has_reached(since + patience) {

@@ -25,12 +25,14 @@ pub(crate) struct Reserves {
     all: BTreeMap<Incarnation, (Reserve, BTreeSet<Incarnation>)>,
     /// Those that have notice, and are asked to stay.
     leavers: BTreeSet<Incarnation>,
+    /// Those that are not halted, since a worker with notice then exits: the leavers, and any that may prove to be one.
+    held: BTreeSet<Incarnation>,
 }
 
 impl Reserves {
     pub fn of(logged: &AttemptRecord) -> Reserves {
         let all = logged.reserves.iter().map(|it| (it.0.seat.worker.incarnation, it.clone())).collect();
-        Reserves { all, leavers: BTreeSet::new() }
+        Reserves { all, ..Reserves::default() }
     }
 
     pub fn release_if_needless(
@@ -43,8 +45,14 @@ impl Reserves {
         if is_copied || record.seats().is_empty() {
             self.all.clear();
         }
-        let stays = |it: &&WorkerInfo| membership.standing(it) == Standing::Leaving && !attempt.is_halted();
-        self.leavers = self.workers().filter(stays).map(|it| it.incarnation).collect();
+        let those = |is_meant: fn(Standing) -> bool| {
+            let stays = |it: &&WorkerInfo| is_meant(membership.standing(it)) && record.paused_for().is_none();
+            self.workers().filter(stays).map(|it| it.incarnation).collect()
+        };
+        (self.leavers, self.held) = (
+            those(|it| it == Standing::Leaving),
+            those(|it| matches!(it, Standing::Leaving | Standing::Expected)),
+        );
     }
 
     pub fn is_empty(&self) -> bool {
@@ -57,7 +65,7 @@ impl Reserves {
 
     pub fn duty(&self, worker: Incarnation, job: JobKey) -> Option<Duty> {
         let attempt = self.all.get(&worker)?.0.last_attempt;
-        let hold = self.leavers.contains(&worker);
+        let hold = self.held.contains(&worker);
         Some(Duty { job, orders: Orders { attempt, halt: !hold, hold, ..Orders::default() }, transfer: 0 })
     }
 
