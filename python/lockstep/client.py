@@ -34,6 +34,7 @@ class Client:
         *,
         iterations: int | None = None,
         damping: float = 0.85,
+        # These three switches are explained in crates/lockstep/src/args/program.rs.
         tolerance: float | None = None,
         weighted: bool = False,
         personalise: Id | Iterable[Id] | None = None,
@@ -61,6 +62,7 @@ class Client:
         edges: Data,
         source: Id | Iterable[Id],
         *,
+        # This switch is explained in crates/lockstep/src/args/program.rs.
         predecessors: bool = False,
         **options: Unpack[Options],
     ) -> Result:
@@ -111,6 +113,7 @@ class Client:
                 words += [f"--taken-by-caller={name.replace('_', '-')}" for name in sorted(names)]
             return self._run([file, *words], edges, options)
 
+    # The choice of `program` is explained in crates/lockstep/src/args/prepare.rs.
     def prepare(
         self, edges: Data, output: Location, *, program: str = "sssp", **options: Unpack[LoadOptions]
     ) -> PreparedGraph:

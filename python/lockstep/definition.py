@@ -134,7 +134,12 @@ class Program:
 
 def program(
     *,
+    # With a combiner, a worker sends one value for a vertex and not one for each edge: 0.057 values an edge
+    # crossed the network on `web24` with 16 workers (counted in the design study, journal/placement.md). It
+    # is off because it is right only if merging cannot change the result. Give one whenever that holds.
     combiner: Fold[Any] | Function | None = None,
+    # The next six switches are explained beside `EDGES`, `WEIGHTS`, `DELIVERY` (for `priority`),
+    # `is_superseded` and `drops_unknown_ids` in crates/program/src/lib.rs.
     undirected: bool = False,
     along_edge: Callable[[Any, float], Any] | None = None,
     non_negative_weights: bool = False,
@@ -142,7 +147,11 @@ def program(
     is_superseded: Callable[[Any, Any], bool] | None = None,
     drops_unknown_ids: bool = False,
     master: Callable[..., None] | None = None,
+    # This refuses bad parameters before a job starts, a gain that was not measured. It is off because only
+    # the program knows its rules, so give it if there are any. No journal entry covers it; docs/programs.md
+    # does.
     check: Callable[..., bool] | None = None,
+    # This switch is explained beside `precision` in crates/program/src/lib.rs.
     relative_error: float | Callable[..., float] | None = None,
 ) -> Callable[[Function], Program]:
     """Makes a vertex program of `def name(vertex: Vertex[Value, Message], messages, parameter=default)`.

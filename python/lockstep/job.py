@@ -16,6 +16,8 @@ from .storage import Location, Scratch, absolute_url
 Data = Location | inputs.Table
 
 
+# The switches in this class and the next are explained beside the command's options of the same names, in
+# crates/lockstep/src/args.
 class LoadOptions(TypedDict, total=False):
     """What `prepare` and every other job take. Each but `progress` is the command's option of that name."""
 
@@ -39,6 +41,8 @@ class LoadOptions(TypedDict, total=False):
     """Pause when fewer workers than this are left. By default, half."""
     job_id: str
     """The job's name in `lockstep status`. The same job under the same name is not run a second time."""
+    # Outside a terminal or a notebook this is off; no reason is recorded, and there is no measured gain. Turn
+    # it on to follow a script's job in its log. journal/python-package.md says how progress is drawn.
     progress: bool
     """Whether to show progress. By default, in a terminal or a notebook."""
 

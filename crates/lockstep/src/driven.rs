@@ -9,6 +9,9 @@ use signal_hook::consts::SIGTERM;
 
 use crate::args::Command;
 
+// This gives a driver progress that it can parse, and a way to stop the command: Python's Ctrl-C took 0.07 s
+// with 16 workers on 33 million edges. It is off because the end of standard input then cancels the job. Only
+// a program that holds that pipe should turn it on. See journal/python-package.md.
 pub fn is_on() -> bool {
     env::var_os("LOCKSTEP_DRIVEN").is_some_and(|value| value == "1")
 }

@@ -80,12 +80,30 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// A [`Fold`], a tuple of them for several aggregators, or `()` for none.
     type Aggregator: Fold;
 
+    // Declare `Both` if direction means nothing to the program, and `Own` if it must read its edges one by
+    // one. Neither has a measured gain. They are off because `Out` lets the engine place edges most freely,
+    // while `Own` costs an index by sender and leaves hubs whole. See journal/built-in-programs.md and
+    // journal/placement.md.
     const EDGES: Edges = Edges::Out;
+    // Declare weights if the program uses them, and `NonNegative` if a negative one would spoil its answer.
+    // There is no measured gain. They are off so that other programs neither read nor keep them. No journal
+    // entry covers the default; docs/programs.md describes weights.
     const WEIGHTS: Weights = Weights::Ignored;
+    // `AnyOrder` saves supersteps on long graphs: `bfs` on `road24` took 69 and 1.0 s, against 8,192 and
+    // 11.5 s (4 workers of 4 threads, one run, journal/built-in-programs.md). It is off because it is right
+    // only if the order of messages cannot change the result. Declare it if that holds. See
+    // journal/settling.md.
     const DELIVERY: Delivery = Delivery::NextSuperstep;
     /// Whether it calls [`Vertex::send`]. If not, the engine may renumber vertices to keep neighbours together.
+    // Declare this only if the program needs it; there is no measured gain. It is off because renumbering
+    // matters where ids have no locality: `sssp` on a scrambled `road24` took 10.6 s without it, against
+    // 0.4 s with the ids in order (16 one-thread workers, one run). See journal/regions.md.
     const SENDS_BY_ID: bool = false;
     /// Whether it calls [`Vertex::request`], which takes memory for each vertex and also rules out renumbering.
+    // Requests let `wcc` finish a shuffled chain of ten million in 45 to 49 supersteps, where passing labels
+    // along edges took one for each vertex. They are off because they take about 80 bytes a vertex and a
+    // second round on the network. Declare them if vertices must read others that are not their neighbours.
+    // See journal/components.md.
     const REQUESTS: bool = false;
 
     /// Builds the program from the job's options. An option that is not taken is a usage error.
@@ -100,6 +118,8 @@ pub trait Program: Sized + Send + Sync + 'static {
 
     /// Whether a message to an id that is no vertex is dropped, and a request for one has no response.
     /// If not, either fails the job. A dropped message counts as sent and as received.
+    // Turn this on if the program sends to ids that may not exist; there is no measured gain. It is off so
+    // that a wrong id fails the job and is named. See journal/program-trait.md.
     fn drops_unknown_ids(&self) -> bool {
         false
     }
@@ -118,6 +138,9 @@ pub trait Program: Sized + Send + Sync + 'static {
 
     /// With [`Delivery::AnyOrder`], whether `message` can change nothing at a vertex that has `value`,
     /// now or later. The engine may then drop it, and save a call.
+    // With this, `sssp` on `road24` took 0.27 to 0.35 s against 0.43 to 0.50 (16 one-thread workers, three
+    // runs each). It is off because the engine cannot see into a value. Override it in any program that
+    // settles and can tell. See journal/settling.md.
     fn is_superseded(&self, _message: &Self::Message, _value: &Self::Value) -> bool {
         false
     }
@@ -146,6 +169,9 @@ pub trait Program: Sized + Send + Sync + 'static {
     }
 
     /// How exact its results must be. A program that allows an error sends fewer bytes between machines.
+    // Rounding halved PageRank's bytes on `web24`, and 50 iterations took 10.1 s against 14.5 (16 workers,
+    // links of 200 Mbit/s, one run each). It is off because the engine cannot check the promise that it rests
+    // on. Allow it if the program keeps the promise of `Precision::NonNegative`. See journal/compression.md.
     fn precision(&self) -> Precision {
         Precision::Exact
     }
@@ -153,6 +179,10 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// How many supersteps the job will take, if that is known. The engine shows progress by it, and spreads the error
     /// that [`Self::precision`] allows over them. It also decides whether it pays to look for locality in the graph.
     /// A wrong number costs time, and never accuracy.
+    // A number lets a long job renumber by communities: 50 iterations on a scrambled `web24` took 10.3 to
+    // 12.1 s against 16.2 to 16.8 (16 one-thread workers, three runs on a busy machine, before the faster
+    // edge loop). There is none by default because only the program knows it. Give it if it is known. See
+    // journal/communities.md.
     fn supersteps(&self) -> Option<u64> {
         None
     }

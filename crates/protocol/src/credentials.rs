@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// When a worker wants its links to other workers encrypted. A link is, if either end wants it.
 /// All other connections always are.
+// `ResourceArgs::tls` in crates/lockstep/src/args/cluster.rs says when to leave the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tls {
     /// Unless the link stays within one machine.

@@ -41,6 +41,7 @@ pub struct JobSpec {
 
 impl JobSpec {
     /// With every option as a user gets it who gives none.
+    // The switches are explained beside their options, in crates/lockstep/src/args/job.rs.
     pub fn new(program: ProgramSpec, input: InputSpec, output: String) -> JobSpec {
         JobSpec {
             program,
@@ -83,6 +84,7 @@ pub fn check_worker_counts(workers: Option<u32>, min_workers: Option<u32>) -> Re
 }
 
 /// When the messages between workers are coded as changes from the superstep before.
+// `JobArgs::compress` in crates/lockstep/src/args/job.rs says when to leave the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Compress {

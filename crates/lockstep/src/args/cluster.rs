@@ -36,6 +36,9 @@ pub struct CoordinatorArgs {
     #[command(flatten)]
     pub address: AddressArgs,
     /// The store will not outlive this coordinator's parent
+    // This frees the cluster's claims on outputs once its parent is gone, a gain that was not measured. It is
+    // off because a lasting store's jobs outlive their coordinator. Only a local cluster with a temporary
+    // store turns it on. journal/local-cluster.md describes that cluster, though not this option.
     #[arg(long, hide = true)]
     pub ephemeral: bool,
     #[command(flatten)]
@@ -49,6 +52,9 @@ pub struct WorkerArgs {
     #[command(flatten)]
     pub address: AddressArgs,
     /// Where to serve /healthz and /metrics [default: nowhere]
+    // This gives a worker a probe and metrics of its own, a gain that was not measured. No reason for leaving
+    // it off is recorded, but no alert in deploy/prometheus needs it. Turn it on where an orchestrator probes
+    // workers, as Kubernetes does. journal/http.md covers the server, and docs/operations.md this option.
     #[arg(long, value_name = "ADDR")]
     pub http: Option<String>,
     /// What status and logs call this worker
@@ -64,6 +70,9 @@ pub struct WorkerArgs {
 #[derive(Args)]
 pub struct AddressArgs {
     /// Where to accept connections; port 0 is any free one
+    // Other machines can reach this process only if it listens off loopback, so give an address for a cluster
+    // of several machines. The default lets no other machine reach the port. There is no measured gain, and
+    // no journal entry on the default; see docs/operations.md and docs/security.md.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
     pub listen: String,
     /// Where others reach this process, if not at the address it listens on
@@ -84,6 +93,12 @@ pub struct ResourceArgs {
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
     /// When its links to other workers are encrypted [default: auto, if they leave the machine]
+    // `always` also encrypts links within a machine; turn it on if policy asks for that. It is off because
+    // such a link never reaches the network, and encrypting it added 9 to 11% to the main job (16 one-core
+    // workers of one machine, medians of three, docs/security.md). `never` saves what TLS costs between
+    // machines, which was 8% of a PageRank job on 16 of them (docs/scale.md). It is off because whoever is on
+    // a link's path can then read and change it, so use it only on a network that you trust. See
+    // journal/authentication.md.
     #[arg(long, value_name = "WHEN", value_parser = values::tls())]
     pub tls: Option<Tls>,
 }
@@ -93,18 +108,32 @@ pub struct ResourceArgs {
 pub struct PolicyArgs {
     /// How long a process may be silent before the cluster goes on without it. With a range, a worker that none of
     /// its peers hears either may go after the shorter time
+    // One time in place of a range lets a worker pause for that long and keep its place, a gain that was not
+    // measured. Use it if your workers do pause. It is off because a frozen worker then holds its job up for
+    // the whole time: 4.91 to 4.93 s against 1.05 to 1.11 (one of 8 workers on one machine, a timeout of 5 s,
+    // before and after ranges came). See journal/noticing-failures.md.
     #[arg(long, value_name = "TIME", value_parser = values::failure_timeout, default_value = "1s..5s")]
     pub failure_timeout: values::FailureTimeout,
     /// How many jobs may wait for workers before more are refused
     #[arg(long, value_name = "N", default_value = "16")]
     pub max_queued_jobs: u32,
     /// How many workers may save or restore at the same time [default: follows the store's measured speed]
+    // A fixed bound has no measured gain over the present default, and is off because no number suits every
+    // store. At full size the graph and a first checkpoint were saved in 52 s with a fixed 200, and in 39 to
+    // 46 s by default, though that checkpoint was much smaller. Set it if the store must never have more
+    // writers than some number. See journal/store-writers.md.
     #[arg(long, value_name = "N", value_parser = values::count)]
     pub max_store_transfers: Option<u32>,
     /// Bytes a second that all saving and restoring may take together [default: no limit]
+    // A limit leaves room for the store's other users, so set one on a shared store. That gain was not
+    // measured. No reason for having none is recorded, but a slow store makes checkpoints rarer. No journal
+    // entry covers the choice; docs/operations.md and docs/guarantees.md describe the option.
     #[arg(long = "store-bandwidth", value_name = "SIZE", value_parser = values::size_bytes)]
     pub store_bytes_per_second: Option<u64>,
     /// Where the coordinator serves the job page, the API and metrics; off loopback they need the token
+    // An address off loopback lets Prometheus and browsers on other machines in, and makes local readers need
+    // the token too. That gain was not measured. It is off because HTTP is not encrypted, so give one only on
+    // a network that you trust. See docs/security.md for the default, and journal/http.md for the server.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
     pub http: String,
     /// How long an ended job stays listed, with its history. Outputs are never removed

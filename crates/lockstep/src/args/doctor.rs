@@ -18,6 +18,8 @@ pub struct DoctorArgs {
     #[arg(long, value_name = "SIZE", value_parser = values::size_bytes, num_args = 1.., default_value = "4MiB")]
     pub exchange_bytes: Vec<u64>,
     /// Whether workers reach each other directly, or by row and column [default: as a small job would]
+    // Give each way in turn to time both on your own cluster. `JobArgs::exchange` has the figures, and says
+    // why neither is forced (journal/relays.md).
     #[arg(long, value_name = "WAY", value_parser = values::exchange())]
     pub exchange: Option<Exchange>,
     /// How many rounds of each kind to time [default: those that fit 2 s, from 3 to 200]
@@ -27,6 +29,7 @@ pub struct DoctorArgs {
     #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "60s")]
     pub time_limit: Duration,
     /// Print one JSON object
+    // See `StatusArgs::json` for this switch; docs/doctor.md has the fields.
     #[arg(long)]
     pub json: bool,
 }

@@ -15,12 +15,18 @@ pub struct InputArgs {
     edges: String,
     /// What the ids are, in the input and the output: whole numbers, or strings such as URLs. Strings are not
     /// split at commas, so repeat --source or --personalise for each
+    // `string` reads ids such as URLs, so give it if they are no whole numbers. That gain was not measured.
+    // Strings load 8 to 10 times slower than the default's numbers (67 million edges, URLs of 63 bytes, 4
+    // workers of 4 threads). See journal/string-ids.md.
     #[arg(long, value_name = "KIND", value_parser = values::ids(), default_value = "number")]
     pub ids: Ids,
     /// Files of ids that are vertices even if they are in no edge
     #[arg(long, value_name = "URL", value_parser = values::files_url)]
     vertices: Option<String>,
     /// Count each edge in the other direction too
+    // Turn this on if the files list each edge of an undirected graph once. It is off because it changes the
+    // graph, and so the answer. There is no measured gain, and no journal entry on the default; see
+    // docs/input.md.
     #[arg(long)]
     undirected: bool,
     /// The columns to read, by name or by position from 1. With two, every weight is 1 [default: well-known
@@ -35,6 +41,9 @@ pub struct InputArgs {
     #[arg(long, value_name = "ID,VALUE", value_parser = initial_column_names)]
     initial_columns: Option<ColumnNames>,
     /// The first line of each text file of edges is a header [default: judged by that line]
+    // This and the next three settle how text is read, and have no measured gain. They are off because
+    // ordinary files are read without them, and a file with two readings is refused with the option to give.
+    // Give one when a refusal names it. See journal/columns.md and journal/parsing.md.
     #[arg(long, conflicts_with = "no_header")]
     header: bool,
     /// Text files of edges have no header

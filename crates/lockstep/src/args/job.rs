@@ -13,10 +13,16 @@ use crate::choice::ChosenProgram;
 #[derive(Args)]
 pub struct RunArgs<P: Choice> {
     /// Write the job's final status to this file as JSON, however it ends
+    // This keeps the final status for a script, a gain that was not measured. It is off because it needs a
+    // file's name. Give it in scheduled jobs. No journal entry covers it; docs/operations.md does.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
     /// Keep the cluster's state here, so that a run under the same --job-id resumes [default: a
     /// temporary folder]
+    // A lasting store lets a run that was killed resume, a gain that was not measured. It is off because it
+    // needs a place that outlives the command. Give it, with `--job-id`, for a job that is too long to start
+    // over. journal/local-cluster.md covers the temporary folder. No entry covers this option, and only
+    // its help text describes it.
     #[arg(long, value_name = "URL", value_parser = values::url)]
     pub store: Option<String>,
     #[command(flatten)]
@@ -43,6 +49,8 @@ pub struct StatusArgs {
     #[command(flatten)]
     pub store: StoreArg,
     /// Print one JSON object
+    // JSON is for scripts, so give this in one. It is off so that a person gets text, and there is no
+    // measured gain. No journal entry covers it; docs/api.md has the fields.
     #[arg(long)]
     pub json: bool,
 }
@@ -55,6 +63,7 @@ pub struct WaitArgs {
     #[command(flatten)]
     pub store: StoreArg,
     /// Write the job's final status to this file as JSON, however it ends
+    // See `RunArgs::report` for this switch.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
 }
@@ -75,6 +84,9 @@ pub struct JobArgs<P: Choice> {
     #[arg(long, value_name = "URL", value_parser = values::url)]
     output: String,
     /// The format of the answer's parts
+    // Text is for a reader that cannot take Parquet, a gain that was not measured. It is off because it is
+    // slower and larger: a million ranks with dense ids took 29 ms and 28.5 MB as TSV, against 7.6 ms and
+    // 8.2 MB (one thread, to memory). See journal/output-format.md.
     #[arg(long, value_name = "FORMAT", value_parser = values::file_format(), default_value = "parquet")]
     output_format: OutputFormat,
     /// How many workers share the job [default: all of the cluster's; for `run`, as fit the cores]
@@ -84,27 +96,58 @@ pub struct JobArgs<P: Choice> {
     #[arg(long, value_name = "M", value_parser = values::count)]
     pub min_workers: Option<u32>,
     /// Supersteps between checkpoints, or 0 for none [default: by their measured cost]
+    // With 0, nothing is saved: 50 iterations of PageRank on `web24` took 5.85 s against 6.28, and on
+    // `kron24` 8.11 against 8.31 (16 one-core workers of one machine, docs/performance.md). That is off
+    // because a loss then starts the job over, so use it for a job that is cheap to repeat. A fixed interval
+    // has no measured gain, and is off because no one number suits most jobs. Give one only to choose the
+    // interval yourself, as a test may. See journal/checkpoint-interval.md.
     #[arg(long, value_name = "SUPERSTEPS")]
     checkpoint_every: Option<u64>,
     /// Deliver every message singly
+    // This has no measured gain. It is off because single messages are neither compressed nor settled, and
+    // may spill: 5 iterations of `checksum` on `web24` spilled 15.5 GiB under `--memory 384MiB`
+    // (docs/performance.md). Turn it on to test spilling, or to rule out a combiner as the cause of a wrong
+    // answer. journal/placement.md has the choice to combine, and journal/memory.md the spilling.
     #[arg(long)]
     no_combiner: bool,
     /// Keep to strict supersteps, even if the program takes its messages in any order
+    // This saves memory and loading: `sssp` on `web24` took 283 MiB a worker against 478, and loaded in 2.0
+    // to 2.6 s against 3.1 to 3.6 (16 one-thread workers on a shared machine, journal/settling.md). It is off
+    // because long graphs then take far more supersteps: `bfs` on `road24` took 8,192 and 11.5 s against 69
+    // and 1.0 s (one run, journal/built-in-programs.md). Turn it on for a graph with short paths, such as a
+    // crawl, or if memory is short.
     #[arg(long)]
     strict: bool,
     /// Link every pair of workers, or relay and combine by rows [default: by the machines and the input's size]
+    // Neither way is forced by default, because the better one depends on the job. On 256 one-core machines a
+    // light PageRank superstep took 88 ms relayed against 256 direct, but on 64 a heavy one took 1,650 ms
+    // against 1,360 (before relays combined, journal/relays.md). The coordinator knows the input's size and
+    // not the program, so try `relayed` for a large job with light supersteps (journal/machines.md), and
+    // `direct` for a heavy one on 65 to 200 workers.
     #[arg(long, value_name = "WAY", value_parser = values::exchange())]
     exchange: Option<Exchange>,
     /// When to compress the values that workers send each other; auto does so where it saves time
+    // `always` compresses within a machine too, where it about breaks even: `web24` took 6.6 s against 6.8
+    // with `never` on loopback. It is off because it adds 5 to 23% of memory there, and the job then needs
+    // that memory. Use it to count the bytes that several machines would send. `never` saves that memory, so
+    // use it if memory matters more than the network. It is off because 50 iterations on `web24` took 27.1 s
+    // uncoded against 10.1 (16 workers, links of 200 Mbit/s, one run each). See journal/compression.md.
     #[arg(long, value_name = "WHEN", value_parser = values::compress(), default_value = "auto")]
     compress: Compress,
     /// Round no values and move no partitions by speed, so that the same workers give the same bits in every run
+    // Turn this on to compare outputs bit for bit: in the audit, all 112 such jobs that had a twin agreed
+    // with it (journal/audit.md). It is off because it gives up rounding, communities and moves by speed.
+    // Without rounding, 50 iterations on `web24` took 14.5 s against 10.1 (16 workers, links of 200 Mbit/s,
+    // one run each, journal/compression.md). The cost of all three together was not measured.
     #[arg(long)]
     repeatable: bool,
     /// Fail the job if a program of your own computes or sleeps for longer than this in one call [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     vertex_timeout: Option<Duration>,
     /// Name the job; submitting the same job under this name again gives that job, not a second
+    // A name makes it safe to submit again after a lost reply, a gain that was not measured. It is off
+    // because only the user knows which submissions are one job. Give it in any script that retries. See
+    // journal/earlier-jobs.md.
     #[arg(long = "job-id", value_name = "NAME", value_parser = values::job_id)]
     pub id: Option<JobId>,
     #[command(flatten)]

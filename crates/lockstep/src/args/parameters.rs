@@ -15,6 +15,9 @@ use crate::display;
 pub struct ParameterArgs {
     /// Start from these values, such as an earlier job's output, if the program takes any, as pagerank does: a
     /// file, folder or glob of ids and numbers, in Parquet or text
+    // Give this, with `--tolerance`, to start PageRank from an earlier result. The updates that this saves
+    // were not measured. It is off because it needs such a result. Reading 16.8 million values from Parquet
+    // took 0.27 and 0.29 s (4 workers on a busy machine, two runs). See journal/program-trait.md.
     #[arg(long, value_name = "URL", value_parser = values::files_url)]
     initial: Option<String>,
     /// An option of the program's own. --NAME VALUE does the same, unless Lockstep has an option of that name

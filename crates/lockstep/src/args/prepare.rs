@@ -15,6 +15,9 @@ pub struct PrepareArgs {
     output: String,
     /// Lay the graph out for this program. The layout for sssp suits pagerank and checksum too. Any program
     /// can take any prepared graph, but one that needs another layout loads it anew
+    // Another layout spares its program a second load; the gain of one layout over another was not measured.
+    // The default suits three programs, so give `wcc` only if that is what will run. See
+    // journal/prepared-graphs.md, and docs/prepare.md for which layout suits which program.
     #[arg(long = "for", value_name = "PROGRAM", default_value = "sssp")]
     program: String,
     /// Use the running cluster of this store, and wait for the job [default: a cluster of local processes]
@@ -29,9 +32,11 @@ pub struct PrepareArgs {
     #[arg(long, value_name = "M", value_parser = values::count)]
     min_workers: Option<u32>,
     /// Name the job; preparing the same graph under this name again waits for that job, not a second
+    // See `JobArgs::id` for this switch.
     #[arg(long = "job-id", value_name = "NAME", value_parser = values::job_id)]
     pub id: Option<JobId>,
     /// Write the job's final status to this file as JSON, however it ends
+    // See `RunArgs::report` for this switch.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
     #[command(flatten)]

@@ -28,12 +28,23 @@ pub struct ProgramArgs {
     #[arg(long, value_name = "D")]
     damping: Option<String>,
     /// pagerank: stop once an update's absolute changes sum to less than this
+    // Give this if the ranks must converge and you do not know how many updates that takes. The updates that
+    // it saves were not measured. No reason for leaving it off is recorded, but such a job is not rounded.
+    // Without rounding, PageRank sent 0.209 bytes an edge and superstep against 0.104 on `web24` with 16
+    // workers. See journal/compression.md.
     #[arg(long, value_name = "T")]
     tolerance: Option<String>,
     /// pagerank: follow a link in proportion to its weight
+    // Turn this on if the weights should count. It gives another answer, and no measured gain. It is off
+    // because plain PageRank ignores weights, and is cheaper: 20 updates on `web24` took 2.9 s and 526 MiB a
+    // worker, against 6.4 s and 1,967 MiB (4 workers of 4 threads, one run). See
+    // journal/built-in-programs.md.
     #[arg(long)]
     weighted: bool,
     /// pagerank: start from these vertices, and jump only to them
+    // Give this to rank from the view of some vertices. It is off because that is another answer, and it has
+    // no measured gain: 20 updates on `web24` took 3.2 s against 2.9 (4 workers of 4 threads, one run). See
+    // journal/built-in-programs.md.
     #[arg(long, value_name = "ID[,ID...]", allow_hyphen_values = true, alias = "personalize")]
     personalise: Vec<String>,
     /// sssp, bfs: the vertex from which distances are measured; of several, the nearest counts
@@ -41,6 +52,9 @@ pub struct ProgramArgs {
     source: Vec<String>,
     /// sssp: also write each vertex's predecessor on a shortest path; a source, or a vertex that is
     /// not reached, is its own
+    // Turn this on if you need the paths and not only their lengths, a gain that was not measured. It is off
+    // because it takes 213 bytes a vertex in place of 147, and checkpoints three times the size (roads of
+    // 16.6 million vertices, 16 workers). See journal/predecessors.md.
     #[arg(long)]
     predecessors: bool,
     #[command(flatten)]

@@ -16,7 +16,13 @@ use self::line::{Format, Line};
 use self::recorder::Recorder;
 use crate::driven;
 
+// Debug lines are off so that a command says nothing while all is well. Set this variable to `debug` to trace
+// a fault. Neither gain nor cost was measured. journal/logs.md covers the logs, and docs/operations.md the
+// filter.
 pub const FILTER_VARIABLE: &str = "LOCKSTEP_LOG";
+// JSON gives each line the job, attempt and superstep as fields, a gain that was not measured. No reason for
+// the default of text is recorded. Turn JSON on where a collector reads the logs, as deploy/kubernetes does.
+// See journal/logs.md.
 const FORMAT_VARIABLE: &str = "LOCKSTEP_LOG_FORMAT";
 /// Says nothing while all is well.
 pub const QUIET: &str = "warn";
