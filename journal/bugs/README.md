@@ -1,6 +1,6 @@
 # The bugs
 
-Each page says how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+Each page says who found one bug, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixes.md) has a page of its own, and
 [the list of promises](../../audit/promises.md) says what the checks from outside have found since.
 

@@ -1,6 +1,6 @@
 # After a second loss the coordinator took the checkpoint on the peers for lost, and so lost it
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator a worker died just after a move, while another had notice. The coordinator let the second go before the members had agreed where to resume, and the job started over.
 

@@ -1,6 +1,6 @@
 # A job that had lost its workers and its saved graph could renumber otherwise, and start over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; the guarantees already admitted it.
 
 **How it showed.** The guarantees admitted it. New workers with less memory, or on other machines, decided anew, and the checkpoint did not fit their ids.
 

@@ -1,6 +1,6 @@
 # A deposed leader that could not reach the store showed a running job as paused, without a word of doubt
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading, and then shown in the state machines. A leader is cut off from the store and from its workers, and a standby carries the job on.
 Whoever asks the old leader, over HTTP or as a client that cannot reach the store either, reads that the job is paused for want of workers, and might cancel it or restart them.

@@ -1,6 +1,6 @@
 # A rebuild that failed and was then done another way counted towards failing the job
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 140,000 runs of the simulator (`--peers --trace 1502016132`). Four executors were killed before the job
 had got further than it had been. A full scratch disk also stopped one rebuild of lost partitions. The job failed with "5 attempts broke down without progress".

@@ -1,6 +1,6 @@
 # A job's fourth hung mount, or two at once, held it for ever while spares stood by
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading, and then shown in the state machines. Three members in turn lose their mounts and are replaced, with hours of progress in between.
 The fourth was never replaced. Nor were two of a few members whose mounts hung together, unless they were all on one of several machines.

@@ -1,6 +1,6 @@
 # One worker whose scratch disk hung held its job up for ever
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A worker's call to create a scratch file blocked. Its other threads went on reporting, so the job stayed
 `loading`.

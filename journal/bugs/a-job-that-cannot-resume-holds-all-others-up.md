@@ -1,6 +1,6 @@
 # A paused job that the cluster could not staff held up others for which the live workers were enough
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading, and then shown in the state machines. A job has lost too many workers for good, or needs one that stays bad, and keeps the rest.
 A younger job that needed those waited for ever, even if the store had all that they held. It also kept its turn, so smaller jobs behind it waited beside idle workers.

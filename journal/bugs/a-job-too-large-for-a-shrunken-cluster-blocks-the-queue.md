@@ -1,6 +1,6 @@
 # In a cluster that had shrunk for good, a job with the old `--workers` blocked the queue for ever
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With one worker left of four, a job with `--workers 4` stayed queued, and so did a job for one worker behind it.
 

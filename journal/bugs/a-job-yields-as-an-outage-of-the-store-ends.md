@@ -1,6 +1,6 @@
 # A paused job gave its only checkpoint up to an older job a moment before restarted workers could join
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 27,000 runs of the simulator with four jobs that compete for workers (`--crowd`, seed 1509013563). The store is down for a minute. Two jobs
 each lose a worker, and both workers restart. A tenth of a second after the store is back, the younger job gives its last member to the older, and with it the only checkpoint that it has. The restarted workers join within half a second.

@@ -1,6 +1,6 @@
 # A paused job gave its only checkpoint up to an older job that had none to lose
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in three of 27,000 runs of the simulator with four jobs that compete for workers (`--crowd`, seeds 1509003447, 1509023004 and 1509012466). In the first two, two jobs each lose one
 of their two workers. The younger has its only checkpoint on the survivor, gives that up, and starts over, although the older saves nothing and has to start over anyway. In the third, the younger only

@@ -1,6 +1,6 @@
 # A job's seconds lacked the time that the log took to accept it
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** a check from outside.
 
 **How it showed.** Found during the fixes, by a check from outside. A slow bucket took 11.6 s to write a job's first entry. The job's dates of submission and of its end were
 41.3 s apart, and `seconds.total` was 29.7. Another job, whose members finished between two leaders, lacked 1.4 s.

@@ -1,6 +1,6 @@
 # After a worker with many threads had left, the job paused for good on workers that had held all of it
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A worker with 32 threads joined three with one each, and was killed. The job paused with "the workers left have
 memory for 48 of 64 partitions".

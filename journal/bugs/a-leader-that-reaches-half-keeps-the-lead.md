@@ -1,6 +1,6 @@
 # A standby that every worker can reach does not replace a leader that half of them have lost
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With two of four workers cut off from the leader alone, a job with `--min-workers 4` stays paused for as long as the fault lasts.
 Its reason names the lost workers, and it keeps its checkpoints. A job that can do with half goes on. Stopping the leader ends the pause.

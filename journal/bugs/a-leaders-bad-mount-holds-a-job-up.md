@@ -1,6 +1,6 @@
 # A leader whose own mount of the output or the input was bad held a job up beside sound standbys
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the audit.
 
 **How it showed.** Found during the fixes. Only the leader's mount of the output hung or was stale. The job stayed `writing` or `paused` until that leader was stopped.
 If it was read-only, every new job failed at its claim.

@@ -1,6 +1,6 @@
 # A worker that had been given notice left with the only copies of the checkpoint as soon as its move was logged
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in two of 140,000 runs of the simulator. The job went back to the checkpoint in the store, or to the start if it has none.
 In `--peers --trace 1502021932`, two of three members are leaving, and the store takes six seconds to confirm the entry of their move. The members have computed on

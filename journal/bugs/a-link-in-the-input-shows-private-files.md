@@ -1,6 +1,6 @@
 # A link in an input folder showed the first line of a private file on the API
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A job that followed a link to `.netrc`, or to the store's secret, failed with a reason that quoted the file.
 Any user of the machine could read that reason on loopback. With string ids, the first edge in the status showed such a line too.

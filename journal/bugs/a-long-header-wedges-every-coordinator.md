@@ -1,6 +1,6 @@
 # A compressed header of 1 KB stopped every coordinator from answering
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A column name of 1 MB, made of `a://` over and over, was quoted in the reason for failing the job. The leader
 then spent hours masking credentials in it, and so did each successor.

@@ -1,6 +1,6 @@
 # A change of leader made a paused or queued job lose the time that it had waited
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A job that was paused for 12 s when its leader left reported a `seconds.total` without those seconds.
 

@@ -1,6 +1,6 @@
 # A new leader let go of evicted workers that still held part of the newest checkpoint
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A worker is evicted while alive, the leader changes before the members have made their copies again, and
 then another member is lost. The evicted worker had ended its executor, so the job could go back to the store's checkpoint.

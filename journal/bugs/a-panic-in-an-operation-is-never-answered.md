@@ -1,6 +1,6 @@
 # A panic in an operation's thread was never answered
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** It was found by reading. A job whose listing or claim had panicked would have kept its turn for ever, and held
 up the queue.

@@ -1,6 +1,6 @@
 # A store that was read-only for all workers for a moment failed the job and deleted its checkpoints
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The store was remounted read-only for each of three workers, as happens while a file server fails over or credentials are renewed.
 The job had failed within a second. A job whose saved graph was "too large" for the store's file system failed in the same way, although it needs no saved graph to finish.

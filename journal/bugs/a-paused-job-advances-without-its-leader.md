@@ -1,6 +1,6 @@
 # Members that had lost their leader computed on while the job showed as paused
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the check of the promises at `2fdcd74`.
 
 **How it showed.** With the leader cut off from its workers, the status said `paused` while they ran 750 supersteps.
 

@@ -1,6 +1,6 @@
 # A program that always crashes was tried again for ever if its crash could not be shown on a second machine
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. It came with [the one for a machine's hardware fault](one-machines-hardware-fault-fails-the-job.md). A job could not spare the machine on which its program crashed, and its
 other machine was too small for the partitions in question, or so much slower that it never got to the crash first. The job paused, took the worker back, crashed again, and never ended.

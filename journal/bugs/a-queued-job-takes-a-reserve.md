@@ -1,6 +1,6 @@
 # A job from the queue could take an evicted worker whose copies another job still needed
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In one of 30,000 runs of the simulator a worker was evicted just as its holder froze. A queued job took it at once, which ended its executor. The holder came back only as a new member, and the job started over.
 

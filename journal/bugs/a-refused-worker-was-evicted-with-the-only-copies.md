@@ -1,6 +1,6 @@
 # A worker that storage refused was evicted with the only copies, if its holder died at the same time
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator one worker's mount turned read-only, and its holder was killed before the next attempt was logged. The job started over.
 

@@ -1,6 +1,6 @@
 # A restore wrote the messages of a snapshot to scratch a second time
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; the guarantees already admitted it.
 
 **How it showed.** The guarantees admitted it. Without room for that, the member gave its snapshot up, and the job went back to the store's checkpoint.
 

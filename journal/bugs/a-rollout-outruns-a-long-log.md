@@ -1,6 +1,6 @@
 # A rollout on Kubernetes could stop the leader while its only standby was still reading a long log
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A log of 121,000 entries took longer to read than the 15 s for which the manifest waited, so the cluster would have had no leader
 for the rest of that time.

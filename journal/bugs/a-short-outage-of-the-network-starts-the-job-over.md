@@ -1,6 +1,6 @@
 # An outage of the network for a few seconds started the job over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs; who found the further case during the fixes is not recorded.
 
 **How it showed.** No packet got through for 2 to 4 s. The first workers back accused the rest, which were given up at once, and
 both copies of some partitions went with them. Found during the fixes: an outage between the workers alone got about half of them

@@ -1,6 +1,6 @@
 # A small Parquet file could take far more than a worker's memory
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A page of zeros is unpacked whole, up to 2 GiB for each column and thread. A file for
 `--initial` is decoded whole, and its rows take almost no bytes if they repeat.

@@ -1,6 +1,6 @@
 # A job that waited for room on scratch kept its workers from the queue
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A scratch disk is full of others' data, so each attempt of a job that spills ends at once. The job rightly waits, but jobs
 behind it that need no scratch never start.

@@ -1,6 +1,6 @@
 # A stalled job gave its workers to the queue although they had a newer checkpoint than they had reported
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 3,100 runs of the simulator with four jobs that compete for workers (`--crowd`). The store has the checkpoint of superstep 6, and
 the members take their last one, of superstep 7, on their peers. Three attempts then break down before they have resumed. The job lets a queued one go first, and later redoes a superstep.

@@ -1,6 +1,6 @@
 # A standby that took the lead for one job's sake could roll another job back
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading, and then shown in the state machines. The leader cannot reach one job's output, so a standby takes a turn. That standby cannot
 reach a member of another job, which was running soundly, and takes the member for lost.

@@ -1,6 +1,6 @@
 # A thread or a process that could not be started hung a run, crippled a process for good, or failed the job
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Under a limit of 24 to 57 processes, 10 of 12 runs printed panics and had not ended after a minute.
 

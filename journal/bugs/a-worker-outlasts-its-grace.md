@@ -1,6 +1,6 @@
 # A worker on a busy machine took longer than 20 s to exit after SIGTERM
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. One exited after 20.06 s.
 

@@ -1,6 +1,6 @@
 # A worker that was evicted by a move dropped its states before they had been copied again
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator a slow worker left by a move, and its holder was killed in the same moment. The job went back to the store's checkpoint, although it had lost only one worker. The same happened if the holder was killed while the move was awaited.
 

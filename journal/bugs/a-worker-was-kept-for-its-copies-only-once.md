@@ -1,6 +1,6 @@
 # A worker that had the only copies was left out, because it had been kept for them once before
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator a worker that could not reach the store was kept once for the sake of the checkpoint. Later its holder was killed, and the job went on without both and started over.
 

@@ -1,6 +1,6 @@
 # A job that ended just after a takeover reported only a part of its age
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The leader was killed while it published a job's output. Its successor ended the job 1.7 s after
 the takeover, on a slow store, and a job of 27.1 s reported a `seconds.total` of 2.6.

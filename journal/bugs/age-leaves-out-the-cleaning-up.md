@@ -1,6 +1,6 @@
 # A job's age stopped before the job ended
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A job that was held up after its output was published took 21 s, and reported a `seconds.total` of 0.7.
 

@@ -1,6 +1,6 @@
 # A staged part that was altered but kept its size was published, and the job was done
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A part was overwritten with as many zeros while it waited for the commit. It got `_SUCCESS`.
 

@@ -1,6 +1,6 @@
 # An input file that was replaced by a named pipe held its reader for ever
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A listed file was opened without `O_NONBLOCK`, so if a pipe had taken its name, the
 executor waited for a writer.

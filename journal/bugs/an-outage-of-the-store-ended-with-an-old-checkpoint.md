@@ -1,6 +1,6 @@
 # After an outage the store first got the checkpoint from before it
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. However long the store was down, the upload that was being retried kept its snapshot. The loss of an owner with its holder soon afterwards redid all that had been computed in the outage.
 

@@ -1,6 +1,6 @@
 # Another user could read or replace a job's staged parts
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** In a folder such as `/tmp`, the other user made `.NAME.lockstep` first and swapped a part, which got `_SUCCESS`. Staged
 parts could also be read beside an output of mode 0700.

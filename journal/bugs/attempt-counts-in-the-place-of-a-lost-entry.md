@@ -1,6 +1,6 @@
 # A replaced leader acted on an attempt or a checkpoint that it had logged in the place of its successor's lost entry
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. In the state machines, the store lost a successor's bid before the old leader had seen it, and kept the entry after it. The old leader logged an attempt in the hole and applied it. Until its next read of the log it could direct workers, and delete checkpoints that the successor's entries name.
 

@@ -1,6 +1,6 @@
 # The audit excused rollbacks, moves and freezes that it should have reported, and never dealt several kinds of fault
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a second reader of the audit's checks.
 
 **How it showed.** A second reading found three gaps. A freeze that was never noticed passed. Any fault of any worker excused every rollback for 20 s. A fault before a repeatable job's first status excused all of its moves. The audit had also missed that outages, bad mounts and tight memory made jobs start over at `2fdcd74`.
 

@@ -1,6 +1,6 @@
 # A leader that was replaced while awake could confirm a submission in the place of its successor's deleted entry
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The successor's bid was deleted before the old leader's next look at the log. The old leader then wrote at that position, and confirmed a submission in a log that had forked.
 

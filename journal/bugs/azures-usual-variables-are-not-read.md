@@ -1,6 +1,6 @@
 # `az://` did not work with the variables of Azure's own tools
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With `AZURE_STORAGE_ACCOUNT` and `AZURE_STORAGE_KEY`, or with `AZURE_STORAGE_CONNECTION_STRING`, a job failed with "Account must be
 specified", and nothing named the variables that it wanted.

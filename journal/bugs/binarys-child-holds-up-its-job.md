@@ -1,6 +1,6 @@
 # A user's binary that left a child process behind kept its job loading
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. An executor asks the binary for its version before it turns into it. If the binary had started a process that lived on, the executor waited for as long as that did.
 

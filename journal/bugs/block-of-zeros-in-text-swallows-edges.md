@@ -1,6 +1,6 @@
 # A block of zero bytes in a text file swallowed the edges that it had replaced
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** 4 KiB of zeros that began in an ignored column, or in a string id, joined two lines into one valid
 row.

@@ -1,6 +1,6 @@
 # A file from `bgzip` that was cut between two blocks was read as a smaller graph
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The job was done, with half a line as its last edge.
 

@@ -1,6 +1,6 @@
 # A broken link in the place of a log entry or of a published part was taken for an outage
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A coordinator tried for ever to list such a log, and clients said only that none answered. `wait` tried for 90 s to check such an output.
 

@@ -1,6 +1,6 @@
 # A sound machine that had the most to send in a recovery was evicted as slow
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** It was seen once under random faults, and then brought about. Five workers had equal links of 20 Mbit/s. Several were killed
 at a time, and the leader was replaced during the rebuild. In one of 136 such recoveries, two survivors went for a "slow or lossy"

@@ -1,6 +1,6 @@
 # A job waited for ever for a dead mount that had been mounted anew
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A FUSE mount was stopped under all processes, taken away with `umount -l`, and mounted again. A job that was loading or writing stayed `paused`. One that was computing saved no further checkpoint.
 

@@ -1,6 +1,6 @@
 # With a full store, `cancel` and `submit` said nothing for 90 s and then blamed the coordinator
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `status` answered at once, but `cancel` printed nothing, and in the end advised starting a coordinator.
 

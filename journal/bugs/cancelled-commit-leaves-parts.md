@@ -1,6 +1,6 @@
 # A job that was cancelled while its commit was stuck could have parts in its output
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A committed job can be cancelled while its first part is refused. If a copy succeeded just then,
 the job ended as `cancelled` although its output was not empty.

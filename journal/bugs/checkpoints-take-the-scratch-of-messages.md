@@ -1,6 +1,6 @@
 # A job that fitted its scratch disk without checkpoints lost sound workers again and again with them
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** Four workers shared a disk with 15% more room than `lcc` takes with `--checkpoint-every 0`. With default options and no fault, the disk filled, workers were evicted as unfit, and the job rolled back without end.
 

@@ -1,6 +1,6 @@
 # Closing a large scratch file could make a sound worker seem unfit
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading; it was not brought about on a real disk. Since [closing is timed](some-calls-to-a-dead-mount-were-not-timed.md), a slow disk that took twelve failure timeouts to free a file's blocks would have cost its worker the executor.
 

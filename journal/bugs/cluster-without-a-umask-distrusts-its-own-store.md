@@ -1,6 +1,6 @@
 # With `umask 0`, a cluster refused the folders that it had made in its store, and `run` never ended
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The store's folder existed with mode 0755. The coordinator made `log/` with 0777, every worker refused to join, and the job stayed queued. Some containers run with that umask.
 

@@ -1,6 +1,6 @@
 # The pages of the binary took a worker beyond a small memory limit
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. With `--memory 72MiB`, `lcc` on a graph with a hub peaked at 68 MiB from the binary as it was linked, and at 75 MiB from a copy of the same file.
 

@@ -1,6 +1,6 @@
 # A folder whose source was only in a partition's name was read as another graph
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `src=5/2024/part-0.csv` was read, and so was `src=5/part-0.csv` with `--columns 1,2`.
 

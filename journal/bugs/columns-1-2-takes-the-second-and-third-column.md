@@ -1,6 +1,6 @@
 # `--columns 1,2` read the second and third columns of a table that pandas had numbered from 0
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A Parquet file with the columns `0, 1, 2, 3` was refused with the advice to pass `--columns 1,2`.
 With that option the job read the target and the weight as its edges, and was done. `--vertex-column` and

@@ -1,6 +1,6 @@
 # A job whose output had no hard links, or could not be written, could neither end nor be cancelled
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** The job computed everything and committed. Its links were then refused for ever.
 

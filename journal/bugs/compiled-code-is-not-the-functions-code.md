@@ -1,6 +1,6 @@
 # After its file was edited, a Python function could be compiled from another version's source
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** After an edit and `importlib.reload`, the job ran the old code. After an edit without a reload, it ran the new.
 

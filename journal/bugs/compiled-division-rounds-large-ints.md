@@ -1,6 +1,6 @@
 # Compiled `/` rounds an int beyond 2^53 before it divides
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes, among the differences from Python that the guide admits. `(2**53 + 1) / 3` is 3002399751580331.0 in Python, and
 3002399751580330.5 when it is compiled.

@@ -1,6 +1,6 @@
 # Some expressions compiled and then did something other than Python does
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `any([...])` stopped early, `response or default` failed on None, a product wrapped before it became a float, and an
 empty `range` was true. A review found more: a range equalled a tuple, `-1 << 200` was cut short, NaNs in tuples never tied, `min` passed

@@ -1,6 +1,6 @@
 # Running a Python program executed files that lay in the working folder
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** An `argparse.py` or `numpy.py` in the working folder ran with the user's rights, wherever the program was.
 

@@ -1,6 +1,6 @@
 # Workers behind long queues called each other unreachable
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded.
 
 **How it showed.** Six workers had 300 kbit/s each, behind a queue of two seconds. A shortest-paths job made seven attempts in 200 s, and passed no superstep.
 

@@ -1,6 +1,6 @@
 # A coordinator that started while its mount was gone founded a new store in the bare mount point
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. It confirmed submissions there. The mount then came back over them, and they were forgotten.
 

@@ -1,6 +1,6 @@
 # Ctrl-C just as the submission started left the job running
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The call raised `KeyboardInterrupt`, and the job ran on under a name that its user was never told.
 

@@ -1,6 +1,6 @@
 # Ctrl-C during a submission cancelled another job that had the same name
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A call with `job_id="nightly"` was about to be refused, as another job had that id. Ctrl-C cancelled the other job.
 

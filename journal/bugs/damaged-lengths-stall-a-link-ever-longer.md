@@ -1,6 +1,6 @@
 # Each record whose length was damaged stalled its link eight times as long as the one before
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The first such record cost a quarter of the failure timeout, the second twice the timeout and the third
 sixteen times, unless enough pings had arrived to fill the record. Nobody was found unreachable meanwhile.

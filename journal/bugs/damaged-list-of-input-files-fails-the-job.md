@@ -1,6 +1,6 @@
 # A job failed, even after its last superstep, if the store lost or damaged its list of input files
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The guarantees admitted it for a rebuild. The check before the commit reads the same file, so one flipped
 bit in it also failed a job that had lost no worker and had computed its whole answer.

@@ -1,6 +1,6 @@
 # Workers took several times their memory while they decoded ordinary inputs
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Under `--memory 256MiB`, a Parquet file from DuckDB with a large `ROW_GROUP_SIZE` made each thread hold pages of 100 MB. A Parquet file of 50 KB for `--initial` took over 800 MiB. Text that was compressed with `zstd --long` took a window of 128 MiB on each thread.
 

@@ -1,6 +1,6 @@
 # A job waited for ever if the folder above its output was deleted, or had been made in a bare mount point
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Deleting the folder while the job ran left it `paused` at its end, where it used to finish. So
 did a mount that was away for a moment while the job claimed its output, and then came back.

@@ -1,6 +1,6 @@
 # Under Google's limit on changes to one object, `doctor` called a sound store broken and no coordinator started
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Behind a proxy that allows one change a second to an object, the deletion of an object that had just been written was turned away
 and never tried again.

@@ -1,6 +1,6 @@
 # A job that was done was shown as failed once the log had lost the entries of its end
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** It was suspected from the code, and then brought about. If the store was put back to a copy from before a job's output
 was published, the job was open again, found its output folder taken, and failed. Its output was whole and was left alone.

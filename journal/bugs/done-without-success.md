@@ -1,6 +1,6 @@
 # On S3, a job was done without `_SUCCESS` if the server gave its copy up after saying 200
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The copy of the marker was answered with 200 and a blank body. The job was `done`, and `_SUCCESS` never appeared.
 

@@ -1,6 +1,6 @@
 # An empty `.gr` or `.mtx` file beside a whole one was skipped
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The job was done on the other file's edges.
 

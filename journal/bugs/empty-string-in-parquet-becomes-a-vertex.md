@@ -1,6 +1,6 @@
 # An empty string in a Parquet column of ids became a vertex
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** All rows that lacked an id were joined through that vertex, although the same rows as CSV were
 refused.

@@ -1,6 +1,6 @@
 # A Python job failed for good after a loss, because the engine's own memory was blamed on the program
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A program with a combiner and a wide message lost one of three workers. The two others had just enough memory by the budget, and the job failed with "the program ran out of its worker's memory".
 

@@ -1,6 +1,6 @@
 # An unfit worker was evicted with the only copies of its states if its holder had no room for them
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 20,000 runs of the simulator: `lockstep-sim --trace 942008483 --peers`. After a move, a member has no room
 for the copies that it is sent, another has notice, and a third cannot build its partitions because its scratch disk is full. That one is evicted with

@@ -1,6 +1,6 @@
 # An exception in a combiner or in `along_edge` aborted the executor while a vertex was sending
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The job's reason was only that the program had aborted, and the exception's message was lost.
 

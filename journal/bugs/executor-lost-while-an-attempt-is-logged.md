@@ -1,6 +1,6 @@
 # An evicted worker was not asked for its copies if their holder's executor ended while the eviction was being logged
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 40,000 runs of the simulator. One of two members is evicted, and stays in reserve with all states. The other's
 executor dies while the next attempt's entry is on its way to the log. The job starts over beside the sound reserve.

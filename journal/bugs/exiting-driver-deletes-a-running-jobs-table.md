@@ -1,6 +1,6 @@
 # A Python that exited while a thread's job ran deleted that job's input
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** It was suspected from the code. With a job in a daemon thread, the end of the main thread removed the job's table from
 the store while the job waited to read it.

@@ -1,6 +1,6 @@
 # A Python that ignored SIGCHLD got a result for a job that had failed
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A job that was refused for a full output folder returned the earlier job's rows.
 

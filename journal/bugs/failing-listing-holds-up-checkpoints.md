@@ -1,6 +1,6 @@
 # A store that could not list a job's folder held up its checkpoints and recoveries
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading. Before it logs saved files, a leader [lists them](restored-store-logs-wiped-files.md). While that listing failed, it logged no checkpoint, and no attempt that came with one, although reads and writes worked.
 

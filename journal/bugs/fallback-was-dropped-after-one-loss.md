@@ -1,6 +1,6 @@
 # A complete checkpoint was dropped for a newer one that had never had its copies
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator a holder had no room for the newest checkpoint, a worker was lost, and the job resumed from that checkpoint. Another loss then started it over, although the one before it would have survived both.
 

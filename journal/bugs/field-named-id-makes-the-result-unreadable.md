@@ -1,6 +1,6 @@
 # A value with a field named `id` made a result that could not be read
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The job was done, with two columns named `id`. Arrow refused the files, or gave the field in place of the vertex's id.
 

@@ -1,6 +1,6 @@
 # A job that had lost its staging marked or removed a file of other content, if that had its part's size and time
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A published part was replaced by as many zeros with the same time, and the staging was deleted. If all parts were in the output, the job wrote `_SUCCESS` and was done. Otherwise it removed that file.
 Where a disk keeps whole seconds, another job's part can have that size and time by chance.

@@ -1,6 +1,6 @@
 # A short DIMACS or Matrix Market file that declared huge sizes hung its job
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With two threads the job stayed loading, and filled its scratch disk.
 

@@ -1,6 +1,6 @@
 # A new cluster deleted old files in its store's folder that were named like a client's
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A coordinator was started on a folder that held `clients/4000123412341234/edges.parquet`. Its first sweep deleted that file.
 

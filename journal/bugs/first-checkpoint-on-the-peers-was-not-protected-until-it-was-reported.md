@@ -1,6 +1,6 @@
 # A job's first checkpoint on the peers was not protected until a member had reported it
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 15,000 runs of the simulator: `lockstep-sim --peers --trace 1340003811`. The first checkpoint on the peers is
 complete, and a loss ends the attempt before any member has reported it. A second loss ends the next attempt before its members agree on where to resume. A worker

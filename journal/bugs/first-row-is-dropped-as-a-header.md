@@ -1,6 +1,6 @@
 # A first row was dropped if one of its cells looked like a column's name
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The vertex `ID` was lost even with `--vertex-column 1`, and so was the row `17,node`. `--columns 0,1`
 dropped a first edge `0 1`. A first row of nulls, such as `NULL`, was dropped too.

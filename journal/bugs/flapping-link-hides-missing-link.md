@@ -1,6 +1,6 @@
 # A link that could not be made was waited for without end while another one flapped
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Two workers could not reach each other, and their connections to a third were reset every few seconds. The job stayed in `loading`.
 

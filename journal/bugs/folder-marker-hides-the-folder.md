@@ -1,6 +1,6 @@
 # In a bucket, an empty object with the name of a folder hid that folder
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With the markers that Hadoop's driver writes on Azure, `--vertices` and `--initial` were read as
 empty, and the job was done.

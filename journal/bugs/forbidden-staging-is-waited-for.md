@@ -1,6 +1,6 @@
 # A job waited for ever if its workers might not enter the folders above its staging
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The workers ran as another user than the coordinator, and lacked the rights to the output's
 surroundings. The job stayed `paused`, and said that its staging folder was gone. It had used to fail with `Permission denied`.

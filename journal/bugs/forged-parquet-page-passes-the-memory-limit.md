@@ -1,6 +1,6 @@
 # A Parquet page with a forged header can take more than a worker's memory before it is refused
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A page of gzip whose header claims 1 MiB is unpacked to its true 8 MiB, and only then is its file called damaged. A larger one can end an executor or an inspector, but no worker or coordinator. Pages with true headers, as tools write them, are [admitted first](decoders-pass-the-memory-limit.md).
 

@@ -1,6 +1,6 @@
 # What showed only after a text file's first 8 KiB was read as edges
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Below long comments, a METIS graph and a line of counts became edges. So did a large METIS graph with two
 neighbours on each line. In files that were joined, a comment such as `# dst src` or `% sym` was passed over. A last row without a newline was no

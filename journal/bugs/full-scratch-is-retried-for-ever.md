@@ -1,6 +1,6 @@
 # A job whose messages outgrew the scratch disks was tried again for ever, and blocked the queue
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A program without a combiner forwarded every message to all neighbours. Each worker filled its disk and was evicted, was taken back after its bar, and filled it again in the same superstep. The next job stayed queued.
 

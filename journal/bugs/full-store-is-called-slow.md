@@ -1,6 +1,6 @@
 # A store that was full was now and then said to be slow
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On a busy host, `a_cancel_that_waits_for_a_full_store_says_so` failed because `lockstep cancel` said that the store was slow, and named the full disk only a minute later. The coordinator also logged the error at every try.
 

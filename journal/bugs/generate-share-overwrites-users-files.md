@@ -1,6 +1,6 @@
 # `generate --share` replaced files that it had not written
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A share took any `part-00000.tsv` in its folder for another share's, and replaced it. It did so even to its own
 `--base`.

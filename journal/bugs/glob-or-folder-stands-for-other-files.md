@@ -1,6 +1,6 @@
 # A glob or a folder stood for other files than it named
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** An empty alternative matched nothing, `?` matched one byte, a final slash was ignored, brackets in
 the working directory's name were a pattern, and a named pipe was left out.

@@ -1,6 +1,6 @@
 # Copies of the graph could take the room of every later checkpoint on the peers
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes. It was found by reading the code. The graph is copied after the first checkpoint if the store is slow. A holder with little memory and scratch space kept as much of it as fitted, and then had no room for the second checkpoint. Any loss went back to the first, until the store had a newer one.
 

@@ -1,6 +1,6 @@
 # A job failed when another user of the group took over, if its output lay directly in a folder such as `/tmp`
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The new leader found the job's folders owned by the last one's user, and refused them as a
 stranger's.

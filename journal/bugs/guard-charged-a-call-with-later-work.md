@@ -1,6 +1,6 @@
 # On a busy machine the guard could charge a call with what its thread did afterwards
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading the guard. No job was seen to fail in this way, but a sound program with a short `--vertex-timeout` could have.
 

@@ -1,6 +1,6 @@
 # On Google's storage, an input that was stored with `Content-Encoding: gzip` made its job wait for ever
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Each read failed with "Received non-partial response when range requested", and was tried again without end.
 

@@ -1,6 +1,6 @@
 # With string ids, some headers became an edge
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A repeated header was an edge if it followed a byte order mark, differed in case or stood in a
 comment. So were `org.name,person.name` and `follower,followee,2019`.

@@ -1,6 +1,6 @@
 # `--header` dropped the first edge below a header that starts with `#`
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With `--header`, a SNAP file that began with `# FromNodeId ToNodeId` and `0 1` lost that edge.
 

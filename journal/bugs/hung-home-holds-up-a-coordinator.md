@@ -1,6 +1,6 @@
 # A coordinator with a sound store waited for its user's home
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading. The [note of a store's mount](coordinator-founds-a-store-in-a-bare-mount-point.md) was read and written before the coordinator began to serve, so a home on a dead mount would have kept every coordinator from starting. A service without `HOME` kept no note at all.
 

@@ -1,6 +1,6 @@
 # A job or a command waited for a mount that hung, and did not say so
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. With a FUSE mount stopped under the coordinator, or under all workers, a job stayed `queued`, `loading` or `writing` with no reason or a misleading one. A process that started on such a store wrote nothing.
 

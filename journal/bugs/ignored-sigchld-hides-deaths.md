@@ -1,6 +1,6 @@
 # `lockstep run` did not notice that a child had died if its parent ignored SIGCHLD
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A coordinator that was killed was not started again, and the command waited in silence.
 

@@ -1,6 +1,6 @@
 # A job whose input was a loop of symbolic links waited for ever
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The job stayed queued, and `run` never returned.
 

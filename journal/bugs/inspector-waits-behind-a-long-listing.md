@@ -1,6 +1,6 @@
 # The listing of one job's input waited for the whole of another job's
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Any two inspectors of over 64 MiB ran one after the other. So one long listing could hold up the start of another job, or the check before its commit.
 

@@ -1,6 +1,6 @@
 # A compiled variable that was sometimes a float computed with its ints as floats
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. After `either = n if x > 0 else x`, `either * either % 7` was wrong for an `n` of 3^25, and
 `-sum(messages)` of no floats was -0.0.

@@ -1,6 +1,6 @@
 # What an interrupted `generate` had left was taken for a whole graph
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A job on a folder with 2 of its 16 files, or without one of its shares, was done without a word.
 

@@ -1,6 +1,6 @@
 # A job on S3 aborted other programs' uploads below its output
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Spark's pending results, at any depth under the output, were aborted because their names began with `part-`.
 

@@ -1,6 +1,6 @@
 # After a restart, a job for the whole cluster took only the first workers back, and failed for memory
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Workers came back a second apart. A job without `--workers` started on the first, and failed with "the graph
 does not fit in memory" while the rest stood idle.

@@ -1,6 +1,6 @@
 # A job waited for ever at its last step if the store had been restored, or its claim had been removed
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A store was put back to a time when a job was running that had since been cancelled, or whose
 output had since been deleted. The job computed everything again and then stayed `paused`, with its workers. So did one whose

@@ -1,6 +1,6 @@
 # Parquet files that were joined were read as if there were only one
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. After `cat a.parquet b.parquet > all.parquet`, which is also what `hadoop fs -getmerge` does, a job ended with exit 0
 and the edges of `a.parquet` alone, if the two had pages of the same sizes. If the last of the files had no rows, none were read.

@@ -1,6 +1,6 @@
 # A wrong endpoint or key for a bucket was taken for an outage, and waited for without end
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `lockstep run` never ended with an endpoint that lacked `http://`, a key that ended in a line break, a container's name that was not valid, or an expired session token.
 

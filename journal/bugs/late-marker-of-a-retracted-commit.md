@@ -1,6 +1,6 @@
 # A marker that a bucket finished copying after its commit was retracted stayed on an empty or a damaged output
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A leader asked for the copy of `_SUCCESS` and died. A part was lost, so its successor took the commit back, and only then did the server finish
 the copy. The job took that marker for another program's and failed, which left `_SUCCESS` in an empty folder for good. If the marker came beside the next commit's parts, its receipt

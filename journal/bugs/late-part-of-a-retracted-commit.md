@@ -1,6 +1,6 @@
 # A part that a bucket finished copying after its commit was retracted failed the job
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A server was still copying a part when its commit was taken back, and finished once the output had been found empty. The job took the part for
 another program's, and failed at its next commit. This has been shown in the state machines, and not on a server.

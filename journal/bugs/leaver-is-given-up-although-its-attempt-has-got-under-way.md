@@ -1,6 +1,6 @@
 # Workers whose notice came while loading took the only copies of a checkpoint that was made just afterwards
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator, two workers had notice while an attempt was loading. It made a checkpoint on the peers before the next attempt was logged, and that one began without them, from superstep 0.
 

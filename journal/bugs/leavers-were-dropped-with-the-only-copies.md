@@ -1,6 +1,6 @@
 # Workers that had notice were dropped with the only copies when an attempt ended without a loss
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator two workers had notice while two others were paused for a moment. The next attempt began without the leavers, and the job started over.
 

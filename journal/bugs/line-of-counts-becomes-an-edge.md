@@ -1,6 +1,6 @@
 # A first line with the numbers of vertices and edges became an edge
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The documents admitted it as something that Lockstep cannot notice.
 

@@ -1,6 +1,6 @@
 # Rows and headers that start with `#` or `%` were passed over as comments
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Rows with a spreadsheet's `#NUM!` were dropped. The headers `#,follower,followee` and `# columns: dst
 src` were ignored. A string id such as `% of votes` was lost if it came first in its file.

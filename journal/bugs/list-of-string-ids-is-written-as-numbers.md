@@ -1,6 +1,6 @@
 # With string ids, a list of ids was written as the engine's own numbers
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A Rust program's `Vec<VertexId>` in `id_columns` held each string's place in byte order, which for ids that are digits
 named other vertices.

@@ -1,6 +1,6 @@
 # A server that gave the same page of uploads for ever kept a claim from ending
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A reply that said it was truncated, and gave no new marker, was asked for again without end.
 

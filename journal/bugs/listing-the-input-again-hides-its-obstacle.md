@@ -1,6 +1,6 @@
 # A job whose list of input files was being made again waited without saying why, and no standby tried
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. If the leader could not reach the input, the job stayed `recovering` for as long as that lasted, although a standby could.
 

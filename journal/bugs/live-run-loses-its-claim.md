@@ -1,6 +1,6 @@
 # A `run` whose coordinator had been replaced lost its output to a second job
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The second job found the claim stale, deleted it with the staging, and published its own answer.
 

@@ -1,6 +1,6 @@
 # With ordinary memory limits, one loss during a checkpoint lost the checkpoint before it
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** On workers with less than about twice the memory that they need, a worker was killed during a checkpoint while an older one was being uploaded. The job went back to the store's checkpoint, or to superstep 0. One rollback under random faults fits this too: a worker with 128 MiB was lost at the checkpoint of superstep 120, and the job went from 110 on the peers to 70 in the store.
 

@@ -1,6 +1,6 @@
 # One loss just after another worker's SIGTERM started the job over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A worker got SIGTERM, and before its partitions had moved, a neighbour or that neighbour's
 executor was killed. With a store too slow to have a checkpoint yet, the job went back to superstep 0 in 14 of 15 trials on real

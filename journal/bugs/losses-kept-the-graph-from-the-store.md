@@ -1,6 +1,6 @@
 # Losses that came faster than a file of the graph was saved kept every checkpoint from the store
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** One worker was restarted every 3 s, and the graph took 8 s to save. The store got nothing however long the job ran, so any two losses together made it start over.
 

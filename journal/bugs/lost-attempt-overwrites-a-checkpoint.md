@@ -1,6 +1,6 @@
 # After a restore of the store, a frozen executor of a lost attempt could overwrite a file of the attempt that took its number
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading; it was not brought about on real processes. Two attempts of one number chose the same paths for their graph, their checkpoints and their staged parts. An upload of the lost one that ended late would replace a logged file with a sound file of another run. In a job that settles, two runs differ at the same superstep, so a restore from that mixture could lose messages.
 

@@ -1,6 +1,6 @@
 # A job that had lost its list of input files failed if a file was added to its input or removed from it
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. With the list, an added file is ignored, a deleted one matters only to a rebuild, and a denied one is waited for. Without it, each of these failed a job, even after its last superstep.
 

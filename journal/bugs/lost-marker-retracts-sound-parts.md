@@ -1,6 +1,6 @@
 # A committed job that had lost only its marker deleted all of its sound parts
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A job was done. Its store was then put back to a copy from between the commit and the
 publication's entry, and somebody removed `_SUCCESS`. The job deleted all of its parts, although each was in the output with its checksum, and

@@ -1,6 +1,6 @@
 # A committed job that has lost only its marker deletes all of its parts if one was an upload
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A job on S3 is done. Its store is put back to a copy from between the commit and the
 publication's entry, and somebody removes `_SUCCESS`. The job deletes its parts and computes them again. If the input has changed by then,

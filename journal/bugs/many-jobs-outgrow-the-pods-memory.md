@@ -1,6 +1,6 @@
 # Tens of thousands of jobs took the leader and waiting clients past their pods' memory
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** After 22,500 small jobs, one request for `/api/cluster` took the leader from 333 to 1,014 MiB, and `wait` took 203 MiB during a
 takeover.

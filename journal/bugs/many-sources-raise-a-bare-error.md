@@ -1,6 +1,6 @@
 # 150,000 sources raised a bare `OSError` in Python
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** It was suspected from the code. Each source is a word of the command line, whose size the kernel limits.
 

@@ -1,6 +1,6 @@
 # In a bucket, the marker of a subfolder was read as an empty file
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A folder with the subfolder `monday.parquet/` was refused as damaged.
 

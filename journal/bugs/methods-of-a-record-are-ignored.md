@@ -1,6 +1,6 @@
 # A record's own comparisons, truth and constructor were left out of the compiled program
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A `NamedTuple` with its own `__gt__` chose one winner uncompiled and another compiled. Subclasses of `int`, `float` and
 `tuple`, and a `Fold` with its own `merge`, had the same fault.

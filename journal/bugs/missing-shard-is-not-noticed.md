@@ -1,6 +1,6 @@
 # A folder that lacked one of the files that their names count was read as the whole graph
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. `edges-00000-of-00003.csv` and `edges-00002-of-00003.csv` were read without a word.
 

@@ -1,6 +1,6 @@
 # Up to 17 workers, nearly any two losses together took both copies of some state
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; the guarantees already admitted it.
 
 **How it showed.** The guarantees admitted it. The job went back to the store's checkpoint, or to the start if there was none yet. On 800 workers it was one pair in 25.
 

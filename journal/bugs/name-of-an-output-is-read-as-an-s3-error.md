@@ -1,6 +1,6 @@
 # An output whose name held one of S3's error codes made its job hang after the commit
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Every "not found" under `logs/NoSuchBucket-errors/` was taken for a missing bucket.
 

@@ -1,6 +1,6 @@
 # A message that was NaN was lost to `min` or `max` as the combiner
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A vertex that was sent only NaN read infinity, which nobody had sent, and beside other messages the NaN
 vanished. Aggregators did the same, in Python and in Rust.

@@ -1,6 +1,6 @@
 # After the secret had been replaced, one closed connection cost a worker and a rollback
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A connection between two executors was reset after the secret had changed. Each refused the other, and one was evicted.
 

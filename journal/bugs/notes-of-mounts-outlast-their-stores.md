@@ -1,6 +1,6 @@
 # Notes of mounts piled up, and one could hold up a new store that no longer lay on its mount
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A note was deleted only when another store was started on the same mount. If a store's path had been a link to a mount that was then given up, a coordinator waited for that mount even after the link had been replaced by a folder.
 

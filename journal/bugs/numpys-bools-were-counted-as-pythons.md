@@ -1,6 +1,6 @@
 # Compiled code counted with NumPy's bools as with Python's
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. With a constant that is NumPy's float, `(x > limit) - (y > limit)` gave a number where Python raises, and
 `(x > limit) * n` did not wrap at 64 bits. The refusal of `+` and `~` missed `operator.add`, and a constant that was a parameter's default. NumPy also

@@ -1,6 +1,6 @@
 # On SeaweedFS, a job whose output was named `a\b`, `.uploads` or `a.versions` never ended
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The job computed its answer, and then waited for a listing to show the files that it had written.
 

@@ -1,6 +1,6 @@
 # One worker whose links broke a moment apart started the job over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Only one peer was waiting for the worker when its links broke. The leader evicted that peer, which ended its
 executor. The next attempt made no copies, and then lost the real culprit.

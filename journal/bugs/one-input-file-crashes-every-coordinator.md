@@ -1,6 +1,6 @@
 # One small Parquet file crashed every coordinator that took the lead
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A schema that was nested thousands deep overflowed the stack of the leader, then of the standby, and then of
 each new coordinator. None lived long enough to cancel the job.

@@ -1,6 +1,6 @@
 # One machine on which a user's program crashed failed the job, although others stood by
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading. A machine with bad memory, or one whose processor lacks an instruction that the program was compiled with, makes a user's
 program crash there and nowhere else. The job failed at once, and its checkpoints were deleted.

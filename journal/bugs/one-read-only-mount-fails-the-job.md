@@ -1,6 +1,6 @@
 # One worker whose mount turned read-only failed the job
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs; who found the further case during the fixes is not recorded.
 
 **How it showed.** The store was remounted read-only for one member. Its next upload failed the job, which deleted the
 checkpoints. Found during the fixes: so did a worker that could not see or read an input file, or could not start a user's binary.

@@ -1,6 +1,6 @@
 # One submission with a very large `--workers` wrote a log entry that no coordinator could read
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `submit --workers 9999999 --min-workers 1` logged an attempt with 40 million partitions. Every coordinator then refused the store for good. A prepared graph that claimed over 2^22 partitions would have done the same.
 

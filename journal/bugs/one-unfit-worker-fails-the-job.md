@@ -1,6 +1,6 @@
 # One worker whose executors kept dying failed the job, although a spare stood by
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A spare had a limit on its tasks, or its executors were killed as they started. Each attempt took it again, and
 after five the job failed and its checkpoints were deleted.

@@ -1,6 +1,6 @@
 # A job waited for ever for a worker whose own mount hung, although spares stood by
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** One member's calls to the input, the output or the store never returned, or it alone was over its quota, or the
 input failed on both members of one machine. The job never ended, or saved no checkpoint.

@@ -1,6 +1,6 @@
 # One worker's word, or a want of memory in superstep 0, still failed some jobs that could have gone on
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Three cases did so. A job on one worker lost its checkpoints after five breakdowns. A job that was loading failed at one worker's
 refusal if it could not spare that worker. A job that had gone back to superstep 0 failed if it ran out of memory there, although it had been further.

@@ -1,6 +1,6 @@
 # Members that shared their cores were slow to report an outage
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. When all links between 64 workers on four cores were cut, the job noticed after 5.1 to 8.6 s, with a failure timeout of 5 s. With 16 workers and 8 busy loops on one core it took 7.9 s, and with workers of the lowest priority beside busy loops 46 s.
 

@@ -1,6 +1,6 @@
 # A job whose bucket denied deletions published its answer, and then never ended
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The job stayed `paused`, since it could not delete its staging, and `cancel` was refused.
 

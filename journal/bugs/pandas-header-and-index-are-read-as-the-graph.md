@@ -1,6 +1,6 @@
 # The header and the index that pandas writes by default were read as edges and vertices
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** The header `0,1` became an edge and `0` a vertex. Without a header, the index became the source. Of a
 Parquet file whose index `id` was a range, another column was read as the vertices.

@@ -1,6 +1,6 @@
 # A part that was lost between the commit and `_SUCCESS` failed the job
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. If a staged or a published part was deleted or damaged after the commit, an upload was aborted or
 a copy failed, the job failed without `_SUCCESS` and had to be run again. So did a job whose claim was removed just as it published, while

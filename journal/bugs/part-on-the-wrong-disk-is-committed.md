@@ -1,6 +1,6 @@
 # A worker that lacked the output's mount staged its part on its own disk, and the job failed after its commit
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** One machine had an empty folder in place of the mount. The job committed, published the other parts, failed, and deleted
 its checkpoints.

@@ -1,6 +1,6 @@
 # A part that was replaced in a bucket just after it was written was published, and the job was done
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On an overloaded machine, a test overwrote the staged manifest of a prepared graph with as many zeros. The job was done, and the first job that read the graph failed.
 

@@ -1,6 +1,6 @@
 # A job that had checkpoints failed at once if its input was denied for a moment during a rebuild
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. In the state machines, a member and the coordinator were both denied an input file, as they are while a bucket's credentials are replaced, and the job failed.
 

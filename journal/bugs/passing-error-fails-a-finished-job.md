@@ -1,6 +1,6 @@
 # One passing I/O error just before the commit failed a job that had computed everything
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `ESTALE` from the output folder, or from the target of a link in the input, failed the job. So did a link whose target
 had been deleted since it was read.

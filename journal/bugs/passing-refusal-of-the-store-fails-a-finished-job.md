@@ -1,6 +1,6 @@
 # A job that had computed its whole answer failed if its bucket refused the coordinator for a moment
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A store on S3 answered 403 for 12 s, in which the job ended its last superstep. It failed with "cannot read" its list of input files. A proxy's own 404 for 6 s failed one with the false reason that its input had vanished, or made the coordinator exit because its log seemed to be gone.
 

@@ -1,6 +1,6 @@
 # A certificate that was wrong for a moment ended the attempts of a job that had already reached its bucket
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A bucket's server showed an untrusted certificate for 30 s, as a gateway does while it is being replaced. A job that was writing its output went through eight attempts, on its way
 to being failed, and one that was reading its input failed at once. Both used to wait.

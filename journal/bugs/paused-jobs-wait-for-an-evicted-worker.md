@@ -1,6 +1,6 @@
 # Two paused jobs waited for good if the older needed a worker that it had evicted and the younger held
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 5,000 runs of the simulator: `lockstep-sim --trace 952004032`. A job evicts one of its two workers for a broken
 link, and a younger job takes that worker. Each job has too little memory on its one worker, and pauses. The link heals, but both are still paused 200 s later,

@@ -1,6 +1,6 @@
 # On Azure, a copy that was still pending counted as published
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Azure answered each copy with `pending`. The job wrote `_SUCCESS` beside empty parts, and deleted the sources, so the
 copies failed.

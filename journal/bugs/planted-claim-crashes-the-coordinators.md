@@ -1,6 +1,6 @@
 # A claim or a pipe that a stranger had planted above an output crashed or stalled every coordinator
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The claim named a forged log, on which each coordinator panicked in turn. A named pipe as `_SUCCESS` held up the whole
 queue.

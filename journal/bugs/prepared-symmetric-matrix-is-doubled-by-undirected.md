@@ -1,6 +1,6 @@
 # `--undirected` doubled the edges of a prepared symmetric matrix
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A job with `--undirected` gave other ranks on the prepared graph than on the Matrix Market file.
 

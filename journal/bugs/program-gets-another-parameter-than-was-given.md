@@ -1,6 +1,6 @@
 # A parameter's value could change on its way from the caller to the program
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With string ids, `target="2"` was taken for the vertex in place 2 if that was a source. And a program in a file that was
 given `strict=False` saw its default.

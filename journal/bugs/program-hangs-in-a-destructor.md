@@ -1,6 +1,6 @@
 # A user's Rust program that hung in a destructor held its job for ever
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The program is dropped when it is built again while loading, and its values when an attempt ends. A `Drop` that blocked there kept the job `loading` or `recovering`.
 

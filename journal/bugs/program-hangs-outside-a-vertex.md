@@ -1,6 +1,6 @@
 # A user's program that hung anywhere but in a vertex's call or the master step could hold its job for ever
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** An aggregator whose function looped on a sum that only arises at the barrier kept its job `running`, whatever `--vertex-timeout` was. So did a Rust program that blocked in `new`, `Output::columns`, `Datum::encode` or a restore, or that slept in a combiner.
 

@@ -1,6 +1,6 @@
 # A proxy's own 404 was taken for a missing file, and failed a job that was loading
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A proxy that had lost its server answered 404 for some seconds, and the job failed because its input had "vanished". A saved file that was read meanwhile would count as lost.
 

@@ -1,6 +1,6 @@
 # The Python client ignored bucket settings that the command follows
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With `AWS_ENDPOINT_URL_S3` it went to Amazon's own S3, and with a SAS token it tried the machine's identity. A result at
 `s3://b/a//x` could not be read.

@@ -1,6 +1,6 @@
 # A Python job that was queued during an upgrade failed for want of its code
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The job had been submitted to `fceaff3`, and the next build failed it with `cannot fetch the program's code`. A compiled library is meant to outlive a build.
 

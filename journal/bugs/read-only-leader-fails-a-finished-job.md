@@ -1,6 +1,6 @@
 # A job failed after its last superstep if only the leader's mount of its output turned read-only
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. All workers had staged their parts, and the leader could not stage the marker beside them.
 So it failed if the leader alone might not list the staging folder, or look at the input for the last time.

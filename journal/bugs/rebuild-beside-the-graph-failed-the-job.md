@@ -1,6 +1,6 @@
 # A job that had run within its memory was failed as too large when lost partitions were built again
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Workers of a job with string ids or communities were restarted with the same memory. The job failed with "the graph does not fit in memory", even if the store had the whole graph.
 

@@ -1,6 +1,6 @@
 # Without scratch space, a survivor threw away the copies that it was about to resume from
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** One of two workers was killed or got SIGTERM. The survivor had a complete checkpoint in memory and no room on scratch, and the job went back to superstep 0.
 

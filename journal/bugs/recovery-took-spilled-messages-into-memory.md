@@ -1,6 +1,6 @@
 # A recovery took a lost worker's spilled messages into memory
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A job whose uncombined messages spill lost a worker. A user's program then failed with "ran out of its worker's memory", and `lcc` went beyond `--memory` by the size of the lost inbox.
 

@@ -1,6 +1,6 @@
 # Some refusals that no waiting mends paused a job for ever
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A job on the cluster's only worker, which may not write the output, made attempt after attempt. A job whose parts were
 "too large" for the file system waited as for an outage. A job whose workers all lacked the right to write to scratch evicted them in turn.

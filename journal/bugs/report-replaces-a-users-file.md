@@ -1,6 +1,6 @@
 # `--report` replaced any file that began with `{`, and any file under `/dev/shm`
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `run --report /dev/shm/edges.tsv` replaced the job's own input. A notebook would have been replaced anywhere.
 

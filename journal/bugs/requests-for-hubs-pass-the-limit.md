@@ -1,6 +1,6 @@
 # The owner of many hubs took more than its memory in `wcc`, because all requests for them waited there at once
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Twenty million records each linked to one of 12,000 groups. On 48 workers with `--memory 100MiB`, the owner of the groups peaked at 127 MiB and the others at 70.
 

@@ -1,6 +1,6 @@
 # An evicted worker was not asked for its copies when their holder lost only its executor
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 16,000 runs of the simulator. One of two members is evicted, and stays in reserve with all states. In the
 next attempt the other's executor freezes and is ended. The job starts over beside the sound reserve.

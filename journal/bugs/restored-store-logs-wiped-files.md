@@ -1,6 +1,6 @@
 # After the store was put back to a copy from the same attempt, the leader logged files that the restore had wiped
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In about one seed of 2,000 of the simulator's `--restore`, the log named a checkpoint whose graph or own file was not in the store. No wrong answer was seen. A recovery that needed such a file treated it as damaged, so it rebuilt the partition from the input or went back to an older checkpoint.
 

@@ -1,6 +1,6 @@
 # After the store was restored, the reports of a lost attempt counted in a new one of the same number
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A job lost a member and finished its second attempt while its store went back to a copy from the first. The new leader logged a second attempt of its own on the two survivors, took their old reports for that attempt's, and committed two thirds of the vertices with `_SUCCESS`.
 

@@ -1,6 +1,6 @@
 # Submitting a done job again succeeded if its input had changed into one that a new job would refuse
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** After the input got other columns, a file that was still empty, or Spark's `_temporary` folder, `submit` warned
 and exited with 0, so the old output passed for the answer to the new input.

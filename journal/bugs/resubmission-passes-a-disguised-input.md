@@ -1,6 +1,6 @@
 # Submitting a done job again succeeded if its input had been replaced with the same sizes and times
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Files from a reproducible archive all have one time. When they were replaced by others of the same size,
 `submit` exited with 0, so the old output passed for the answer to the new input.

@@ -1,6 +1,6 @@
 # A Python result in a bucket could give the rows of a later job
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. That took a part of the same size, written within the same second.
 

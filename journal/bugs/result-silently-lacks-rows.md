@@ -1,6 +1,6 @@
 # A Python result gave only some of its rows, or those of a later job
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A result that a process pool returned lacked rows in about one read of six. So did one from which a part had been
 removed, and a result whose output folder had been filled again gave the later job's rows.

@@ -1,6 +1,6 @@
 # On a wide cluster, resumable uploads passed the bounds on a report's size and on the store's requests
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the simulator, and then the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** About one seed in seven of the simulation on 150 workers had reports of over 800 bytes against a bound of 400, or made too many requests in an attempt. That simulation had also been lengthened from 7 supersteps to 13, because the store's checkpoint came too late.
 

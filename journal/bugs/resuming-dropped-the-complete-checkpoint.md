@@ -1,6 +1,6 @@
 # An attempt that resumed from a checkpoint without copies dropped the complete one before it
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator, a holder had no room for the checkpoint at which the members stopped for a move. The next attempt resumed from it, one worker was killed, and the job started over, although an older checkpoint had been complete on the peers.
 

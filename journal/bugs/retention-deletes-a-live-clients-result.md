@@ -1,6 +1,6 @@
 # The retention deleted a result that a Python client still held
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** It was suspected from the code, and the docs admitted it: a result without `output=` went after the retention, although
 it is promised to last until it is closed.

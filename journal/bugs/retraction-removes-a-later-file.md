@@ -1,6 +1,6 @@
 # A retraction that was held up deleted files that had been put in the output since it began
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A job lost a part after its commit, and its retraction was held up, as it is while no coordinator
 runs. Somebody emptied the output and copied an earlier result there. The job then deleted that result, with its `_SUCCESS` if the copy had

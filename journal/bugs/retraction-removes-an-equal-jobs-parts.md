@@ -1,6 +1,6 @@
 # A retraction removes the equal parts of a job that knows the folder by another name
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Two jobs with equal answers hold one folder under two names. The first is committed, has
 published nothing and loses its staged parts. The second has published some of its parts. The first takes those for

@@ -1,6 +1,6 @@
 # A write that was tried again never synced the folders that its first try had made
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** It was suspected from the code. If the write that made an output's parent folders failed, or its process died, the next try found the folders there. A power cut could then take the whole output of a job that was done.
 

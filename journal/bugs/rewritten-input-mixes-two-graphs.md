@@ -1,6 +1,6 @@
 # An input that was replaced with the same size and time gave the answer for a mixture of two graphs
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** A file was replaced while the job computed, and then a worker was lost. Its partitions were built from the new
 file, the survivors kept theirs, and the job was done. A replacement during the first load mixed the graphs too.

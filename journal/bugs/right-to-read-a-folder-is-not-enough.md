@@ -1,6 +1,6 @@
 # On S3, the right to read and list exactly the input folder was not enough
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Under a policy for `links/*`, the job failed with the advice to check its credentials.
 

@@ -1,6 +1,6 @@
 # The history and the count of redone supersteps disagreed about where a rollback began
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The tests of copies on peers had lost their upper bound on `supersteps_redone`, because the count could exceed what the history said.
 

@@ -1,6 +1,6 @@
 # A row with more cells than the first was cut short
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With `--columns 1,2`, a URL with a comma became an edge between its halves. In `--vertices`, `3,000`
 was the vertex 3.

@@ -1,6 +1,6 @@
 # `run` that was interrupted after the commit reported `cancelled`, and left parts in the output
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The cancellation was rightly refused. After 10 s `run` killed its cluster, and made up the state.
 

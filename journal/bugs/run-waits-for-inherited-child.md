@@ -1,6 +1,6 @@
 # `lockstep run` never exited if a `tee` read its output
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `lockstep run ... 2> >(tee log)` finished its job and then hung.
 

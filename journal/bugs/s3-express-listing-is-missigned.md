@@ -1,6 +1,6 @@
 # On S3 Express, the listing of uploads was signed with one key and carried the token of another
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** It was found by reading. Every output in such a bucket would have been refused.
 

@@ -1,6 +1,6 @@
 # A file of a prepared graph, or a part in a bucket, could be changed before `_SUCCESS` if it kept its size
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A prepared graph was then done, and failed the first job that read it. In a bucket, a part that
 was replaced after the commit, staged or published, got `_SUCCESS`.

@@ -1,6 +1,6 @@
 # A job whose graph was saved failed after a loss, because it preferred to read an input that was gone
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The store had the graph and a checkpoint, the input was removed, and two workers were killed. The job failed for good.
 

@@ -1,6 +1,6 @@
 # A second loss while the first worker's partitions were being rebuilt made the job start over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A worker was killed during the rebuild that followed another's loss. The job went back to superstep 0, although the peers had had a checkpoint.
 

@@ -1,6 +1,6 @@
 # A job that had outlasted one refusal of all its workers failed at once at the next
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Storage refused all workers for 80 s, and the job waited that out. It then computed for ten minutes
 without a new checkpoint in the store, and failed in the first second of another refusal.

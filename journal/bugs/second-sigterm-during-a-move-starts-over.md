@@ -1,6 +1,6 @@
 # A second SIGTERM during a move started the job over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A worker got SIGTERM while the move away from another was being logged. It exited as soon as it heard of the
 new attempt, with what the first had handed to it.

@@ -1,6 +1,6 @@
 # Preparing an undirected graph from NetworkX doubled its self-loops, and so changed its ranks
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The loop was followed once by `pagerank(graph)`, and twice after `prepare` or with `undirected=True`.
 

@@ -1,6 +1,6 @@
 # A failure timeout of 100 ms or less was accepted, and then no job ended
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With `--failure-timeout 50ms` sound executors were killed as silent, again and again. A timeout of billions of years made the coordinator panic.
 

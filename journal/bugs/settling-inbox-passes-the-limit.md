@@ -1,6 +1,6 @@
 # A worker of a job that settles took far more than its memory when its peers had several threads
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Six million vertices linked to the same 250,000. On 12 workers of 4 threads with `--memory 300MiB`, `sssp` was admitted and one worker peaked at 435 MiB. With one thread each it peaked at 175 MiB.
 

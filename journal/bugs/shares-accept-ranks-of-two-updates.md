@@ -1,6 +1,6 @@
 # `verify-shares` accepted an output whose parts held the ranks of different updates
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. After a [close call](tight-tolerance-stops-by-the-number-of-workers.md), one share matched one update and
 another the next. `verify` without `--share` rejected that output.

@@ -1,6 +1,6 @@
 # A short file was refused for a zstd window that it would never have filled
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A CSV file of 13 MB that had been piped through `zstd --long` failed its job under `--memory 160MiB`. Before [windows were admitted](decoders-pass-the-memory-limit.md), its workers had peaked at 51 MiB.
 

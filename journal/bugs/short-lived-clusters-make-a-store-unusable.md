@@ -1,6 +1,6 @@
 # Clusters that lasted under two minutes left their beacons, until no client found a leader in time
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Each `run --store` left one beacon, and each Slurm or Ray cluster two. With 700 of them in a bucket that takes 25 ms a request,
 every command said that no coordinator answers.

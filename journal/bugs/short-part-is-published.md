@@ -1,6 +1,6 @@
 # A staged part that was cut short was published, and the job was done with rows missing
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** A part lost its end while it waited in the staging folder. The job published it with `_SUCCESS`, and `wait` exited with
 0.

@@ -1,6 +1,6 @@
 # SIGTERM just after its start killed a coordinator or a worker, and one that came blocked was never heard
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the audit.
 
 **How it showed.** Found during the fixes. The audit sent SIGTERM 8 ms after starting a coordinator, which did not exit with 0.
 

@@ -1,6 +1,6 @@
 # A worker that got SIGTERM near the end was not let finish its parts
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the audit, and then the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Writing took 3 s. The job went on without the worker after a fraction of a second, and all workers wrote their
 parts again.

@@ -1,6 +1,6 @@
 # SIGTERM to a Ray driver cancelled its job and deleted the checkpoints
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A driver that got SIGTERM, as on a preempted machine, cancelled its job, and the job's id could not be used again. After
 SIGKILL the job resumed.

@@ -1,6 +1,6 @@
 # A worker that got SIGTERM left although nobody had kept what it handed over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The workers had no room for copies in memory or on scratch, and a spare stood by. SIGTERM to one worker sent the job back to superstep 0.
 

@@ -1,6 +1,6 @@
 # On a wide job, a worker that was cut off could cost a second attempt before it was evicted
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator's seed 1621000001 with `--workers 2000 --sharing`, a worker was cut off
 from all its peers just after a barrier, and complained a failure timeout later. The job tried again with the same members, and

@@ -1,6 +1,6 @@
 # A worker of a cancelled job woke, and staged its part inside a later job's finished output
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The later job's output was the folder above. The sleeper made its staging folder there again, and nothing ever removed
 it.

@@ -1,6 +1,6 @@
 # A job that was slow to claim its output held up every later job
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. With 100,000 stale claims planted beside the folder above one job's output, an unrelated job was
 still `waiting behind` it after 100 s. A mount that hangs has the same effect.

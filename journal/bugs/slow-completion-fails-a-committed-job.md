@@ -1,6 +1,6 @@
 # On S3, one lost reply to a slow completion of an upload failed a committed job
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The server took 8 s to complete an upload, and denied knowing it meanwhile. After 4 s the job failed, and left some of
 its parts.

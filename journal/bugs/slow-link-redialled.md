@@ -1,6 +1,6 @@
 # A link that was slow but alive was replaced again and again, so its job never ended
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the audit, and then the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Two workers with 300 kbit/s between them and `--tls never` made attempt after attempt.
 

@@ -1,6 +1,6 @@
 # A job outlived the cancellation of a batch job that was waiting after a requeue
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The job kept its output folder, and the store's next batch job ran it.
 

@@ -1,6 +1,6 @@
 # A Slurm batch job held its nodes for ever when the node of its script died
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Slurm showed the batch job as running, with nothing left to restart its tasks or to end it.
 

@@ -1,6 +1,6 @@
 # A batch job whose coordinators started late left an abandoned job running
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. If Slurm took more than 15 s to start a coordinator, the job of a cancelled batch job was not cancelled. It kept its output folder, so the new batch job failed.
 

@@ -1,6 +1,6 @@
 # One worker's breakdowns failed a job whose only spare was too small and on another machine
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In the simulator's seed 4657 with `--lost-parts`, both members of a job were on one machine, and the
 executors of one kept dying. The only spare, on a second machine, had too little memory to take its place. The job failed after five attempts and

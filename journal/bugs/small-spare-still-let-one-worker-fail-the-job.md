@@ -1,6 +1,6 @@
 # Beside a spare that was too small, one worker still failed the job if its neighbour had broken down once, or by filling its disk
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading, and then shown in the state machines. All members are on one machine, and the only spare is on another and too small.
 One member's executors keep dying after another's has died once, or one member's scratch disk keeps filling. The job fails, although it would have paused without that spare.

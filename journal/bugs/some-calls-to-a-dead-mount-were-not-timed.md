@@ -1,6 +1,6 @@
 # A job waited for ever for a worker that hung in one of the calls that nobody timed
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. With a real FUSE mount of the input stopped under one worker, the job stayed `loading` beside a spare. The earlier test had held only the opening of files.
 

@@ -1,6 +1,6 @@
 # A sound worker was evicted in place of a machine that lost many packets
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the audit, and then the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** One machine of three lost 45% of its packets. In about one job of four, a worker of another machine was evicted
 because it "cannot reach all of its peers".

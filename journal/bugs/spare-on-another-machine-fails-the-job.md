@@ -1,6 +1,6 @@
 # A job that had been running was failed for memory after a spare changed its exchange
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Four workers on four machines had little memory to spare. A spare on the first machine replaced one, so the
 exchange became relayed, which needs more. The job failed with "the graph does not fit in memory".

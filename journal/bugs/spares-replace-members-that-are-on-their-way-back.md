@@ -1,6 +1,6 @@
 # After an outage, spares replaced members that were on their way back, and the job started over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A job had eight of twelve workers. After an outage of 7 s it went on with the first eight that were heard, and
 lost the checkpoint on the peers.

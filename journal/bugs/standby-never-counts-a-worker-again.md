@@ -1,6 +1,6 @@
 # A job stays paused for good beside a standby that reaches all its workers, if that standby has led before
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 2,000 runs of the simulator with `--divide`. One worker hears no coordinator, and the lead moves twice.
 Then its link to the second of them, which is a standby again, heals. That standby reaches all workers and the leader does not, but it never bids, and the job stays paused.

@@ -1,6 +1,6 @@
 # A worker without scratch space passed its memory limit by the states that it held
 
-**Harm:** memory. **Status:** fixed.
+**Harm:** memory. **Status:** fixed. **Found by:** not recorded; the guarantees already admitted it.
 
 **How it showed.** The guarantees admitted it, for a recovery or a move.
 

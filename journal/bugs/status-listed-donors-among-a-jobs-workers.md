@@ -1,6 +1,6 @@
 # The status listed donors among a job's workers
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes, with real processes. Storage refuses all five members of a job with `--workers 5`, and five spares take their places. While the
 old members hand their states on as [donors](worker-stuck-in-a-write-takes-the-only-copies.md), the status lists ten workers, and so does the report of a job that is cancelled then.

@@ -1,6 +1,6 @@
 # The status named a checkpoint on the peers whose copies had given way to messages
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; the guarantees already admitted it.
 
 **How it showed.** The guarantees admitted it. A loss then went back to the store's checkpoint, and the coordinator had not hurried that one, nor waited for a silent owner.
 

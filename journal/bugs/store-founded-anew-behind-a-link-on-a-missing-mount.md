@@ -1,6 +1,6 @@
 # A coordinator founded a new store if the link to its own lay on a mount that was missing
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The store's path was a link on one mount to a folder on another, and both were missing. The coordinator made a new store in the bare mount point, where it would have confirmed jobs that were forgotten once the mounts were back.
 

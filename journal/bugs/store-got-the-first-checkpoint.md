@@ -1,6 +1,6 @@
 # The store's first checkpoint was of superstep 1, however late it arrived
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** With a slow store, two workers that were killed together just after the store's first checkpoint cost nearly all supersteps. In all three runs on 800 workers, that checkpoint was the only one.
 

@@ -1,6 +1,6 @@
 # A new store was readable by every user if another command came before the first coordinator
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** After `doctor`, the submission of a program, or a worker with its scratch in the store, the store's folder had mode 0755.
 

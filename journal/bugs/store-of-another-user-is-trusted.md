@@ -1,6 +1,6 @@
 # Another user who made a store's folder first could run code as the user who then started a cluster on it
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The other user made the folder, open to all, with a secret of their own. `lockstep cluster` adopted both, and its workers ran that user's program.
 

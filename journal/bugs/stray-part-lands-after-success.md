@@ -1,6 +1,6 @@
 # A job whose claim was removed added a part of another format to a later job's finished output
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** The first job's coordinator was held just before its first link. Its part then appeared beside the second job's
 `_SUCCESS`.

@@ -1,6 +1,6 @@
 # A submission left a stray entry in a bucket that had been emptied under its leader, and no coordinator would use it
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The submission was not confirmed, but the next coordinator refused the store, because its log had a late entry and no first one.
 

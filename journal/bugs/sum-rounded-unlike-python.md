@@ -1,6 +1,6 @@
 # A compiled `sum` was rounded differently from that of Python 3.12 and later
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading. From 3.12 on, Python's `sum` keeps what each addition of floats loses, but stops doing so at one
 of NumPy's floats or an int beyond 64 bits. From 3.14 on it keeps that for ints among floats too. Compiled code did neither, so the last bits could differ.

@@ -1,6 +1,6 @@
 # A compiled `sum` that started at a bool, or met a subclass of a number, was rounded unlike that of Python 3.12
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a comparison of random functions with Python.
 
 **How it showed.** Found during the fixes, by random functions on Python 3.12.1. `sum((x, 3, y, -x), start=flag)` was 0.0 in Python and -2.5 when compiled, with `x` at 1e100.
 

@@ -1,6 +1,6 @@
 # pandas' header became an edge if its numbered columns had been swapped
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. `frame[[1, 0, 2]].to_csv(path, index=False)` writes `1,0,2`, which was read as an edge.
 

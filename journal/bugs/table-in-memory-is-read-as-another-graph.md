@@ -1,6 +1,6 @@
 # Some tables and graphs in Python were read as another graph than they hold
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A level of an index was dropped beside a column of its name. A database's rows were read by position. NaT became a weight
 of 1, and so did a NetworkX `length` that held decimals or text. NumPy's strings were cut at a NUL, and an iterator of large ids was read as

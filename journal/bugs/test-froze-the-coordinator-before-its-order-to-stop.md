@@ -1,6 +1,6 @@
 # A test could freeze the coordinator before it had told the members to stop
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On a busy host, `members_that_have_stopped_compute_on_when_their_coordinator_is_frozen` once failed with "the members never stopped".
 

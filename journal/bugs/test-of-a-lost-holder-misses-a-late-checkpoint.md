@@ -1,6 +1,6 @@
 # The test of a lost owner and holder missed a checkpoint that was logged late
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On two cores, `losing_an_owner_and_its_holder_or_all_workers_resumes_from_the_store` expected the job to resume from superstep 10, and it resumed from 20.
 

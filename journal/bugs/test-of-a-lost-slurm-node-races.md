@@ -1,6 +1,6 @@
 # The test of a lost Slurm node sometimes ended the watcher too
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. `test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job` failed in one of six runs on a busy host. Slurm's log showed that two steps on sound nodes had ended with the node, and nothing requeued the batch job. The test after it once waited in vain for its second batch job, and kept no log.
 

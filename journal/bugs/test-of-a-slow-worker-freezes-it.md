@@ -1,6 +1,6 @@
 # The test of a slow worker sometimes froze it instead
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On a busy host, `a_worker_that_stays_slow_is_left_behind` saw its worker given up for silence, and not for slowness.
 

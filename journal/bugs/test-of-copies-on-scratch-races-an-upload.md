@@ -1,6 +1,6 @@
 # The test of copies on scratch could lose its worker when the store was ahead
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. `short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_copies` holds the reading of checkpoints, so it hangs if the job goes back to the store's.
 

@@ -1,6 +1,6 @@
 # The test of interrupted uploads often made a worker look faulty
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. `the_store_gets_a_checkpoint_even_if_no_attempt_lasts_long_enough_to_upload_one` failed three times
 in a row on a busy machine. The store did get its checkpoint, but two workers had changed ranks in the last attempt.

@@ -1,6 +1,6 @@
 # The test of a loss in the middle of a copy sometimes found its job already writing
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** `a_loss_in_the_middle_of_a_copy_goes_back_to_the_copy_before` failed on a busy machine.
 

@@ -1,6 +1,6 @@
 # The tests of replaced connections counted them at the wrong end
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On a busy host, `a_checkpoint_is_completed_although_connections_are_replaced_while_it_is_saved` waited for a second replacement until its job had ended.
 

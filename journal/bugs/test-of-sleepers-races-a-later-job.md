@@ -1,6 +1,6 @@
 # The test of a whole attempt that wakes sometimes let its later job end first
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On an idle machine, `a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_later_one` found parts in the reused folder. They were the later job's own.
 

@@ -1,6 +1,6 @@
 # The test of a slow link failed when the slow machine left by a move
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** `a_machine_whose_link_is_slow_is_named_and_left_behind` expected a second attempt, and sometimes found the first.
 

@@ -1,6 +1,6 @@
 # The test of short jobs on the default schedule let its job end before the third copy
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On a busy host, `on_the_default_schedule_paths_and_components_resume_from_an_incremental_checkpoint` found its job of twelve supersteps writing.
 

@@ -1,6 +1,6 @@
 # The tests of incremental checkpoints passed although the job started over
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a check of the tests with planted bugs.
 
 **How it showed.** Found during the fixes. With a bug planted that damages every block that a holder makes from its base, the tests that lose a worker after incremental checkpoints still passed.
 

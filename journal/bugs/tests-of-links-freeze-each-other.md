@@ -1,6 +1,6 @@
 # Tests of links froze each other's members, because they shared one process
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. With 32 tests at once and about 18 threads waiting for each core, `a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed` failed 6 of 12 runs. `a_peer_that_is_only_slow_is_waited_for` and `a_call_that_is_never_answered_leaves_time_for_a_slow_second_one` failed more rarely.
 

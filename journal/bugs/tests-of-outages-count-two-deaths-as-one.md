@@ -1,6 +1,6 @@
 # The tests of outages sometimes counted an attempt that came before the outage
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On a busy machine, `a_store_that_is_down_for_a_minute_in_any_phase_costs_only_time` ended in
 attempt 3 instead of 2. The third attempt had begun before the store went down.

@@ -1,6 +1,6 @@
 # A member that only waited for a core was accused of silence
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** With 24 copies and 8 busy loops on two cores, `a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it` failed once in 72 runs, and `a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed` failed 11 times.
 

@@ -1,6 +1,6 @@
 # The tests of relief did not slow their worker down on an overloaded host
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** With five times as many busy threads as cores, `a_worker_that_has_recovered_its_speed_gets_its_partitions_back` never saw its worker relieved in one run of four.
 

@@ -1,6 +1,6 @@
 # Two tests of small scratch disks passed where no such disk could be made
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. Where no tmpfs may be mounted, one returned at once, and the other ran on the machine's large disk.
 

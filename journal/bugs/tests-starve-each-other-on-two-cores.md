@@ -1,6 +1,6 @@
 # On two cores the fault tests ran so many clusters at once that they starved
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. On two cores of a busy host, 7 of the first 16 end-to-end tests failed. Workers were silent for a whole failure timeout, and the S3 server gave no answer in 6 s.
 

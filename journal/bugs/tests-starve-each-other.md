@@ -1,6 +1,6 @@
 # Fault tests starved each other when the host gave CI only part of its cores
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. With 32 tests at once, while the host withheld about 40% of the processor time, 49 end-to-end tests failed. With 12 at once, 46 of those passed. One of the rest was [wrong](tests-that-were-loosened.md). The other two failed in the same three seconds, in which their proxies let no link be made.
 

@@ -1,6 +1,6 @@
 # Several tests had lost cases or bounds
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a review of the tests' history.
 
 **How it showed.** A review of the history found tests that had been changed to fit the code.
 

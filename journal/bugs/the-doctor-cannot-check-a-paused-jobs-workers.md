@@ -1,6 +1,6 @@
 # `doctor` cannot check the workers of a paused job
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The guide advised `doctor` for a job that is paused because workers cannot reach each other. Its checkup stays queued until its
 time limit.

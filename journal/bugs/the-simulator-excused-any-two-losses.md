@@ -1,6 +1,6 @@
 # The simulator excused any rollback after two losses or any damage
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A rollback behind the newest checkpoint on the peers passed whenever two workers were missing from the attempt, whatever they had held and whoever had left them out.
 

@@ -1,6 +1,6 @@
 # The simulator blamed a leader for not counting a worker that joined after its decision
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes. In one run a job failed for memory just as a larger worker joined, which the log had never counted. The simulator called that needless.
 

@@ -1,6 +1,6 @@
 # Three fresh seeds failed through faults of the simulator
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Seed 731054299 evicted a whole machine. Seeds 731031689 and 731022589 with `--bad-control-connections` cost a
 rollback.

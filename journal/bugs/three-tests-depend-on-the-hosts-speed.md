@@ -1,6 +1,6 @@
 # Three tests took a slow host for a hang
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a test that failed.
 
 **How it showed.** Found during the fixes. With about 15 threads waiting for each core, three end-to-end tests failed after 180 s.
 

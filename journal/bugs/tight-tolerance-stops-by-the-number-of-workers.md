@@ -1,6 +1,6 @@
 # With a tight tolerance, the last update depended on the number of workers
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With `--tolerance 1e-15`, jobs on 1, 2 and 3 workers stopped up to seven updates apart, and `verify` rejected
 their outputs.

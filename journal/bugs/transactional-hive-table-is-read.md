@@ -1,6 +1,6 @@
 # A transactional Hive table was read with its replaced and aborted rows
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The documents admitted it as something that Lockstep cannot notice.
 

@@ -1,6 +1,6 @@
 # With two jobs in a cluster, an outage of over 20 s started them over
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** When the network came back, the younger job needed to hear only one of its members before it gave all its workers up to the older,
 which lacked only its own.

@@ -1,6 +1,6 @@
 # The simulator's seeds missed two of the planted bugs
 
-**Harm:** test. **Status:** fixed.
+**Harm:** test. **Status:** fixed. **Found by:** a check of the tests with planted bugs.
 
 **How it showed.** Found during the fixes. With `checkpoint-before-the-graph` or `abandoned-checkpoint-is-resumed` planted, all 10,000 ordinary seeds and 5,000 of `--peers` passed.
 

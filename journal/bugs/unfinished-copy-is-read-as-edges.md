@@ -1,6 +1,6 @@
 # A file that was named as an unfinished copy or download was read as data
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A folder held `a.csv` and `b.csv.part`, which ended in the middle of an id. The job ended with exit 0, without the rest of
 `b.csv` and with a vertex that does not exist.

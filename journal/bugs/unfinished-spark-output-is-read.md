@@ -1,6 +1,6 @@
 # Unfinished output of Spark was read as the whole graph
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. The job was done if `_temporary/0` held only empty folders, as it does
 between tasks, or if the input was a partition below it.

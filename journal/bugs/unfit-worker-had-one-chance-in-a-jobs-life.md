@@ -1,6 +1,6 @@
 # An unfit worker was evicted with the only copies if it had ever been kept for them before
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading. A worker is kept for its copies, is evicted, and is later taken back. When it turns unfit as its
 holder is lost, it is evicted at once, however long ago the first time was, and whatever the cause was then.

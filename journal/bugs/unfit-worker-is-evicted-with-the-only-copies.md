@@ -1,6 +1,6 @@
 # A worker whose scratch disk was full was evicted at once, although it had the only copies of its states
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** a reader of the simulator's trace of another bug.
 
 **How it showed.** Found during the fixes, in the trace of [an open bug](evicted-worker-takes-states-that-its-holder-has-no-room-for.md). A worker says that it
 is unfit as its holder is lost or leaves. The next attempt has neither, and goes back to the store's checkpoint or to the start.

@@ -1,6 +1,6 @@
 # An unfit worker that was kept for its copies kept a reserve out that had them
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading, and then shown in the state machines. A worker is given up for its silence, a spare takes its
 rank, and it comes back as a reserve. Before its states have been copied again, their holder turns unfit and its executor ends. The next attempt has neither copy.

@@ -1,6 +1,6 @@
 # A connection that closed at the leader's end alone cost a sound worker and a rollback
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. On a busy host with a failure timeout of 2 s, a worker's connection to the leader was half-closed.
 The worker joined again 65 ms after the leader had given it up, and its job loaded again.

@@ -1,6 +1,6 @@
 # Where pandas' unnamed index held the ids, another column was read as the vertices
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A frame of populations that was indexed by town, and written with `to_csv` or
 `to_parquet`, gave its populations as `--vertices`. As `--initial`, the columns `rank` and `degree` gave the degrees as

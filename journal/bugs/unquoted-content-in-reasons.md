@@ -1,6 +1,6 @@
 # Some reasons showed a file's content without the token
 
-**Harm:** security. **Status:** fixed.
+**Harm:** security. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. A number too large for an id, and a WebGraph's class or flags, were served to anyone on loopback.
 

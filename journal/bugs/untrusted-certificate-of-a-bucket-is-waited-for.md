@@ -1,6 +1,6 @@
 # An endpoint with an untrusted certificate, or without TLS, was waited for without end and without the reason
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. With `https://` in front of a plain server, `run` and `wait` never ended, and said only "error sending request". Replies of 402, 407 and 451 were waited for too.
 

@@ -1,6 +1,6 @@
 # Members that were cut off from the leader could leave an upload behind after their job had ended
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the audit, in the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** The audit's seed 731516 found an incomplete upload after members had been cut off from the leader and then got SIGTERM.
 That run was not repeated.

@@ -1,6 +1,6 @@
 # On S3, another program's upload was aborted if it lay in a job's output and was named exactly like a part
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading. If another program was uploading `OUTPUT/part-00007.tsv` when a job claimed `OUTPUT`,
 and nothing else was there, the job aborted that upload. So did a retraction, if its commit had a part of that name.

@@ -1,6 +1,6 @@
 # On S3, an incomplete upload of the output folder's own marker made the coordinator panic
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes, by reading. If another program had begun a multipart upload with the key `OUTPUT/`, each coordinator
 that claimed or released that output panicked.

@@ -1,6 +1,6 @@
 # A user's file in a job's folder was deleted if the job could have chosen its name
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** `trials/1`, `graph/1-2024` and `checkpoints/1-5/2031` were put in the folder of a running job, and were gone when it ended.
 

@@ -1,6 +1,6 @@
 # A user's file was deleted if it came after the cluster and had a hexadecimal name like a client's
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. `clients/4000123412341234/edges.parquet` and `jobs/crawler/code/MD5` went after the retention.
 

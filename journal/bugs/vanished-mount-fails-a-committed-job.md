@@ -1,6 +1,6 @@
 # A committed job failed if its output's mount vanished for a moment
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** not recorded; it was found during the fixes.
 
 **How it showed.** Found during the fixes. An empty mount point made the staged parts look removed, so the job failed and deleted its
 checkpoints.

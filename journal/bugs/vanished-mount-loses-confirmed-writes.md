@@ -1,6 +1,6 @@
 # When the store's mount vanished on one machine, what that machine wrote was confirmed and then lost
 
-**Harm:** lost data. **Status:** fixed.
+**Harm:** lost data. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs, starting from a limit that the documents admitted.
 
 **How it showed.** After `umount -l`, a leader confirmed submissions and cancellations that it had written under the mount point. A worker saved checkpoints there, the real ones were deleted, and the job later started over.
 

@@ -1,6 +1,6 @@
 # `verify-shares` and `verify --cache` accepted a wrong output by what they had found earlier
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** A summary from an earlier input and output filled the place of a share that had not run. A cached answer was
 used for an input that had been replaced with the same size and time.

@@ -1,6 +1,6 @@
 # `wait` on a mistyped store never ended, and printed nothing
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `lockstep wait JOB --store` with a folder that did not exist was still running, without a word, after 100 s.
 

@@ -1,6 +1,6 @@
 # `wait` never ended if the store kept refusing it, or if the coordinator's look at the output hung
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** a reader of the code, during the fixes.
 
 **How it showed.** Found during the fixes. Both came from reading [the loops that wait](../waits-in-control.md). With its coordinator gone and its rights to the store revoked, `wait` tried for ever.
 With a dead mount of the output on the coordinator, it waited for ever for a job that was done, and blamed the coordinator. `submit` and `token` said nothing on a dead mount.

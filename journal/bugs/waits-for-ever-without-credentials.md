@@ -1,6 +1,6 @@
 # Without credentials for a bucket, `run` and `wait` never ended and did not say what was missing
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With no key in the environment and no metadata service, a job stayed queued with an error about `/latest/api/token`, and `wait` printed nothing.
 

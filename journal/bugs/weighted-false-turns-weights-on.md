@@ -1,6 +1,6 @@
 # `weighted=false` turned weights on
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** `pagerank --param weighted=false`, and `lockstep.run("pagerank", edges, weighted=False)`, gave the weighted
 ranks, and `verify` agreed. `predecessors=false` wrote predecessors. `--param source=2` also silently replaced `--source 1`.

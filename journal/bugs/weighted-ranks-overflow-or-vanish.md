@@ -1,6 +1,6 @@
 # Weighted ranks were infinite, zero or far off if weights or initial values were very large or small
 
-**Harm:** wrong answer. **Status:** fixed.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** With weights of 1e300, all personalised ranks below about 1e-15 were wrong, and `verify` accepted them. Large
 initial values with small weights made every rank infinite.

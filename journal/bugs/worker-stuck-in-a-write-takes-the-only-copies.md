@@ -1,6 +1,6 @@
 # A worker that is stuck in a call to storage as its holder dies was evicted with the only copies of its states
 
-**Harm:** starting over. **Status:** fixed.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
 **How it showed.** Found during the fixes, in one of 84,000 runs of the simulator: `lockstep-sim --trace 940049445`. One worker alone is cut off from
 storage, and waits for the answer to the write of its part. Two other members die, so it has the only copies of some states. It is evicted,

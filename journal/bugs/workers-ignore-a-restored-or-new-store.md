@@ -1,6 +1,6 @@
 # Workers never followed a coordinator again once their store had been restored or emptied
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Workers that had seen term 3 silently ignored the leader of term 1 of a new store. Jobs stayed queued with "the cluster has no workers".
 

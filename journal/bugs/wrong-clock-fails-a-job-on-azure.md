@@ -1,6 +1,6 @@
 # On Azure, one worker whose clock was over 15 minutes off failed the job
 
-**Harm:** broken promise. **Status:** fixed.
+**Harm:** broken promise. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** Azure answered with 403 and `AuthenticationFailed`, and the job failed with "check the credentials in the environment". On S3 the same fault cost only time.
 

@@ -1,6 +1,6 @@
 # Workers that returned for a paused job went to the jobs queued behind it
 
-**Harm:** hang. **Status:** fixed.
+**Harm:** hang. **Status:** fixed. **Found by:** the review of `2fdcd74` that listed the bugs.
 
 **How it showed.** All workers were restarted. Each alone was too few for the paused job, so a small job took it, and so on for as
 long as the queue had any.
