@@ -41,6 +41,7 @@ The job now waits for a silent worker that may hold the only copy of a partition
 ## Availability
 
 - When an owner and its holder both fall silent, a recovery waits for 2 to 12 failure timeouts before it gives their checkpoint up.
+- After a change of leader, a job's failure waits for up to 15 minutes if its output's storage is down or unmounted.
 - Members that have heard no leader for a failure timeout wait at a barrier.
 - A job that cannot run takes up to eight attempts to fail, if only its workers see the cause.
 - A slow store may be kept busy with checkpoints nearly all the time, and workers with little memory write more to scratch.

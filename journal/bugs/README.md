@@ -289,6 +289,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Members that shared their cores were slow to report an outage](outage-makes-members-queue-for-cores.md)
 - [The Python client ignored bucket settings that the command follows](python-client-ignores-the-buckets-settings.md)
 - [A Python job that was queued during an upgrade failed for want of its code](queued-program-is-lost-in-an-upgrade.md)
+- [After a restore, a job that was done failed if its output's disk was mounted late](receipt-is-looked-for-only-once.md)
 - [After the store was put back to a copy from the same attempt, the leader logged files that the restore had wiped](restored-store-logs-wiped-files.md)
 - [On a wide cluster, resumable uploads passed the bounds on a report's size and on the store's requests](resumable-uploads-flooded-a-wide-cluster.md)
 - [On S3, the right to read and list exactly the input folder was not enough](right-to-read-a-folder-is-not-enough.md)

@@ -9,7 +9,7 @@ was published, the job was open again, found its output folder taken, and failed
 the job ends.
 
 **Fix.** `_SUCCESS` carries a receipt, as metadata in a bucket and as an extended attribute on a disk. It has the job's key, a hash of the
-parts' names and sizes, and the job's counts. A leader looks for it once for each job that it inherits. A file beside the output was
+parts' names and sizes, and the job's counts. A leader looks for it for each job that it inherits. A file beside the output was
 rejected, since every job would leave one behind. On a disk without extended attributes the job is done only if the log still has its
 commit, whose checksums the parts must match.
 
@@ -18,4 +18,4 @@ commit, whose checksums the parts must match.
 `a_job_is_done_with_its_counts_although_the_store_is_put_back_to_a_time_before_its_end`.
 
 **Cost.** The marker is staged after the parts instead of beside them, which is one more write in sequence. An inherited job's failure waits
-for up to 10 s for the look. The times and the list of workers in such a job's status are those that the log still has.
+for [the look](receipt-is-looked-for-only-once.md). The times and the list of workers in such a job's status are those that the log still has.

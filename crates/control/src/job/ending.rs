@@ -42,7 +42,7 @@ const YIELD_PATIENCE: Duration = Duration::from_secs(60);
 /// Storage that has lost parts of so many outputs of one job will not keep the next.
 const MOST_COMMITS: u32 = 5;
 
-/// How long a failure waits for the search for the job's receipt.
+/// How long the search for a job's receipt bears refusals, which may be the very reason why the job fails.
 const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What must hold before the commit is logged. The folder is checked while members write their parts.
@@ -131,12 +131,26 @@ pub(super) struct Recognition {
 }
 
 impl Recognition {
-    pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Recognition {
+    pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Recognition {
         let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
         let (commit, is_retracting) = premise.clone();
+        let tenure = record.start.is_some().then(|| Tenure::of(config, record, output));
         let (output, key, retracted) = (output.clone(), record.key, record.retracted_files.clone());
         let search = Task::start(io, |io| async move {
-            receipt::find(&io, &output, key, commit, is_retracting, &retracted).await.ok().flatten()
+            let (mut retries, mut refused_since) = (io.retries(), None);
+            loop {
+                let find = receipt::find(&io, &output, key, commit.clone(), is_retracting, &retracted);
+                let error = match receipt::unless_out_of_sight(&io, tenure.as_ref(), find).await {
+                    Ok(found) => return found,
+                    Err(error) => error,
+                };
+                let is_outage = matches!(error, Error::Unavailable(_));
+                refused_since = refused_since.or(Some(io.now())).filter(|_| !is_outage);
+                if refused_since.is_some_and(|since| io.now() > since + RECEIPT_PATIENCE) {
+                    return None;
+                }
+                retries.after(&error).await;
+            }
         });
         Recognition { search, premise, failing_since: None }
     }
@@ -148,18 +162,32 @@ impl Recognition {
             || matches!(record.stage, Stage::Retracting(_)) != *is_retracting
     }
 
-    /// Such a job finds its folder taken, so its failure waits for the search.
-    pub fn overrule(&mut self, io: &Io, events: &mut Vec<JobEvent>, meter: &mut Meter) {
+    /// Such a job finds its folder taken, or its input gone. So its failure waits for a search that begins after it,
+    /// since an earlier one may have been refused, or have looked into a bare mount point.
+    pub fn overrule(
+        &mut self,
+        io: &Io,
+        config: &Config,
+        record: &JobRecord,
+        output: &Output,
+        events: &mut Vec<JobEvent>,
+        meter: &mut Meter,
+    ) {
         let fails = matches!(events[..], [.., JobEvent::Stopping { state: JobState::Failed, .. }]);
+        if fails && self.failing_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
+            *self = Recognition::start(io, config, record, output);
+        }
+        // A checkup has a time limit to keep.
+        let patience = if record.spec.checkup.is_some() { RECEIPT_PATIENCE } else { commit::PATIENCE };
+        let since = fails.then(|| *self.failing_since.get_or_insert(io.now()));
         match self.search.poll() {
             Some(Some((receipt, files))) => {
                 meter.show_receipt(receipt);
                 *events = vec![JobEvent::Published(*files)];
             }
-            None if fails
-                && !io.has_reached(*self.failing_since.get_or_insert(io.now()) + RECEIPT_PATIENCE) =>
-            {
+            None if since.is_some_and(|since| !io.has_reached(since + patience)) => {
                 events.clear();
+                meter.obstruct(self.search.obstacle());
             }
             _ => {}
         }

@@ -11,6 +11,7 @@ use lockstep_store::outputs::SUCCESS;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::claim::Tenure;
 use super::{Output, published_name};
 use crate::fingerprint;
 use crate::io::Io;
@@ -67,6 +68,27 @@ pub(crate) async fn find(
     let parts = files.iter().filter(|file| file.path != SUCCESS).map(|file| (file.path.as_str(), file.bytes));
     let is_whole = digest(parts) == receipt.parts && files.iter().any(|file| file.path == SUCCESS);
     Ok(is_whole.then(|| (receipt, fingerprint::of(&files))))
+}
+
+/// Takes a missing marker for no receipt only if the output's disk is there. Until a job has started, nothing tells which
+/// disk that is.
+pub(crate) async fn unless_out_of_sight<T>(
+    io: &Io,
+    tenure: Option<&Tenure>,
+    find: impl Future<Output = Result<Option<T>, Error>>,
+) -> Result<Option<T>, Error> {
+    // The probe comes first, since the disk may be mounted between the two.
+    let hidden = match tenure {
+        Some(tenure) if !tenure.is_in_sight(io).await? => Some(&tenure.output.url),
+        _ => None,
+    };
+    match (find.await, hidden) {
+        (Err(Error::NotFound(_)), None) => Ok(None),
+        (Err(Error::NotFound(_)), Some(url)) => Err(Error::Unavailable(format!(
+            "the output {url} is out of sight, and may show that the job is done; mount its disk again, or cancel the job"
+        ))),
+        (found, _) => found,
+    }
 }
 
 /// Gives the label of the output's marker, if it has one.

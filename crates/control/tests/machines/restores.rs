@@ -1,8 +1,10 @@
 //! A store that is emptied, or put back to an earlier copy, while workers that knew it live on.
 
+use lockstep_control::io::StoreCall;
 use lockstep_control::log;
-use lockstep_protocol::JobState::{Done, Failed, Running};
+use lockstep_protocol::JobState::{Done, Failed, Paused, Running};
 use lockstep_protocol::{JobStatus, Reply, Request};
+use lockstep_store::{Error, Object};
 
 use crate::world::*;
 
@@ -155,4 +157,80 @@ fn a_job_whose_log_has_lost_its_end_is_not_done_by_an_output_that_is_partial_or_
     {
         assert!(status.state == Failed, "{status:?}");
     }
+}
+
+/// Gives a job that was done, and a store that has gone back to when it was queued or running. No coordinator runs.
+fn restored_after_the_end(was_running: bool) -> World {
+    let mut world = World::with_workers(0);
+    world.storage.input_files =
+        vec![Object { path: "edges".into(), bytes: 4, version: "first".into(), modified_unix_seconds: 0 }];
+    world.submit("job", spec("out", 2));
+    let queued = world.storage.objects.clone();
+    (0..2).for_each(|_| world.add_worker());
+    world.run(2 * SECOND);
+    let backup = if was_running { world.storage.objects.clone() } else { queued };
+    world.finish();
+    world.assert_job(Done, 1, "");
+    world.kill_coordinator(0);
+    world.storage.delete_under("/store");
+    world.storage.objects.extend(backup.into_iter().filter(|(url, _)| url.starts_with("/store")));
+    world
+}
+
+/// Starts a coordinator without the output's disk, and mounts that once `meanwhile` has returned.
+fn mount_late(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
+    let disk =
+        Vec::from_iter(world.storage.objects.clone().into_iter().filter(|it| it.0.starts_with("/data")));
+    world.storage.delete_under("/data");
+    world.storage.is_unmounted = true;
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    meanwhile(world);
+    world.storage.delete_under("/data");
+    world.storage.objects.extend(disk);
+    world.storage.is_unmounted = false;
+}
+
+#[test]
+fn a_restored_job_is_done_again_although_its_output_is_mounted_late() {
+    for was_running in [true, false] {
+        let mut world = restored_after_the_end(was_running);
+        mount_late(&mut world, |world| world.assert_job(Running, 1 + u32::from(was_running), ""));
+        world.finish();
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.status().state, Done, "{:?}", world.status().reason);
+    }
+}
+
+#[test]
+fn a_restored_job_that_would_fail_waits_for_the_disk_that_may_have_its_receipt() {
+    let fail = |world: &mut World| {
+        world.storage.input_has_changed = true;
+        world.finish();
+        world.run(60 * SECOND);
+        world.assert_job(Paused, 2, "mount its disk again");
+    };
+    let mut world = restored_after_the_end(true);
+    mount_late(&mut world, fail);
+    world.run(4 * TIMEOUT);
+    world.assert_job(Done, 2, "");
+
+    let mut world = restored_after_the_end(true);
+    mount_late(&mut world, |world| {
+        fail(world);
+        world.run(16 * 60 * SECOND);
+        world.assert_job(Failed, 2, "the input changed");
+    });
+}
+
+#[test]
+fn a_restored_job_is_done_again_although_its_receipt_is_refused_for_a_moment() {
+    let mut world = restored_after_the_end(false);
+    world.storage.meddler =
+        Some(|_, call| (*call == StoreCall::Label).then(|| Err(Error::Refused("no".into()))));
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    world.storage.meddler = None;
+    world.run(4 * TIMEOUT);
+    world.assert_job(Done, 1, "");
 }
