@@ -50,9 +50,10 @@ pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
 }
 
 pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
-    let (read, input) = (record.start.as_ref().map(|start| start.input), record.spec.input.clone());
+    let read = record.tally.input_by_receipt.or(record.start.as_ref().map(|start| start.input));
+    let input = record.spec.input.clone();
     Task::start(io, |io| async move {
-        let Some(read) = read else { return Finding::Unknown("the job has not started".to_owned()) };
+        let Some(read) = read else { return Finding::Unknown("the log has no start of the job".to_owned()) };
         let url = &input.edges;
         match io.within(PATIENCE, io.start(Operation::FindInput(input.clone()))).await {
             Some(Ok(Answer::Objects(files))) if of(&files) == read => Finding::Unchanged,

@@ -99,7 +99,7 @@ impl Precommit {
             return ControlFlow::Break(None);
         }
         let staging = self.staging.get_or_insert_with(|| {
-            let receipt = Receipt::new(record.key, &parts, meter.counters());
+            let receipt = Receipt::new(record, &parts, meter.counters());
             Task::start(io, |io| commit::prepare(io, self.output.clone(), receipt, parts))
         });
         let event = match staging.poll().cloned() {
@@ -289,7 +289,7 @@ fn start_publishing(
 ) -> Task<Result<JobEvent, Error>> {
     let (commit, stage) = (record.commit.clone().expect("the job is committed"), record.stage.clone());
     let is_last_commit = record.retractions + 1 >= MOST_COMMITS;
-    let receipt = Receipt::new(record.key, &commit.parts, &record.tally.status);
+    let receipt = Receipt::new(record, &commit.parts, &record.tally.status);
     Task::start(io, |io| async move {
         let cause = match stage {
             Stage::Retracting(retraction) => {

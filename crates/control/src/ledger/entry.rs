@@ -185,4 +185,7 @@ pub struct Tally {
     /// The superstep that the job had reached before a rollback, until the members have told where it ends.
     #[serde(default)]
     pub rolled_back_from: Option<u64>,
+    /// The input that the job has read, if it is done by its receipt. The log may have lost that start, or have another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub input_by_receipt: Option<Fingerprint>,
 }

@@ -15,13 +15,15 @@ use super::claim::Tenure;
 use super::{Output, published_name};
 use crate::fingerprint;
 use crate::io::Io;
-use crate::ledger::{Commit, Fingerprint};
+use crate::ledger::{Commit, Fingerprint, JobRecord};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     pub key: JobKey,
     /// A hash of the parts' names and sizes.
     parts: u64,
+    /// Of the files that the job has read. Earlier releases left it out.
+    pub input: Option<Fingerprint>,
     pub vertices: u64,
     pub edges: u64,
     pub superstep: u64,
@@ -29,10 +31,11 @@ pub(crate) struct Receipt {
 }
 
 impl Receipt {
-    pub fn new(key: JobKey, parts: &[Part], status: &JobStatus) -> Receipt {
+    pub fn new(record: &JobRecord, parts: &[Part], status: &JobStatus) -> Receipt {
         let parts = digest(parts.iter().map(|part| (published_name(&part.path), part.bytes)));
         let JobStatus { vertices, edges, superstep, messages_sent: messages, .. } = *status;
-        Receipt { key, parts, vertices, edges, superstep, messages }
+        let input = Some(record.started().input);
+        Receipt { key: record.key, parts, input, vertices, edges, superstep, messages }
     }
 
     /// The marker's name in the staging tells the commits of one job apart.

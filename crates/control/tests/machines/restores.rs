@@ -3,7 +3,7 @@
 use lockstep_control::io::StoreCall;
 use lockstep_control::log;
 use lockstep_protocol::JobState::{Done, Failed, Paused, Running};
-use lockstep_protocol::{JobStatus, Reply, Request};
+use lockstep_protocol::{Finding, JobStatus, Reply, Request};
 use lockstep_store::{Error, Object};
 
 use crate::world::*;
@@ -233,4 +233,22 @@ fn a_restored_job_is_done_again_although_its_receipt_is_refused_for_a_moment() {
     world.storage.meddler = None;
     world.run(4 * TIMEOUT);
     world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_job_that_is_done_again_knows_which_input_it_has_read() {
+    for was_running in [true, false] {
+        let mut world = restored_after_the_end(was_running);
+        world.storage.input_files[0].version = "second".into();
+        world.add_coordinator();
+        world.run(4 * TIMEOUT);
+        // The next leader has only the log to go by.
+        restart_coordinator(&mut world);
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.status().state, Done);
+        let finding = world.ask(Request::CheckInput(id("job")));
+        assert!(matches!(finding, Reply::Checked(Finding::Changed(_))), "{finding:?}");
+        world.storage.input_files[0].version = "first".into();
+        assert_eq!(world.ask(Request::CheckInput(id("job"))), Reply::Checked(Finding::Unchanged));
+    }
 }

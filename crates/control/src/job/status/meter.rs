@@ -337,6 +337,7 @@ impl Meter {
             (receipt.vertices, receipt.edges, receipt.superstep);
         (status.messages_sent, status.messages_received) = (receipt.messages, receipt.messages);
         (status.loaded_fraction, self.tally.loaded, self.halted_superstep) = (1.0, true, None);
+        self.tally.input_by_receipt = receipt.input;
         self.show(JobState::Writing, None);
     }
 
