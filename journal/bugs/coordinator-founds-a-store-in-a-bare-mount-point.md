@@ -6,7 +6,7 @@
 
 **Cause.** A bare mount point is byte for byte a fresh folder, and a fresh folder must work without an option.
 
-**Fix.** The evidence is kept outside the folder. A coordinator whose store lies on a mount notes the mount point under `~/.local/state/lockstep/mounts`. If a store has no log, and nothing is mounted at the noted place, a coordinator waits and names the note to delete if a new store is meant. It also waits in a mount point that `/etc/fstab` lists and that is empty. What returning workers know cannot help: those that have the mount never see this coordinator, and to the others it is an emptied store, which they must join. A machine that has neither a note nor such a line has no way to tell.
+**Fix.** The evidence is kept outside the folder. A coordinator whose store lies on a mount notes the mount point under `~/.local/state/lockstep/mounts`. If a store has no log, and nothing is mounted at the noted place, a coordinator waits and names the note to delete if a new store is meant. It also waits in a mount point that `/etc/fstab` lists, [at first only if that was empty](stray-entry-hides-a-missing-mount.md). What returning workers know cannot help: those that have the mount never see this coordinator, and to the others it is an emptied store, which they must join. A machine that has neither a note nor such a line has no way to tell.
 
 **Test.** `a_store_that_lay_on_a_mount_is_not_founded_anew_while_that_is_gone` and `no_store_is_founded_in_a_bare_mount_point_that_the_machine_lists`.
 

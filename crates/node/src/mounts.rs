@@ -18,6 +18,8 @@ pub(crate) struct Mounts {
     present: Vec<PathBuf>,
     /// The places at which the machine means to have something mounted.
     expected: Vec<PathBuf>,
+    /// Whether those may be another machine's, as in a container that was made from its disk.
+    is_table_foreign: bool,
     /// The folder of the notes. Each has mount points and a store's URL, on two lines. The store's own mount comes first.
     notes: Option<PathBuf>,
 }
@@ -29,11 +31,19 @@ impl Mounts {
         let at_home = || Some(env::home_dir()?.join(".local/state")).filter(|path| path.is_absolute());
         let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
         let state = state.or_else(at_home);
-        Mounts {
-            present: mount_points(&read("/proc/self/mounts")),
-            expected: mount_points(&read("/etc/fstab")),
-            notes: state.map(|state| state.join("lockstep/mounts")),
-        }
+        Mounts::new(
+            &read("/proc/self/mounts"),
+            &read("/etc/fstab"),
+            state.map(|it| it.join("lockstep/mounts")),
+        )
+    }
+
+    fn new(mounted: &str, table: &str, notes: Option<PathBuf>) -> Mounts {
+        // A process in a `chroot` sees no mount at its root.
+        let is_table_foreign = root_type(mounted).is_none_or(|found| {
+            root_type(table).is_some_and(|listed| !listed.split(',').any(|it| it == found || it == "auto"))
+        });
+        Mounts { present: mount_points(mounted), expected: mount_points(table), is_table_foreign, notes }
     }
 
     /// Gives an outage if the store has no log, and lies where something should be mounted and is not.
@@ -49,11 +59,12 @@ impl Mounts {
             let point = read_note(&note)?.0.into_iter().find(|point| is_missing(point))?;
             Some((point, format!("delete {}", note.display())))
         });
-        // A container may have another machine's table, so only a mount point that is still bare counts.
+        // Any program may write into a mount point while its mount is away, so what lies there counts only against a foreign table.
         let is_bare = |point: &Path| fs::read_dir(point).is_ok_and(|mut names| names.next().is_none());
         let by_table = || {
             let _call = calls::begin_if_folder(&url.into());
-            let point = self.expected.iter().find(|it| is_missing(it) && is_bare(it))?;
+            let point =
+                self.expected.iter().find(|it| is_missing(it) && (!self.is_table_foreign || is_bare(it)))?;
             Some((point.clone(), "take it out of /etc/fstab".to_owned()))
         };
         match by_note.or_else(by_table) {
@@ -109,6 +120,11 @@ impl Mounts {
     }
 }
 
+/// Gives an outage if the store has no log, and belongs on a mount that this machine is known to lack.
+pub fn check_mounted(store: &Store) -> Result<()> {
+    Mounts::of_this_machine().check(store)
+}
+
 fn read_note(note: &Path) -> Option<(Vec<PathBuf>, String)> {
     let _call = calls::begin_if_folder(&note.to_string_lossy().into());
     let content = fs::read_to_string(note).ok()?;
@@ -130,6 +146,14 @@ fn mount_points(table: &str) -> Vec<PathBuf> {
     table.lines().filter_map(point).collect()
 }
 
+/// Gives the type of the file system that such a table has at the root.
+fn root_type(table: &str) -> Option<&str> {
+    table.lines().rev().find_map(|line| match Vec::from_iter(line.split_ascii_whitespace())[..] {
+        [device, "/", kind, ..] if !device.starts_with('#') => Some(kind),
+        _ => None,
+    })
+}
+
 /// Reads a path as tables of mounts write it.
 pub(crate) fn unescape(point: &str) -> PathBuf {
     let escapes = [(r"\040", " "), (r"\011", "\t"), (r"\012", "\n"), (r"\134", r"\")];
@@ -141,13 +165,10 @@ mod tests {
     use super::*;
 
     /// The table of a machine that has a file system at each of these places, besides its root.
-    fn table(points: &[&Path]) -> Vec<PathBuf> {
+    fn table(points: &[&Path]) -> String {
         let line =
             |point: &&Path| format!("nas:/x {} nfs rw 0 0\n", point.to_str().unwrap().replace(' ', r"\040"));
-        mount_points(&format!(
-            "# a b c d\n/dev/a / ext4 rw 0 0\n{}",
-            String::from_iter(points.iter().map(line))
-        ))
+        format!("# a b c d\n/dev/a / ext4 rw 0 0\n{}", String::from_iter(points.iter().map(line)))
     }
 
     fn outage(outcome: Result<()>) -> String {
@@ -159,8 +180,7 @@ mod tests {
     fn a_store_that_lay_on_a_mount_is_not_founded_anew_while_that_is_gone() {
         let site = tempfile::tempdir().unwrap();
         let (point, notes) = (site.path().canonicalize().unwrap().join("my disk"), site.path().join("notes"));
-        let mounts =
-            |present| Mounts { present: table(present), expected: Vec::new(), notes: Some(notes.clone()) };
+        let mounts = |present| Mounts::new(&table(present), "", Some(notes.clone()));
         let points = [&*point];
         let (mounted, gone) = (mounts(&points), mounts(&[]));
         let [store, other] =
@@ -186,7 +206,7 @@ mod tests {
         std::os::unix::fs::symlink(&point, &link).unwrap();
         let store = Store::open(link.join("store").to_str().unwrap()).unwrap();
         let notes = Some(site.path().join("notes"));
-        let mounts = |present| Mounts { present, expected: Vec::new(), notes: notes.clone() };
+        let mounts = |present: String| Mounts::new(&present, "", notes.clone());
         mounts(table(&[&point])).note(&store).unwrap();
         outage(mounts(table(&[])).check(&store));
         fs::remove_file(link).unwrap();
@@ -201,7 +221,7 @@ mod tests {
         std::os::unix::fs::symlink(&far, near.join("link")).unwrap();
         let store = Store::open(near.join("link/store").to_str().unwrap()).unwrap();
         let notes = Some(site.path().join("notes"));
-        let mounts = |present| Mounts { present, expected: Vec::new(), notes: notes.clone() };
+        let mounts = |present: String| Mounts::new(&present, "", notes.clone());
         mounts(table(&[&near, &far])).note(&store).unwrap();
         fs::remove_file(near.join("link")).unwrap();
         for present in [table(&[]), table(&[&far])] {
@@ -219,7 +239,7 @@ mod tests {
         let [store, other] = [near.join("link/store"), site.path().join("link/other")]
             .map(|path| Store::open(path.to_str().unwrap()).unwrap());
         let notes = Some(site.path().join("notes"));
-        let mounts = |present| Mounts { present, expected: Vec::new(), notes: notes.clone() };
+        let mounts = |present: String| Mounts::new(&present, "", notes.clone());
         for staying in [&[][..], &[&*far]] {
             std::os::unix::fs::symlink(&far, near.join("link")).unwrap();
             mounts(table(&[staying, &[&near]].concat())).note(&store);
@@ -240,7 +260,7 @@ mod tests {
             let written = std::time::UNIX_EPOCH + std::time::Duration::from_secs(100_000 - age);
             fs::File::create(notes.join(age.to_string())).unwrap().set_modified(written).unwrap();
         }
-        let mounts = Mounts { present: table(&[&point]), expected: Vec::new(), notes: Some(notes.clone()) };
+        let mounts = Mounts::new(&table(&[&point]), "", Some(notes.clone()));
         mounts.note(&Store::open(point.join("store").to_str().unwrap()).unwrap()).unwrap();
         assert_eq!(fs::read_dir(&notes).unwrap().count(), MOST_NOTES);
         assert!(!notes.join((MOST_NOTES - 1).to_string()).exists());
@@ -252,7 +272,7 @@ mod tests {
         let site = tempfile::tempdir().unwrap();
         let store = Store::open(site.path().join("store").to_str().unwrap()).unwrap();
         store.put(&log::path(0), "first".into()).unwrap();
-        let mounts = Mounts { present: table(&[]), expected: Vec::new(), notes: Some(site.path().into()) };
+        let mounts = Mounts::new(&table(&[]), "", Some(site.path().into()));
         let note = mounts.note_of(store.url()).unwrap();
         assert!(std::process::Command::new("mkfifo").arg(note).status().unwrap().success());
         let (sender, outcome) = std::sync::mpsc::channel();
@@ -265,10 +285,26 @@ mod tests {
         let site = tempfile::tempdir().unwrap();
         let point = site.path().canonicalize().unwrap();
         let store = Store::open(point.join("store").to_str().unwrap()).unwrap();
-        let mounts = |present| Mounts { present, expected: table(&[&point]), notes: None };
+        let mounts = |present: String| Mounts::new(&present, &table(&[&point]), None);
         assert!(outage(mounts(table(&[])).check(&store)).contains("/etc/fstab"));
         mounts(table(&[&point])).check(&store).unwrap();
+    }
+
+    #[test]
+    fn what_is_written_into_a_mount_point_counts_only_against_the_table_of_another_machine() {
+        let site = tempfile::tempdir().unwrap();
+        let point = site.path().canonicalize().unwrap();
+        let store = Store::open(point.join("store").to_str().unwrap()).unwrap();
+        let listed = table(&[&point]);
+        let [container, chroot] = ["overlay / overlay rw 0 0", "proc /proc proc rw 0 0"];
+        outage(Mounts::new(container, &listed, None).check(&store));
+        store.make_private("").unwrap();
         fs::write(point.join("in use"), "").unwrap();
-        mounts(table(&[])).check(&store).unwrap();
+        for own in [&listed, &listed.replace("ext4", "auto"), &listed.replace("/dev/a", "#")] {
+            outage(Mounts::new(&table(&[]), own, None).check(&store));
+        }
+        for mounted in [container, chroot] {
+            Mounts::new(mounted, &listed, None).check(&store).unwrap();
+        }
     }
 }

@@ -13,7 +13,7 @@ use lockstep_store::{Error, Store, calls, cluster, outputs, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
-use crate::mounts::Mounts;
+use crate::mounts::check_mounted;
 use crate::{connection, host};
 
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, E
 /// It waits for a mount that is known to be missing.
 pub(crate) fn set_up_store(store: &Store) -> Result<Secret, Error> {
     await_store(|| {
-        Mounts::of_this_machine().check(store)?;
+        check_mounted(store)?;
         store.make_private("")?;
         let secret = Secret::read_or_create(store)?;
         cluster::check_trusted(store).map(|()| secret)

@@ -170,6 +170,7 @@ fn catch_signals() -> Result<Arc<AtomicBool>> {
 fn try_store(url: &str, id: &JobId) -> Result<StoreReport> {
     let (store, path) = (Store::open(url)?, format!(".{id}"));
     let trial = move || {
+        lockstep_node::check_mounted(&store)?;
         store.make_private("")?;
         store.check_atomic_create()?;
         let samples = store.time_small_requests(&path, LATENCY_REQUESTS);

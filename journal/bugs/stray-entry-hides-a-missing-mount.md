@@ -1,0 +1,20 @@
+# Anything that was written into a bare mount point let a coordinator found a new store there
+
+**Harm:** lost data. **Status:** fixed. **Found by:** a tester of the operator's tools.
+
+**How it showed.** Found during the fixes. A coordinator without a note [waited for a mount](coordinator-founds-a-store-in-a-bare-mount-point.md)
+that `/etc/fstab` listed. `lockstep doctor` made the store's folder in the mount point, or a worker made its scratch folder there. The
+coordinator then founded a store and confirmed submissions, which were gone once the mount was back.
+
+**Cause.** The table was believed only while the mount point had no entry, because a container may have another machine's table. The doctor
+did not ask about the mount at all.
+
+**Fix.** The table is believed whatever the mount point holds. The old rule remains only for a table that is another machine's: its root has
+another type than the one that is mounted, or the process is in a `chroot`. Having each of Lockstep's commands ask first was rejected, since
+any other program can write there too. The doctor names the missing mount, and makes nothing.
+
+**Test.** `what_is_written_into_a_mount_point_counts_only_against_the_table_of_another_machine` and
+`the_doctor_names_a_missing_mount_and_makes_nothing_in_its_place`.
+
+**Cost.** Whoever wants a new store under a mount point that `/etc/fstab` lists and that is not mounted must remove that line or mark it
+`noauto`, even if the folder is in use. The coordinator says so while it waits.
