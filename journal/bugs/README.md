@@ -11,6 +11,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Lost data
 
+- [A command that was given a copy of the store acted on the live cluster](command-on-a-copy-reaches-the-live-cluster.md)
 - [A staged part that was altered but kept its size was published, and the job was done](altered-part-is-published.md)
 - [A leader that was replaced while awake could confirm a submission in the place of its successor's deleted entry](awake-leader-fills-a-hole.md)
 - [A coordinator that started while its mount was gone founded a new store in the bare mount point](coordinator-founds-a-store-in-a-bare-mount-point.md)
@@ -110,6 +111,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [One worker that could not find the checkpoints had both discarded, or failed the job for want of its code](one-worker-discards-sound-checkpoints.md)
 - [After a second loss the coordinator took the checkpoint on the peers for lost, and so lost it](a-cautious-guess-gave-the-checkpoint-up.md)
 - [A job that had lost its workers and its saved graph could renumber otherwise, and start over](a-checkpoint-did-not-say-how-it-was-renumbered.md)
 - [A rebuild that failed and was then done another way counted towards failing the job](a-failed-rebuild-counted-as-a-breakdown.md)

@@ -227,6 +227,8 @@ pub enum Request {
     CheckInput(JobId),
     /// Why a request that needs an entry in the log is not being answered.
     Obstacle,
+    /// Whether the leader's beacon may now have this beat in the store. If not, the asker may be reading a copy of that store.
+    Beat(u64),
 }
 
 /// With `in_doubt` the sender may have been deposed, and the client looks for a newer leader.
@@ -239,6 +241,9 @@ pub enum Reply {
     Checked(Finding),
     /// `None` if nothing keeps the leader from writing the log.
     Obstacle(Option<String>),
+    Beat {
+        is_current: bool,
+    },
     Refused(String),
     NoSuchJob,
     Job {

@@ -257,8 +257,12 @@ pub enum Trouble {
     /// A member that gives up keeps its other links open and alive until the next attempt, so this
     /// is evidence about that one link.
     Unreachable(Rank),
-    /// A file of the checkpoint to restore is missing or corrupt. Fall back to an older one.
+    /// A file of the checkpoint to restore is corrupt. Fall back to an older one.
     CheckpointDamaged(String),
+    /// This member cannot find such a file. Go on without it, unless the coordinator cannot find the file either.
+    CheckpointMissing(String),
+    /// The same for the program's code, at this path in the store. If that is gone, fail the job.
+    CodeMissing { path: String, why: String },
     /// This member's partitions do not fit its memory. Deal them anew, pause, or fail.
     OutOfMemory(Footprint),
     /// This machine cannot do its part: its scratch disk is full, say. Go on without it.

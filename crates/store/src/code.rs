@@ -13,8 +13,8 @@ pub fn hash(code: &[u8]) -> u128 {
     xxh3_128(code)
 }
 
-/// The prefix tells it from a user's file that is named by a hash too.
-fn path(job_folder: &str, hash: u128) -> String {
+/// Where the code is in the store. The prefix tells it from a user's file that is named by a hash too.
+pub fn path(job_folder: &str, hash: u128) -> String {
     format!("{job_folder}/code/lockstep-{hash:032x}")
 }
 

@@ -174,9 +174,13 @@ impl Coordinator {
     }
 
     fn take_request(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {
-        match &mut self.leader {
-            Some(leader) => leader.handle_request(connection, request, needs_proof),
-            None => self.outbox.push_back(reply(connection, Reply::NotLeader)),
+        match (&mut self.leader, request) {
+            (Some(_), Request::Beat(beat)) => {
+                let is_current = self.presence.as_ref().is_some_and(|it| it.is_current(beat));
+                self.outbox.push_back(reply(connection, Reply::Beat { is_current }));
+            }
+            (Some(leader), request) => leader.handle_request(connection, request, needs_proof),
+            (None, _) => self.outbox.push_back(reply(connection, Reply::NotLeader)),
         }
     }
 

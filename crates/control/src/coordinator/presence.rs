@@ -56,13 +56,18 @@ pub(super) struct Figures {
 /// Each comes with its address.
 type Standbys = Vec<(CoordinatorId, String)>;
 
+/// The beats of a leader's last write of its beacon and of the write under way. After a write has failed, the first is
+/// `None`, since the store may then have any.
+type Beats = (Option<u64>, u64);
+
 /// One coordinator's beacon throughout one term.
 pub(super) struct Presence {
     figures: Rc<Cell<Figures>>,
     leader_beacon: Rc<RefCell<Option<Beacon>>>,
     /// Ends only for a standby, with its reason for a bid.
     beat: Task<&'static str>,
-    /// These two are a leader's.
+    /// These three are a leader's.
+    beats: Rc<Cell<Beats>>,
     chores: Vec<Task<()>>,
     rivals: Rc<RefCell<Standbys>>,
 }
@@ -71,12 +76,13 @@ impl Presence {
     pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, log_length: u64) -> Presence {
         let figures = Rc::new(Cell::new(Figures { log_length, ..Figures::default() }));
         let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), figures: Rc::clone(&figures) };
-        let beat = Task::start(io, |io| lead(io, beacon));
+        let beats = Rc::default();
+        let beat = Task::start(io, |io| lead(io, beacon, Rc::clone(&beats)));
         let sweep = Task::start(io, |io| sweep_beacons(io, config.clone(), id, term));
         let rivals = Rc::default();
         let watch =
             Task::start(io, |io| watch_rivals(io, config.clone(), Rc::clone(&figures), Rc::clone(&rivals)));
-        Presence { figures, leader_beacon: Rc::default(), beat, chores: vec![sweep, watch], rivals }
+        Presence { figures, leader_beacon: Rc::default(), beat, beats, chores: vec![sweep, watch], rivals }
     }
 
     pub fn standing_by(
@@ -91,11 +97,24 @@ impl Presence {
         let leader_beacon = Rc::default();
         let beat =
             Task::start(io, |io| await_vacancy(io, beacon, leader, Rc::clone(&leader_beacon), is_starting));
-        Presence { figures, leader_beacon, beat, chores: Vec::new(), rivals: Rc::default() }
+        Presence {
+            figures,
+            leader_beacon,
+            beat,
+            beats: Rc::default(),
+            chores: Vec::new(),
+            rivals: Rc::default(),
+        }
     }
 
     pub fn leader_beacon(&self) -> Option<Beacon> {
         self.leader_beacon.borrow().clone()
+    }
+
+    /// Whether this leader's beacon in the store may now have this beat.
+    pub fn is_current(&self, beat: u64) -> bool {
+        let (written, writing) = self.beats.get();
+        written.is_none_or(|it| it == beat) || writing == beat
     }
 
     /// The standbys that may do better than this leader.
@@ -167,10 +186,14 @@ impl OwnBeacon {
 }
 
 /// Writes the beacon at intervals, and as soon as the log has grown.
-async fn lead(io: Io, own: OwnBeacon) -> &'static str {
+async fn lead(io: Io, own: OwnBeacon, beats: Rc<Cell<Beats>>) -> &'static str {
     loop {
-        let announced = own.figures.get().log_length;
-        if let Err(error) = own.write(&io).await {
+        let beacon = own.next(&io);
+        let (announced, beat) = (beacon.log_length, beacon.beat);
+        beats.set((beats.get().0, beat));
+        let outcome = own.put(&io, beacon).await;
+        beats.set((outcome.is_ok().then_some(beat), beat));
+        if let Err(error) = outcome {
             tracing::warn!("cannot write this coordinator's beacon: {error}");
         }
         let has_grown = || own.figures.get().log_length > announced;

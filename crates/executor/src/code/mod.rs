@@ -29,7 +29,8 @@ impl CodeFile {
         code: Code,
     ) -> Result<CodeFile> {
         let store = open_store(resources)?;
-        let get = || lockstep_store::code::fetch(&store, job_folder, code.hash).map_err(failure::of_code);
+        let explain = |error| failure::of_code(error, lockstep_store::code::path(job_folder, code.hash));
+        let get = || lockstep_store::code::fetch(&store, job_folder, code.hash).map_err(explain);
         let bytes = assignment.retry(Need::Essential, get)?;
         vet::machine(&bytes).map_err(Error::fatal)?;
         let unfit =

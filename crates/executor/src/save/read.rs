@@ -30,7 +30,8 @@ pub fn read_graph(
         return Ok(Found::new());
     }
     transfer(assignment, store, budget, |pace| {
-        let opened = parallel_map(files, |(), file| unless_damaged(Opened::new(store, file, pace)))?;
+        let open = |file| Opened::new(store, file, pace).map_err(failure::of_saved);
+        let opened = parallel_map(files, |(), file| unless_damaged(open(file)))?;
         let opened: Vec<Opened> = opened.into_iter().flatten().collect();
         if survey.is_none() {
             *survey =
@@ -59,8 +60,8 @@ pub fn read_grouping(
 ) -> Result<Option<Option<Grouping>>> {
     let Some(checkpoint) = &assignment.plan.restore else { return Ok(None) };
     transfer(assignment, store, budget, |pace| {
-        let read =
-            |file| Opened::new(store, file, pace)?.decode(GROUPING_KEY, |it| postcard::from_bytes(it).ok());
+        let open = |file| Opened::new(store, file, pace).map_err(failure::of_saved);
+        let read = |file| open(file)?.decode(GROUPING_KEY, |it| postcard::from_bytes(it).ok());
         // Damage is for the restore to report.
         let is_sound = |read: &Result<_>| !matches!(read, Err(Error::Trouble(Trouble::CheckpointDamaged(_))));
         checkpoint.files.iter().map(read).find(is_sound).transpose()
@@ -105,7 +106,8 @@ pub fn restore(
         return restore_with(&[]);
     }
     transfer(assignment, store, budget, |pace| {
-        restore_with(&parallel_map(files, |(), file| Opened::new(store, file, pace))?)
+        let open = |file| Opened::new(store, file, pace).map_err(failure::of_checkpoint);
+        restore_with(&parallel_map(files, |(), file| open(file))?)
     })
 }
 
@@ -127,9 +129,8 @@ struct Opened<'a> {
 }
 
 impl<'a> Opened<'a> {
-    fn new(store: &Store, file: &'a SavedFile, pace: &Pace) -> Result<Self> {
-        let bundle = BundleReader::open(store, &file.path, pace.clone()).map_err(failure::of_saved)?;
-        Ok(Opened { file, bundle })
+    fn new(store: &Store, file: &'a SavedFile, pace: &Pace) -> lockstep_store::Result<Self> {
+        Ok(Opened { file, bundle: BundleReader::open(store, &file.path, pace.clone())? })
     }
 
     fn only_piece(&self, key: u64) -> Result<Vec<u8>> {

@@ -23,11 +23,21 @@ pub fn of_saved(error: lockstep_store::Error) -> Error {
     }
 }
 
-/// No attempt can do without the program's code.
-pub fn of_code(error: lockstep_store::Error) -> Error {
+/// A file of the checkpoint may be missing only from this machine's view of the store.
+pub fn of_checkpoint(error: lockstep_store::Error) -> Error {
+    match error {
+        lockstep_store::Error::NotFound(_) => Error::Trouble(Trouble::CheckpointMissing(error.to_string())),
+        _ => of_saved(error),
+    }
+}
+
+/// No attempt can do without the program's code, whose path in the store is given.
+pub fn of_code(error: lockstep_store::Error, path: String) -> Error {
+    let why = format!("cannot fetch the program's code: {error}; submit the job again");
     match error {
         lockstep_store::Error::Refused(_) | lockstep_store::Error::Unavailable(_) => of_store(error),
-        _ => Error::fatal(format!("cannot fetch the program's code: {error}; submit the job again")),
+        lockstep_store::Error::NotFound(_) => Error::Trouble(Trouble::CodeMissing { path, why }),
+        _ => Error::fatal(why),
     }
 }
 

@@ -178,7 +178,11 @@ impl CoordinatorRoutes {
                     json!({"error": "this coordinator is a standby", "leader": self.leader_url().await});
                 return respond::json(StatusCode::SERVICE_UNAVAILABLE, &body);
             }
-            Reply::Submitted | Reply::SubmittedBefore(_) | Reply::Checked(_) | Reply::Obstacle(_) => {
+            Reply::Submitted
+            | Reply::SubmittedBefore(_)
+            | Reply::Checked(_)
+            | Reply::Obstacle(_)
+            | Reply::Beat { .. } => {
                 unreachable!("no route submits a job or checks its files")
             }
         };

@@ -1,4 +1,7 @@
 //! Finds the leader by the beacons in the store, and the secret to call it with, without ever waiting long for the store.
+//!
+//! A backup has both too. So a leader is known to be this store's only once its beacon has changed here, or it has said
+//! that the beacon here is its latest.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
@@ -18,6 +21,7 @@ pub(super) struct Finder {
     keyring: Keyring,
     /// The beacon of the highest term that was there at the last look.
     leader: Option<Beacon>,
+    is_confirmed: bool,
     /// Whether a coordinator has ever used the store. It is `None` until the store has answered.
     is_used: Option<bool>,
     lookup: Option<Receiver<Result<Sighting, Error>>>,
@@ -34,6 +38,7 @@ impl Finder {
             keyring: Keyring::for_client(store.clone()),
             store,
             leader: None,
+            is_confirmed: false,
             is_used: None,
             lookup: None,
         }
@@ -51,6 +56,15 @@ impl Finder {
         self.leader.as_ref()
     }
 
+    /// Whether the leader is known to write to this store.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    pub fn confirm(&mut self) {
+        self.is_confirmed = true;
+    }
+
     /// Whether the store has answered, and has never shown a sign of a cluster.
     pub fn is_store_unused(&self) -> bool {
         self.is_used == Some(false)
@@ -61,6 +75,9 @@ impl Finder {
         let lookup = self.lookup.take().map_or_else(|| self.start_lookup(), Ok)?;
         match lookup.recv_timeout(patience) {
             Ok(found) => found.map(|Sighting { leader, has_log }| {
+                self.is_confirmed = self.leader.as_ref().zip(leader.as_ref()).is_some_and(|(before, now)| {
+                    before.coordinator == now.coordinator && (self.is_confirmed || before.beat != now.beat)
+                });
                 (self.leader, self.is_used) = (leader, self.is_used.max(Some(has_log)));
             }),
             Err(error) => {

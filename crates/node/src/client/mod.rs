@@ -233,7 +233,19 @@ impl Client {
                 }
                 let reply_patience =
                     (began.elapsed() / 2).clamp(FIRST_REPLY_PATIENCE, LONGEST_REPLY_PATIENCE);
-                match self.exchange(&leader, &request, reply_patience) {
+                let beat = Request::Beat(leader.beat);
+                let asked = if self.finder.is_confirmed() { &request } else { &beat };
+                match self.exchange(&leader, asked, reply_patience) {
+                    Ok(Reply::Beat { is_current: true }) => {
+                        self.finder.confirm();
+                        continue;
+                    }
+                    Ok(Reply::Beat { is_current: false }) => {
+                        trouble = format!(
+                            "the one at {} writes its beacon elsewhere, so this may be a copy of its store",
+                            leader.address
+                        )
+                    }
                     Ok(Reply::Refused(reason)) => return Err(Error::Refused(reason)),
                     Ok(Reply::NotLeader) => {
                         trouble = format!("the one at {} no longer leads", leader.address)

@@ -183,6 +183,7 @@ impl Caller {
                     ),
                 };
             }
+            Request::Beat(_) => unreachable!("the coordinator answers for its beacon"),
             Request::Obstacle => return Ruling::Tell(Reply::Obstacle(log.obstacle())),
             Request::Cluster => {
                 return Ruling::Tell(Reply::Cluster {

@@ -13,14 +13,19 @@ use lockstep_protocol::{Checkpoint, SavedFile, Trouble};
 use rustc_hash::FxHashSet;
 
 pub(super) use self::interval::Pacer;
-pub(super) use self::roll_call::RollCall;
+pub(super) use self::roll_call::{Findings, RollCall, look};
 pub(super) use self::sweeper::Sweeper;
 use super::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord};
 
 /// What the members' reports add to the record. Graph files are logged together once they are all there,
-/// or when the attempt is over and no more will come.
-pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> Vec<JobEvent> {
+/// or when the attempt is over and no more will come. With `lacks_files`, the leader has found the checkpoint to restore incomplete.
+pub(super) fn news(
+    record: &JobRecord,
+    attempt: &LiveAttempt,
+    is_over: bool,
+    lacks_files: bool,
+) -> Vec<JobEvent> {
     let partitions = attempt.plan().owners.len();
     let logged: FxHashSet<&str> = record.graph.iter().map(|file| file.path.as_str()).collect();
     let reported = attempt.reports().flat_map(|(_, work)| &work.progress.graph);
@@ -41,7 +46,8 @@ pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> 
     }
     if let Some(restored) = &attempt.plan().restore
         && record.newest_checkpoint() == Some(restored.id)
-        && attempt.troubles().any(|(_, trouble)| matches!(trouble, Trouble::CheckpointDamaged(_)))
+        && (lacks_files
+            || attempt.troubles().any(|(_, trouble)| matches!(trouble, Trouble::CheckpointDamaged(_))))
     {
         events.push(JobEvent::CheckpointDamaged(restored.id));
     }

@@ -21,7 +21,7 @@ const LISTING_PATIENCE: Duration = Duration::from_secs(10);
 const MOST_READS_AT_ONCE: usize = 32;
 
 /// Each path, and whether it is in the store.
-type Findings = Vec<(String, bool)>;
+pub(crate) type Findings = Vec<(String, bool)>;
 
 /// It serves one attempt. No path is written again once it has been reported, so a file that is missing stays so.
 #[derive(Default)]
@@ -75,7 +75,7 @@ impl RollCall {
 
 /// A listing may be out of date, so a file is missing only if a later request for it says so too. It only saves such
 /// requests, so one that fails or hangs holds up no recovery.
-async fn look(io: Io, store_url: String, paths: Vec<String>) -> Findings {
+pub(crate) async fn look(io: Io, store_url: String, paths: Vec<String>) -> Findings {
     let store = io.store(&store_url);
     let mut listed = FxHashSet::default();
     for folder in BTreeSet::from_iter(paths.iter().filter_map(|path| Some(path.rsplit_once('/')?.0))) {

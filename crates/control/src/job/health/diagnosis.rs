@@ -3,8 +3,10 @@
 //! One failure shows in many ways at slightly different times: a killed worker closes its connection, and
 //! its peers find it unreachable. So a verdict waits until the evidence is in, and blames a link only when
 //! nothing else explains it. Invariant: every symptom leads to a verdict within a failure timeout, or once the input
-//! has been listed again, and no cause is retried for ever unless the job advances in between.
+//! has been listed again or the store searched for a file, and no cause is retried for ever unless the job advances in between.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::Trouble;
@@ -21,6 +23,7 @@ use super::store_silence::StoreSilence;
 use super::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
+use crate::job::checkpoints::{self, Findings};
 use crate::job::staffing::{Bars, Prospects};
 use crate::job::status::Meter;
 use crate::job::{Context, LiveAttempt, input};
@@ -65,13 +68,16 @@ pub(super) struct Diagnosis {
     second_opinion: Option<(String, Task<bool>)>,
     /// It runs once a member of this attempt has found the list of input files damaged.
     relisting: Option<Task<Result<(), Error>>>,
+    /// It runs once a member of this attempt has missed a file in the store.
+    search: Option<Task<Findings>>,
+    pub lacks_checkpoint_files: bool,
     store_silence: StoreSilence,
 }
 
 impl Diagnosis {
     pub fn begin_attempt(&mut self) {
         (self.failing_since, self.losses, self.verdict, self.second_opinion) = Default::default();
-        self.relisting = None;
+        (self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
     }
 
     pub fn examine(
@@ -111,8 +117,17 @@ impl Diagnosis {
                 Some(Ok(())) => {}
             }
         }
+        let mistaken = match self.search_for_missing_files(io, attempt, context, meter) {
+            ControlFlow::Continue(mistaken) => mistaken,
+            ControlFlow::Break(health) => return health,
+        };
         let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
         let mut evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
+        evidence.own_trouble = mistaken
+            .first()
+            .map(|(rank, what)| format!("worker {} {what}", attempt.name(*rank)))
+            .or(evidence.own_trouble);
+        evidence.unfit.extend(mistaken);
         evidence.anyone_in_doubt |= silences.has_suspects();
         let Some(reason) = evidence.symptom(attempt) else {
             self.failing_since = None;
@@ -202,6 +217,54 @@ impl Diagnosis {
         self.second_opinion = self.second_opinion.take().or_else(|| attempt.troubles().find_map(try_file));
         let (complaint, trial) = self.second_opinion.as_mut()?;
         trial.poll()?.then(|| complaint.clone())
+    }
+
+    /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
+    /// those members if the files are there.
+    fn search_for_missing_files(
+        &mut self,
+        io: &Io,
+        attempt: &LiveAttempt,
+        context: &Context,
+        meter: &mut Meter,
+    ) -> ControlFlow<Health, Vec<Eviction>> {
+        let complaints = Vec::from_iter(attempt.troubles().filter_map(|(rank, trouble)| match trouble {
+            Trouble::CheckpointMissing(why) => Some((rank, None, why)),
+            Trouble::CodeMissing { path, why } => Some((rank, Some(path), why)),
+            _ => None,
+        }));
+        if complaints.is_empty() {
+            return ControlFlow::Continue(Vec::new());
+        }
+        let files = || attempt.plan().restore.iter().flat_map(|it| &it.files).map(|file| &file.path);
+        let search = self.search.get_or_insert_with(|| {
+            let paths = complaints.iter().find_map(|&(_, code, _)| code).into_iter().chain(files());
+            let (url, paths) = (context.config.store_url.clone(), paths.cloned().collect());
+            Task::start(io, |io| checkpoints::look(io, url, paths))
+        });
+        let obstacle = search.obstacle();
+        let Some(findings) = search.poll() else {
+            meter.obstruct(obstacle);
+            return ControlFlow::Break(Health::Failing(
+                "a worker cannot find a file in the store".to_owned(),
+            ));
+        };
+        let gone =
+            BTreeSet::from_iter(findings.iter().filter(|(_, is_there)| !is_there).map(|(path, _)| path));
+        self.lacks_checkpoint_files = files().any(|path| gone.contains(path));
+        let mut mistaken = Vec::new();
+        for (rank, code, why) in complaints {
+            if code.is_some_and(|path| gone.contains(path)) {
+                return ControlFlow::Break(Health::Hopeless(format!(
+                    "{why} (on worker {})",
+                    attempt.name(rank)
+                )));
+            } else if code.is_some() || !self.lacks_checkpoint_files {
+                let what = if code.is_some() { "the program's code" } else { "the checkpoint" };
+                mistaken.push((rank, format!("is unfit: it cannot find {what}, which is in the store")));
+            }
+        }
+        ControlFlow::Continue(mistaken)
     }
 
     fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt, computed: f64) {

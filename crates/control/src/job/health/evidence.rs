@@ -117,6 +117,9 @@ impl Evidence {
                 self.overflows.push((rank, what.clone()));
                 what
             }
+            // The diagnosis looks for these files, and so knows whether the member is at fault.
+            Trouble::CheckpointMissing(why) => format!("found the checkpoint damaged: {why}"),
+            Trouble::CodeMissing { why, .. } => format!("broke down: {why}"),
             Trouble::CheckpointDamaged(why) => {
                 has_broken_down = attempt.plan().restore.is_none();
                 format!("found the checkpoint damaged: {why}")

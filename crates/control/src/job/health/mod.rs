@@ -161,6 +161,11 @@ impl Monitor {
         self.diagnosis.has_stalled()
     }
 
+    /// Whether neither a member nor this coordinator can find all files of the checkpoint that the attempt was to restore.
+    pub fn lacks_checkpoint_files(&self) -> bool {
+        self.diagnosis.lacks_checkpoint_files
+    }
+
     pub fn let_off(&mut self, worker: &WorkerInfo) {
         self.bars.lift(worker.incarnation, &worker.machine);
     }

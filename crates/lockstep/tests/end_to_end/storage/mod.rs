@@ -8,6 +8,7 @@ mod changed_input;
 mod checkpoints;
 mod clocks;
 mod commit;
+mod copies;
 mod damage;
 mod full_disks;
 mod log_faults;

@@ -1,0 +1,81 @@
+//! A process that reads a copy of the store, such as a backup, does the live cluster no harm.
+
+use std::fs;
+
+use lockstep_protocol::JobState;
+
+use crate::support::own_programs::{binary, spawn};
+use crate::support::scripts::shell;
+use crate::support::{Cluster, Signal, Site, eventually, graphs};
+
+/// Copies the store to `copy`, but for the files that come and go meanwhile.
+fn back_up(site: &Site) {
+    shell(site, "cp -a store copy || test -d copy/log").finish().succeeded();
+}
+
+/// Starts a worker that reads the copy, and joins the live cluster.
+fn add_stale_worker(cluster: &mut Cluster) {
+    let worker = cluster.site.spawn("worker --name stale --threads 1 --store copy");
+    cluster.workers.insert("stale".into(), worker);
+    cluster.await_workers(cluster.workers.len());
+}
+
+#[test]
+fn a_command_that_is_given_a_copy_of_the_store_does_not_reach_the_live_cluster() {
+    let site = Site::new();
+    let _cluster = Cluster::start(&site, 0);
+    back_up(&site);
+    let beacon = || {
+        let name = site.names_in("copy/coordinators").pop().expect("the leader has a beacon");
+        fs::read(site.path(&format!("store/coordinators/{name}"))).unwrap()
+    };
+    // The second write begins only when the leader knows that the first has replaced what was copied.
+    for _ in 0..2 {
+        let before = beacon();
+        eventually(|| if beacon() == before { Err("the beacon has not changed".to_owned()) } else { Ok(()) });
+    }
+
+    let submit =
+        site.spawn("submit wcc --input generated:web?scale=8 --output out --job-id drill --store copy");
+    submit.await_log("this may be a copy of its store");
+    let _own = site.spawn("coordinator --store copy --failure-timeout 1s");
+    submit.finish().succeeded();
+    site.lockstep("status drill --store copy").succeeded();
+    site.lockstep("status drill --store store").exited_with(1, &["there is no job"]);
+}
+
+#[test]
+fn a_worker_that_alone_cannot_find_the_programs_code_does_not_fail_the_job() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::random(100, 300).tsv());
+    let mut cluster = Cluster::start(&site, 1);
+    back_up(&site);
+    add_stale_worker(&mut cluster);
+    let line = "submit --store store --input edges.tsv --output out --alpha 0.1 --min-workers 1 --job-id job";
+    spawn(&site, &binary("katz"), line).finish().succeeded();
+    assert_eq!(Vec::from_iter(cluster.await_done("job").workers.iter().map(|it| &it.name)), ["w0"]);
+}
+
+#[test]
+fn a_worker_that_alone_cannot_find_the_checkpoint_does_not_get_it_discarded() {
+    let site = Site::new();
+    let mut cluster = Cluster::start(&site, 1);
+    let job = cluster.submit(
+        "checksum --input generated:web?scale=8 --output out --iterations 1000000000 --checkpoint-every 10 --workers 1",
+    );
+    cluster.await_status(&job, |status| status.checkpoint_superstep.is_some());
+    back_up(&site);
+    add_stale_worker(&mut cluster);
+    let copied = cluster.status(&job).superstep;
+    let before = cluster.await_status(&job, |status| status.checkpoint_superstep > Some(copied + 100));
+
+    cluster.workers["w0"].signal_group(Signal::KILL);
+    let paused = cluster.await_status(&job, |status| {
+        assert!(status.checkpoint_superstep >= before.checkpoint_superstep, "{status:?}");
+        status.state == JobState::Paused
+    });
+    assert!(paused.reason.as_ref().unwrap().contains("it cannot find the checkpoint"), "{paused:?}");
+    cluster.add_worker("w0", "--threads 1");
+    let resumed = cluster.await_status(&job, |status| status.state == JobState::Running);
+    assert!(resumed.checkpoint_superstep >= before.checkpoint_superstep, "{resumed:?}");
+}

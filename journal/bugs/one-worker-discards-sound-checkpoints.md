@@ -1,0 +1,14 @@
+# One worker that could not find the checkpoints had both discarded, or failed the job for want of its code
+
+**Harm:** starting over. **Status:** fixed. **Found by:** a tester of the operator's tools.
+
+**How it showed.** Found during the fixes. A spare's view of the store was out of date. When the job resumed from the store, the spare reported each checkpoint as damaged in turn, and the job
+went back from superstep 1,500 to 0. The same worker failed a user's program at once, because it could not find the code.
+
+**Cause.** The leader took one member's word that a file was missing from the store.
+
+**Fix.** A member now reports a missing file apart from a corrupt one, and the leader looks for it. If the file is there, the member is unfit and the job goes on without it.
+
+**Test.** `a_worker_that_alone_cannot_find_the_checkpoint_does_not_get_it_discarded` and `a_worker_that_alone_cannot_find_the_programs_code_does_not_fail_the_job`.
+
+**Cost.** A file that is really missing costs one more listing. The protocol has two more kinds of trouble.
