@@ -6,7 +6,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A notice that comes while a move is being logged can make the move redo a superstep](a-further-notice-spoils-a-move-that-is-being-logged.md)
 - [A paused job gave its workers up to an older one although they alone had its checkpoint](a-younger-job-yields-its-only-checkpoint.md)
 
 ## Lost data
@@ -270,6 +269,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [A notice that came while a move was being logged made the move redo a superstep](a-further-notice-spoils-a-move-that-is-being-logged.md)
 - [A deposed leader that could not reach the store showed a running job as paused, without a word of doubt](a-deposed-leader-shows-a-running-job-as-paused.md)
 - [A job's seconds lacked the time that the log took to accept it](a-jobs-age-lacks-the-time-of-its-submission.md)
 - [A change of leader made a paused or queued job lose the time that it had waited](a-new-leader-forgets-a-jobs-age.md)

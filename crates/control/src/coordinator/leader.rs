@@ -186,6 +186,7 @@ impl Leader {
             has_several_jobs: self.jobs.len() > 1,
             has_queue: ledger.open_records().any(|job| job.start.is_none() && job.spec.checkup.is_none()),
             log_obstacle: log.obstacle(),
+            is_log_ready: log.is_ready(),
             store_transfers: self.permits.limit() as u32,
             store_contact: self.io.now() - self.doubted_at,
         };

@@ -33,7 +33,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Duty, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Work, WorkerInfo, abridged,
+    Duty, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_PATIENCE, Work,
+    WorkerInfo, abridged,
 };
 use rustc_hash::FxHashSet;
 
@@ -96,6 +97,8 @@ pub(crate) struct Context<'a> {
     /// Whether any job has yet to start.
     pub has_queue: bool,
     pub log_obstacle: Option<String>,
+    /// Whether the entries of this step will be appended. Otherwise an earlier append is still on its way.
+    pub is_log_ready: bool,
     /// For how long the store has answered this coordinator without a break.
     pub store_contact: Duration,
     /// How many members may now move saved state at once.
@@ -138,6 +141,8 @@ pub(crate) struct Job {
     pace: Pace,
     monitor: Monitor,
     mover: Mover,
+    /// The roster of the move that is being appended to the log, and since when.
+    move_on_its_way: Option<(Roster, Tick)>,
     holdup: Holdup,
     unsaved: Unsaved,
     vacancies: Vacancies,
@@ -184,6 +189,7 @@ impl Job {
             pace: Pace::default(),
             monitor: Monitor::new(io, record),
             mover: Mover::default(),
+            move_on_its_way: None,
             holdup: Holdup::default(),
             unsaved: Unsaved::default(),
             vacancies: Vacancies::default(),
@@ -326,6 +332,8 @@ impl Job {
 
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
         self.meter.advance();
+        self.move_on_its_way
+            .take_if(|(_, since)| context.is_log_ready || self.io.has_reached(*since + STOP_PATIENCE));
         (self.is_stranded, self.asks_older_jobs_to_yield) = (false, false);
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
@@ -379,6 +387,9 @@ impl Job {
         let last = events.last().filter(|_| has_seen_files)?;
         if let (JobEvent::Attempt { .. } | JobEvent::Move { .. }, Some(attempt)) = (last, &self.attempt) {
             self.counted_on.get_or_insert_with(|| attempt.members_with_executors());
+        }
+        if let (JobEvent::Move { roster, .. }, true) = (last, context.is_log_ready) {
+            self.move_on_its_way = Some((roster.clone(), self.io.now()));
         }
         let mut tally =
             Box::new(self.meter.tally_for(last, record, self.attempt.as_ref(), context.membership));
@@ -573,6 +584,12 @@ impl Job {
 
     /// Gives the move to log, once the members have stopped for it.
     fn step_moves(&mut self, record: &JobRecord, may_move: bool, context: &mut Context) -> Option<JobEvent> {
+        // A move that is on its way cannot be taken back. Any change of the order would send the members into a superstep,
+        // which the move would then undo.
+        if let Some((roster, _)) = &self.move_on_its_way {
+            context.take_workers(roster);
+            return None;
+        }
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
         let prospects = Prospects { record, attempt, bars, footprint, context };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_control::{GRACE, coordinator};
 use lockstep_protocol::JobState::{Done, Paused, Running};
-use lockstep_protocol::{Beacon, JobSpec, Phase, Term, Trouble};
+use lockstep_protocol::{Beacon, JobSpec, Phase, STOP_PATIENCE, Term, Trouble};
 
 use crate::world::*;
 
@@ -192,20 +192,48 @@ fn assert_spares_get_the_checkpoint(superstep_time: Duration) {
     assert_eq!(world.member_names(), ["w2", "w3"]);
 }
 
-#[test]
-#[should_panic(expected = "known bug: the stop is ordered anew")]
-fn a_further_notice_leaves_the_stop_alone_while_its_move_is_being_logged() {
-    let mut world = World::running(4, spec("out", 4));
+/// Worker 1 has been given notice, and the entry of its move is on its way to the log.
+fn logging_the_move_of_one_of_four(min_workers: u32) -> World {
+    let mut world = World::running(4, JobSpec { min_workers: Some(min_workers), ..spec("out", 4) });
     world.checkpoint_on_peers(50);
     world.hanging_prefix = Some("log/");
     world.give_notice(1);
     world.run(MOMENT);
-    let stop = world.executor(0).orders.stop.expect("a stop is ordered");
     assert!(world.executors.values().all(|it| it.progress.stopped.is_some()) && world.status().moves == 0);
+    world
+}
+
+#[test]
+fn a_further_notice_leaves_the_stop_alone_while_its_move_is_being_logged() {
+    // The further leaver would call for a new order in the first job, and for none at all in the second.
+    for min_workers in [2, 3] {
+        let mut world = logging_the_move_of_one_of_four(min_workers);
+        let stop = world.executor(0).orders.stop;
+        world.give_notice(2);
+        world.run(MOMENT / 4);
+        assert_eq!(world.executor(0).orders.stop, stop);
+    }
+}
+
+#[test]
+fn a_worker_whose_notice_comes_while_a_move_is_being_logged_leaves_by_the_next() {
+    let mut world = logging_the_move_of_one_of_four(2);
     world.give_notice(2);
-    world.run(MOMENT / 4);
-    let later = world.executor(0).orders.stop.expect("the members still stop");
-    assert!(later.id == stop.id, "known bug: the stop is ordered anew");
+    world.run(MOMENT);
+    world.answer_late();
+    world.run(2 * MOMENT);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.moves, status.workers.len()), (1, 2, 2));
+}
+
+#[test]
+fn a_slow_log_leaves_the_stop_alone_for_as_long_as_the_members_would_wait() {
+    let mut world = logging_the_move_of_one_of_four(2);
+    let stop = world.executor(0).orders.stop;
+    world.run(STOP_PATIENCE - MOMENT);
+    assert_eq!(world.executor(0).orders.stop, stop);
+    world.run(2 * MOMENT);
+    assert_eq!(world.executor(0).orders.stop, None);
 }
 
 #[test]

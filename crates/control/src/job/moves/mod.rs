@@ -5,7 +5,7 @@
 //!
 //! Invariant: no answer depends on what is decided here. A move is an attempt like any other, so the worst that a fault
 //! can do is to make it resume from an older checkpoint. Members wait for [`STOP_PATIENCE`] at most, and an order that
-//! cannot be followed up is withdrawn.
+//! cannot be followed up is withdrawn. While the move is being appended to the log, the job leaves the order as it is.
 //!
 //! | Module | Subject |
 //! |---|---|
