@@ -573,3 +573,18 @@ fn a_job_in_the_queue_does_not_take_an_evicted_worker_before_the_copies_are_made
         assert_ne!(world.executor(3).id, executor, "the queue still waits");
     }
 }
+
+#[test]
+fn a_worker_that_is_evicted_in_the_first_superstep_keeps_what_is_computed_while_that_is_being_logged() {
+    let mut world = World::running(4, spec("out", 4));
+    let executor = world.executor(3).id;
+    (world.hanging_prefix, world.begins_by_loading, world.never_resumes) = (Some("log/"), true, true);
+    world.complain(3, Trouble::Refused("the store is read-only".into()));
+    world.run(MOMENT);
+    world.checkpoint_on_peers(4);
+    world.kill_worker(0);
+    world.answer_late();
+    world.run(SECOND);
+    let (plan, evicted) = (world.plan(), world.executor(3));
+    assert_eq!((evicted.id, evicted.progress.attempt), (executor, plan.attempt));
+}

@@ -127,6 +127,8 @@ fn a_frozen_executor_is_given_up_in_about_a_second_although_its_worker_reports()
     job.set_executor_frozen(2, true);
     assert_within(job.run(TIMEOUT).unwrap(), ABOUT_A_SECOND);
     assert_eq!(job.members(), ["w00", "w01", "w03"]);
+    // It is in reserve until the members have reported that they compute again.
+    job.world.run(STEP);
     assert!(!job.world.executors.contains_key(&2), "its worker ends it");
 }
 

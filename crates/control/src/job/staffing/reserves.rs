@@ -100,8 +100,8 @@ impl Reserves {
     /// Gives the reserves of a next attempt that has these seats.
     pub fn beside(&self, seats: &[Seat], prospects: &Prospects) -> Vec<Reserve> {
         let Prospects { record, attempt, context, .. } = *prospects;
-        let has_none_yet = attempt.furthest().is_some_and(|it| it.superstep == 0);
-        let are_needed = !has_none_yet && attempt.risks_checkpoint_without(record, |_| true);
+        // Members that have no checkpoint yet compute on while the attempt is being logged, and may have one by then.
+        let are_needed = attempt.risks_checkpoint_without(record, |_| true);
         let last_attempt = attempt.plan().attempt;
         let members = record.seats().iter().filter(|_| are_needed);
         let members = members.map(|it| Reserve { seat: prospects.next_seat(&it.worker), last_attempt });
