@@ -138,6 +138,7 @@ checkpoint that it was really taken at. The checks keep weak references to them,
 | No one worker, and no one of several machines, has all copies of any partition | A member calls a checkpoint complete on the peers |
 | All members restore one checkpoint, which is no older than the store's, and which no attempt has abandoned | An attempt resumes |
 | It is no older than the last that was complete on the peers, unless every executor that has had some partition of that is dead, damaged or out of reach | The same |
+| A notice excuses a worker from that only if its time runs out, it has no leader, its executor fails or it is halted | The same |
 | It is the store's, if no executor is left from before | The same |
 | No executor has outlived an attempt that went on without its worker | An attempt begins |
 | The checkpoints that it names exist, and the one on the peers was complete in its own attempt | A client gets a status |

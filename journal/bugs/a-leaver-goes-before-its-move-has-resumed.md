@@ -11,18 +11,17 @@ of the one member that stays is killed just after the move is logged, and before
 leaves by a move stays in reserve until the members compute again. One that had notice was left out of the reserves, and exited at once.
 
 **Fix.** A worker that has notice is a reserve like any other. Since it would exit if it were halted, it is only held, until the members compute again, the job pauses or its
-20 s are up. It is seated as a donor if the move fails. If the leader finds that the members have computed on by the time that their move is logged, and that they may
-lack part of their checkpoint without those who leave, it tells nobody to begin that attempt and replaces it at once by one with donors.
+20 s are up. It is seated as a donor if the move fails. If the members have computed on by the time that their move is logged, and
+lack part of their checkpoint without those who leave, that attempt is replaced by one with donors.
 Leavers that could not hand over in time, as when all members have notice and only spares are left, have a turn as donors too. They used to be left out.
 An executor that ends while an attempt is being logged shows as a breakdown in two attempts. That evicted its worker, which could pause the job and let the leaver go, so it now counts once.
 
 At first a leaver still went too early in three cases: if the attempt with donors was slow to be logged too, if it had to connect again, and if supersteps took over 15 s, although donors need no barrier.
 
-The leader judges by the reports that it has. A leader that takes over just as a late move is logged has none, and nor has one whose orders reach no member until they have all computed on.
-The simulator still excuses a worker whose notice came during its last attempt, so it would show only some such runs.
+At first the leader judged by its reports whether a move was late, which [could be wrong either way](a-late-move-is-misjudged.md).
 
 **Test.** `a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logged`, `a_leaver_stays_if_the_executor_of_its_holder_ends_while_its_move_is_being_logged`,
 `a_leaver_stays_while_the_attempt_after_a_late_move_is_slow_to_be_logged_too`, `a_leaver_in_reserve_stays_when_it_has_to_connect_again`,
 `a_leaver_stays_until_its_move_has_resumed_but_never_beyond_the_grace` and `members_that_all_have_notice_hand_their_checkpoint_on_to_spares`.
 
-**Cost.** A worker that has notice exits when the job computes again without it, rather than when its move or the next attempt is logged. A late move that may need donors counts as a rollback, even if no superstep has ended since the stop, and an attempt with donors raises `attempt` by one more.
+**Cost.** A worker that has notice exits when the job computes again without it, rather than when its move or the next attempt is logged. A late move that needs donors counts as a rollback, and an attempt with donors raises `attempt` by one more.

@@ -137,7 +137,7 @@ impl Work {
         (before.halted, old.phase, old.graph.last()) != (self.halted, new.phase, new.graph.last())
             || old.checkpoint != new.checkpoint
             || old.stopped != new.stopped
-            || old.resumed_superstep != new.resumed_superstep
+            || (old.resumed_superstep, old.wants_donors) != (new.resumed_superstep, new.wants_donors)
             || old.trouble != new.trouble
     }
 

@@ -243,6 +243,7 @@ mod tests {
             owners: (0..machines.len() as u32).map(Rank).collect(),
             graph: Vec::new(),
             restore: stored.map(|id| Checkpoint { id, files: Vec::new() }),
+            may_ask_for_donors: false,
         }
     }
 

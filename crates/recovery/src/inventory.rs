@@ -88,6 +88,11 @@ pub fn wanted(all: &[Inventory], owners: &[Rank], numbering: Numbering) -> Vec<b
     wanted
 }
 
+/// Returns the newest checkpoint of which any member has a part, or has let its part go.
+pub(crate) fn newest_checkpoint(all: &[Inventory]) -> Option<CheckpointId> {
+    all.iter().flat_map(|it| it.states.iter().map(|(id, _)| *id).chain(it.complete)).max()
+}
+
 #[cfg(test)]
 mod tests {
     use std::time::Duration;

@@ -91,6 +91,7 @@ impl Team {
             owners: (0..job.partitions).map(|id| Rank(id / PARTITIONS_A_MEMBER)).collect(),
             graph: Vec::new(),
             restore: None,
+            may_ask_for_donors: false,
         });
         let mut team = Team {
             members: [Member::new(job.clone()), Member::new(job.clone())],
@@ -393,6 +394,35 @@ fn members_that_have_no_room_for_a_leavers_state_stop_only_once_the_store_has_it
     team.order(|orders| orders.complete = uploaded);
     team.run_until(is_superstep);
     assert_eq!(stopped_at(&team), [Some(2); 2]);
+}
+
+#[test]
+fn the_members_of_a_move_ask_for_donors_and_keep_their_part_if_they_lack_some_of_the_newest_checkpoint() {
+    let mut team = Team::start(true);
+    team.run(2);
+    team.step();
+    team.run_until(|task| matches!(task, Task::Copy { .. }));
+    Arc::make_mut(&mut team.plan).may_ask_for_donors = true;
+    team.lose(1);
+    assert!(team.run_until(is_superstep).is_none(), "they have gone back to superstep {}", team.superstep);
+    let words =
+        team.members.each_ref().map(|it| (it.progress().wants_donors, it.progress().resumed_superstep));
+    assert_eq!(words, [(true, None); 2]);
+    team.begin();
+    let Some(Task::Exchange(inventory)) = team.run_until(|task| matches!(task, Task::Exchange(_))) else {
+        panic!("the members exchange inventories")
+    };
+    assert_eq!(inventory.states.last(), Some(&(CheckpointId { attempt: Attempt(1), superstep: 3 }, own(0))));
+}
+
+#[test]
+fn the_members_of_a_move_need_no_donors_if_they_have_all_of_the_newest_checkpoint() {
+    let mut team = Team::start(true);
+    team.run(2);
+    Arc::make_mut(&mut team.plan).may_ask_for_donors = true;
+    team.lose(1);
+    assert!(team.run_until(is_superstep).is_some());
+    assert_eq!(team.members[0].progress().resumed_superstep, Some(2));
 }
 
 #[test]

@@ -63,6 +63,7 @@ impl Pair {
             owners: owners.into(),
             graph: Vec::new(),
             restore: None,
+            may_ask_for_donors: false,
         });
         (0..).zip(&mut self.0).for_each(|(rank, member)| _ = member.handle_begin(plan.clone(), Rank(rank)));
     }

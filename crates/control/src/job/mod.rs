@@ -445,7 +445,6 @@ impl Job {
         if let Some(over) = &self.attempt {
             self.vacancies.end_attempt(over);
         }
-        let is_late = self.attempt.as_ref().is_some_and(|over| over.has_outrun_move(record));
         let with_executors = self.attempt.as_ref().map(LiveAttempt::members_with_executors);
         self.reserves = Reserves::of(logged);
         self.retire_attempt(context.membership);
@@ -459,7 +458,7 @@ impl Job {
         let counted_on = self.counted_on.take().unwrap_or_else(|| attempt.members_with_executors());
         if !self.reserves.is_empty() {
             attempt.lost_meanwhile = with_executors.map(|it| &counted_on - &it).unwrap_or_default();
-            (attempt.counted_on, attempt.is_late) = (counted_on, is_late);
+            attempt.counted_on = counted_on;
         }
         let is_move = logged.moved.is_some();
         self.mover.begin_attempt(&attempt, is_move);
@@ -519,7 +518,9 @@ impl Job {
         self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
         self.sweeper.step(&self.io, &context.config.store_url, record);
         let health = match self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter) {
-            Health::Sound if attempt.is_late => Health::Over("a move took too long to be logged".into()),
+            Health::Sound if attempt.wants_donors() => {
+                Health::Over("a move has left part of the newest checkpoint behind".into())
+            }
             health => health,
         };
         let is_due = self.pacer.is_due(&self.io, context.store_transfers, record, attempt, self.meter.age());

@@ -97,6 +97,8 @@ pub struct Plan {
     pub expected_superstep: u64,
     /// Set if the job has had to fall back to this exchange.
     pub exchange: Option<Exchange>,
+    /// See [`lockstep_protocol::AttemptPlan::may_ask_for_donors`].
+    pub may_ask_for_donors: bool,
 }
 
 #[derive(Debug)]
@@ -269,12 +271,11 @@ impl JobRecord {
     fn apply(&mut self, event: JobEvent, author: CoordinatorId) {
         match event {
             JobEvent::Started(start) => self.start = Some(start),
-            JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason, author),
+            JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason, None, author),
             JobEvent::Move { roster, reason, superstep } => {
                 self.moves.push(self.next_attempt());
                 self.tally.status.moves += 1;
-                self.begin_attempt(roster, Some(reason), author);
-                self.attempt_mut().moved = Some(Moved::At(superstep));
+                self.begin_attempt(roster, Some(reason), Some(Moved::At(superstep)), author);
             }
             JobEvent::MoveFailed { resumed_superstep } => {
                 self.moves.pop();
@@ -321,7 +322,13 @@ impl JobRecord {
         self.attempt.as_mut().expect("only a job with an attempt has such an event")
     }
 
-    fn begin_attempt(&mut self, roster: Roster, reason: Option<String>, author: CoordinatorId) {
+    fn begin_attempt(
+        &mut self,
+        roster: Roster,
+        reason: Option<String>,
+        moved: Option<Moved>,
+        author: CoordinatorId,
+    ) {
         let stored = self.newest_checkpoint().map(|id| id.superstep);
         // If the last attempt never said where it resumed, what was expected of it is still the best guess.
         let expected_before = self.tally.rolled_back_from.and(Some(self.tally.status.superstep));
@@ -334,6 +341,7 @@ impl JobRecord {
             graph: self.graph.clone(),
             restore: self.checkpoints.last().cloned(),
             exchange: self.tally.exchange,
+            may_ask_for_donors: moved.is_some() && !roster.reserves.is_empty(),
         };
         self.last_attempt = plan.attempt;
         let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
@@ -354,7 +362,7 @@ impl JobRecord {
             plan: Arc::new(plan),
             seats: roster.seats,
             reason,
-            moved: None,
+            moved,
             paused_for: None,
             has_yielded: false,
             is_retracted: false,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_control::{GRACE, coordinator};
 use lockstep_protocol::JobState::{Done, Paused, Running};
-use lockstep_protocol::{Beacon, JobSpec, Phase, STOP_PATIENCE, Term, Trouble};
+use lockstep_protocol::{Beacon, JobSpec, Phase, Rank, STOP_PATIENCE, Term, Trouble};
 
 use crate::world::*;
 
@@ -89,7 +89,7 @@ fn logging_a_move(leavers: usize) -> World {
     world
 }
 
-/// Once the move is logged, worker 1 is a donor with the executor that it had. It leaves when the members compute again.
+/// Once the log answers, worker 1 is a donor with the executor that it had. It leaves when the members compute again.
 fn assert_leaver_hands_on(mut world: World) {
     let executor = world.executor(1).id;
     world.answer_late();
@@ -105,26 +105,58 @@ fn assert_leaver_hands_on(mut world: World) {
     assert_eq!(world.member_names(), ["w0"]);
 }
 
-#[test]
-fn a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logged() {
-    let mut world = logging_a_move(2);
-    // The two hold copies for each other, and have handed over only the checkpoint at which they stopped.
-    world.ignores_stops = true;
-    world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
-    world.checkpoint_on_peers(70);
-    assert_leaver_hands_on(world);
-}
-
-#[test]
-fn a_leaver_stays_while_the_attempt_after_a_late_move_is_slow_to_be_logged_too() {
+/// Two leavers hold copies for each other, and have handed over only the checkpoint at which they stopped. The members
+/// have taken a newer one by the time that the move is logged. No further entry is logged for now.
+fn after_a_late_move() -> World {
     let mut world = logging_a_move(2);
     world.ignores_stops = true;
     world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
     world.checkpoint_on_peers(70);
     world.answer_late();
+    world.run(MOMENT);
+    assert!(world.plan().may_ask_for_donors);
     world.hanging_prefix = Some("log/");
+    world
+}
+
+#[test]
+fn a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logged() {
+    let mut world = after_a_late_move();
+    world.executor(0).progress.wants_donors = true;
+    assert_leaver_hands_on(world);
+}
+
+#[test]
+fn a_leaver_stays_while_the_attempt_after_a_late_move_is_slow_to_be_logged_too() {
+    let mut world = after_a_late_move();
+    world.executor(0).progress.wants_donors = true;
     world.run(4 * SECOND);
     assert_leaver_hands_on(world);
+}
+
+#[test]
+fn a_leaver_hands_on_if_its_move_fails_before_the_members_can_tell_whether_they_need_it() {
+    let mut world = logging_the_move_of_one_of_four(2);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.answer_late();
+    world.run(MOMENT);
+    world.complain(0, Trouble::Unreachable(Rank(1)));
+    world.run(MOMENT);
+    let (plan, leaver) = (world.plan(), world.executor(1));
+    assert!(leaver.progress.attempt == plan.attempt && plan.is_donor(leaver.rank));
+}
+
+#[test]
+fn a_late_move_is_no_rollback_if_the_members_have_all_that_they_had_reached() {
+    let mut world = logging_a_move(2);
+    world.ignores_stops = true;
+    world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
+    world.run(MOMENT);
+    (world.begins_by_loading, world.never_resumes) = (false, false);
+    world.answer_late();
+    world.run(MOMENT);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.moves, status.superstep), (1, 1, 50));
 }
 
 #[test]

@@ -275,6 +275,29 @@ fn a_slow_worker_that_has_left_by_a_move_brings_its_states_back_if_their_holder_
 }
 
 #[test]
+fn a_new_leader_waits_for_a_slow_worker_that_a_late_move_has_left_out_if_the_members_need_it() {
+    let mut job = sixteen();
+    let executor = job.world.executor(5).id;
+    job.world.add_coordinator();
+    job.world.never_resumes = true;
+    job.slownesses.insert(5, 5.0);
+    assert!((0..1000).any(|_| {
+        job.run(SECOND / 10);
+        job.world.plan().members == 15
+    }));
+    let mut world = job.world;
+    world.kill_coordinator(0);
+    world.executor(0).progress.wants_donors = true;
+    world.cut_pairs.push((1, 5));
+    world.run(2 * TIMEOUT);
+    assert!(world.status().reason.unwrap().contains("waiting a moment for worker w5"));
+    world.cut_pairs.clear();
+    world.run(TIMEOUT);
+    let (plan, straggler) = (world.plan(), world.executor(5));
+    assert_eq!((straggler.id, straggler.progress.attempt), (executor, plan.attempt));
+}
+
+#[test]
 fn a_slow_worker_whose_holder_dies_before_its_move_stays_for_the_next_attempt() {
     let mut job = sixteen();
     let executor = job.world.executor(5).id;

@@ -34,6 +34,7 @@ pub fn job_on(owners: [Rank; 2]) -> (Arc<Line>, Arc<AttemptPlan>) {
         owners: owners.into(),
         graph: Vec::new(),
         restore: None,
+        may_ask_for_donors: false,
     };
     (Arc::new(Line::new(Arc::new(job))), Arc::new(plan))
 }

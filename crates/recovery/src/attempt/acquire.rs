@@ -62,6 +62,10 @@ impl<D: Data> Course<D> {
         let has_read = self.agreement.is_some();
         if !has_read {
             let agreement = agree(&self.plan, &all);
+            if self.plan.may_ask_for_donors && agreement.checkpoint < inventory::newest_checkpoint(&all) {
+                kept.announce().wants_donors = true;
+                return Stage::Finished;
+            }
             if !agreement.transfers.is_empty() {
                 return self.transfer(&agreement, kept);
             }

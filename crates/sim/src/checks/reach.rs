@@ -1,7 +1,7 @@
 //! Which workers the first cluster's leader has been in touch with. It cannot answer for the others.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_control::log;
@@ -13,8 +13,10 @@ use crate::world::{Host, Process, World};
 pub struct Reach {
     /// When a leader's connection to each worker last ended.
     dropped_at: RefCell<BTreeMap<Incarnation, Duration>>,
-    /// When a fault last killed or paused a process on each host, gave it notice, or had one of its links cut.
+    /// When a fault last killed or paused a process on each host, or had one of its links cut.
     struck_at: RefCell<BTreeMap<Host, Duration>>,
+    /// The workers that had notice, and have exited earlier than they had to.
+    dismissed: RefCell<BTreeSet<Incarnation>>,
     /// When each worker was first heard to follow the leader of each term.
     followed_at: RefCell<BTreeMap<(Incarnation, Term), Duration>>,
     /// The memory of each worker that follows a leader now, with that leader's term.
@@ -28,6 +30,11 @@ impl Reach {
         self.struck_at.borrow_mut().insert(victim.host, victim.world.now());
     }
 
+    /// The end of this worker's connection is then no excuse, since the leader could have kept it.
+    pub fn dismiss(&self, worker: Incarnation) {
+        self.dismissed.borrow_mut().insert(worker);
+    }
+
     pub fn heal(&self, world: &World, (from, to): (Host, Host)) {
         self.struck_at.borrow_mut().extend([(from, world.now()), (to, world.now())]);
     }
@@ -38,7 +45,9 @@ impl Reach {
 
     pub fn dropped(&self, coordinator: &Process, worker: Incarnation) {
         if coordinator.world.checks.leader() == Some(coordinator.id) {
-            self.dropped_at.borrow_mut().insert(worker, coordinator.world.now());
+            if !self.dismissed.borrow().contains(&worker) {
+                self.dropped_at.borrow_mut().insert(worker, coordinator.world.now());
+            }
             self.followers.borrow_mut().remove(&worker);
         }
     }

@@ -111,7 +111,6 @@ impl Node {
         self.notice.borrow().is_pending.set(true);
         self.process().inspect(|process| {
             process.trace(format_args!("is given notice"));
-            self.world.checks.reach.strike(process);
             process.wake();
         })
     }
@@ -145,6 +144,11 @@ impl Notice {
         let has_come = self.is_pending.take();
         self.taken_at.update(|earlier| earlier.or(has_come.then(|| process.now())));
         has_come
+    }
+
+    /// Whether the job may have stopped waiting for the process, by the fastest of clocks.
+    fn is_running_out(&self, process: &Process) -> bool {
+        self.taken_at.get().is_some_and(|taken_at| process.has_reached(taken_at + GRACE * 2 / 3))
     }
 
     fn is_taken(&self) -> bool {

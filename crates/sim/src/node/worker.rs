@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
 use lockstep_control::{ConnectionId, Machine};
-use lockstep_protocol::{FromCoordinator, Orders, Progress, ToCoordinator, ToExecutor};
+use lockstep_protocol::{FromCoordinator, Incarnation, Orders, Progress, ToCoordinator, ToExecutor, Trouble};
 
 use super::{Answers, Clock, Node, Notice};
 use crate::coverage::Seen;
@@ -20,6 +20,10 @@ struct Driver {
     clock: Clock,
     answers: Answers,
     notice: Rc<Notice>,
+    /// This is known once the worker has greeted a coordinator.
+    incarnation: Option<Incarnation>,
+    /// By the last orders to its executor. A worker that has notice cannot wait for the end of a pause.
+    is_halted: bool,
     listener: Rc<Listener<PeerMessage, PeerMessage>>,
     /// Those whose greeting has yet to come.
     callers: Vec<PeerSocket>,
@@ -46,6 +50,8 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
         clock,
         answers: Answers::default(),
         notice: node.notice.borrow().clone(),
+        incarnation: None,
+        is_halted: false,
         listener,
         callers: Vec::new(),
         coordinators: BTreeMap::new(),
@@ -93,12 +99,17 @@ impl Driver {
 
     fn take_actions(&mut self) {
         let (now, process) = (self.clock.now(), self.process.clone());
+        let trouble = self.notice.is_taken().then(|| self.machine.progress()?.trouble).flatten();
+        let is_sound = matches!(trouble, None | Some(Trouble::Unreachable(_)));
         while let Some(action) = self.machine.poll_action(now) {
             match action {
                 Action::Dial(id, address) => {
                     self.coordinators.insert(id, process.world.network.coordinators.dial(&process, &address));
                 }
                 Action::Send(id, message) => {
+                    if let ToCoordinator::Hello(_, worker) = &message {
+                        self.incarnation = Some(worker.incarnation);
+                    }
                     if let Some(socket) = self.coordinators.get(&id) {
                         socket.send(message);
                     }
@@ -109,8 +120,21 @@ impl Driver {
                     .world
                     .conclude(Err(format!("{} starts an executor after its notice", process.name))),
                 Action::StartExecutor(id) => self.start_executor(id),
-                Action::Leave => return process.kill(),
+                Action::Leave => {
+                    let could_stay = is_sound
+                        && self.machine.is_following()
+                        && !self.is_halted
+                        && !self.notice.is_running_out(&process);
+                    match self.incarnation.filter(|_| could_stay) {
+                        Some(worker) => process.world.checks.reach.dismiss(worker),
+                        None => process.world.checks.reach.strike(&process),
+                    }
+                    return process.kill();
+                }
                 Action::Instruct(id, instruction) => {
+                    if let ToExecutor::Orders(orders) = &instruction {
+                        self.is_halted = orders.halt;
+                    }
                     if self.notice.is_taken()
                         && matches!(instruction, ToExecutor::Orders(Orders { checkpoint_due: true, .. }))
                     {

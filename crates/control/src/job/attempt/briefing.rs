@@ -46,6 +46,7 @@ impl Briefing {
             owners: self.plan.owners.clone(),
             graph: self.graph.files_for(rank, &self.plan.graph),
             restore: self.plan.restore.as_ref().map(own_part),
+            may_ask_for_donors: self.plan.may_ask_for_donors,
         }
     }
 }

@@ -49,9 +49,6 @@ pub(crate) struct LiveAttempt {
     pub(super) counted_on: FxHashSet<Incarnation>,
     /// Those of them that lost their executors while this attempt was being logged. The attempt before has blamed them for that.
     pub(super) lost_meanwhile: FxHashSet<Incarnation>,
-    /// Whether this is a move that was logged after the members had computed on, and that may lack part of their newest
-    /// checkpoint. They would agree on an older one, so nobody is told to begin it, and it is replaced at once.
-    pub(super) is_late: bool,
     known_since: Tick,
     is_inherited: bool,
 }
@@ -128,7 +125,6 @@ impl LiveAttempt {
             lost_files: FxHashSet::default(),
             counted_on: FxHashSet::default(),
             lost_meanwhile: FxHashSet::default(),
-            is_late: false,
             known_since: io.now(),
             is_inherited,
         }
@@ -190,7 +186,7 @@ impl LiveAttempt {
     }
 
     pub fn assignment(&self, worker: Incarnation) -> Option<Assignment> {
-        let rank = *self.ranks.get(&worker).filter(|_| !self.is_late)?;
+        let rank = *self.ranks.get(&worker)?;
         let member_since = self.seats[rank.index()].since;
         let plan = Arc::new(self.briefing.plan_for(rank, &self.seats));
         let needs_its_executor = self.counted_on.contains(&worker);
@@ -574,14 +570,14 @@ impl LiveAttempt {
         self.ranks().all(|rank| stop_of(rank) == Some(first)).then_some(first.superstep)
     }
 
-    /// Whether the members have computed on since their stop, and may lose what they have without those that a move leaves out.
-    pub(super) fn has_outrun_move(&self, record: &JobRecord) -> bool {
-        let seated = FxHashSet::from_iter(record.seats().iter().map(|seat| seat.worker.incarnation));
-        let Some(stop) = record.moved_at() else { return false };
-        let has_gone_on =
-            |it: &Progress| it.superstep > stop || (it.stopped.is_none() && it.trouble.is_none());
-        self.reports().any(|(_, work)| has_gone_on(&work.progress))
-            && self.risks_checkpoint_without(record, |rank| !seated.contains(&self.worker(rank).incarnation))
+    /// Whether this is a move whose members have yet to find that they can do without those that it has left out.
+    pub(super) fn may_need_leavers(&self) -> bool {
+        self.plan.may_ask_for_donors && self.resumed_superstep().is_none()
+    }
+
+    /// The members agree on this, so one's word is enough.
+    pub(super) fn wants_donors(&self) -> bool {
+        self.reports().any(|(_, work)| work.progress.wants_donors)
     }
 
     /// A member that has finished, by its own account with more or fewer messages read than sent.

@@ -24,7 +24,7 @@ pub(super) fn seat(
     let names = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.name.clone()));
     let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
     let is_gone = |rank| !seated.contains(&attempt.worker(rank).incarnation) || attempt.has_broken_down(rank);
-    let is_at_risk = attempt.is_late
+    let is_at_risk = attempt.may_need_leavers()
         || attempt.risks_checkpoint_without(record, |rank| is_gone(rank) && !attempt.is_donor(rank));
     let is_needed = |&rank: &Rank| is_at_risk || (attempt.is_donor(rank) && !attempt.has_gathered());
     // A broken link has cost one end its seat. If the job has to take that end back, it does without the other.

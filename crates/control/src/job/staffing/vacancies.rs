@@ -165,8 +165,9 @@ impl Vacancies {
         let Prospects { record, attempt, context, .. } = *prospects;
         let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
         let is_left_out = |rank| !seated.contains(&attempt.worker(rank).incarnation);
-        if !attempt
-            .risks_checkpoint_without(record, |rank| is_left_out(rank) || attempt.has_broken_down(rank))
+        if !attempt.may_need_leavers()
+            && !attempt
+                .risks_checkpoint_without(record, |rank| is_left_out(rank) || attempt.has_broken_down(rank))
         {
             self.lacks_holders_since = None;
             return None;
