@@ -66,6 +66,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::Divide => " --divide".to_owned(),
         Scale::HungWrite => " --hung-write".to_owned(),
         Scale::FullDisks => " --full-disks".to_owned(),
+        Scale::Abandonment => " --abandonment".to_owned(),
         Scale::Outage => " --outage".to_owned(),
         Scale::Restore => " --restore".to_owned(),
         Scale::Silence => " --silence".to_owned(),

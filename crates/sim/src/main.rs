@@ -57,6 +57,9 @@ struct Options {
     /// Have four jobs that can spare no member compete for the workers
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts"])]
     crowd: bool,
+    /// Have workers return with all of a checkpoint that the job has given up, which it must not resume from
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd"])]
+    abandonment: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -77,6 +80,7 @@ fn main() -> ExitCode {
         Options { restore: true, .. } => Scale::Restore,
         Options { hung_write: true, .. } => Scale::HungWrite,
         Options { full_disks: true, .. } => Scale::FullDisks,
+        Options { abandonment: true, .. } => Scale::Abandonment,
         Options { divide: true, .. } => Scale::Divide,
         Options { crowd: true, .. } => Scale::Crowd,
         _ => Scale::Small,

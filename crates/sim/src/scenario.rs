@@ -43,6 +43,8 @@ pub enum Scale {
     HungWrite,
     /// One job, which loses a member as the scratch disks of all its workers but one fill up.
     FullDisks,
+    /// One job, whose silent members return with a checkpoint just after it has gone back behind that.
+    Abandonment,
     /// One job that needs every worker, while each coordinator is cut off from some of them.
     Divide,
     /// One job on nine workers, of which one falls silent in some way.
@@ -106,6 +108,8 @@ pub enum Theme {
     Divide,
     /// See [`Scale::HungWrite`].
     HungWrite,
+    /// See [`Scale::Abandonment`].
+    Abandonment,
     /// See [`Scale::FullDisks`].
     FullDisks,
     /// See [`Scale::Restore`].
@@ -188,6 +192,7 @@ impl Scenario {
             Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
             Scale::HungWrite => Scenario::eviction(dice, Theme::HungWrite),
             Scale::FullDisks => Scenario::eviction(dice, Theme::FullDisks),
+            Scale::Abandonment => Scenario::eviction(dice, Theme::Abandonment),
             Scale::Divide => {
                 let mut scenario = Scenario { theme: Theme::Divide, ..Scenario::peers(dice) };
                 let (cluster, spec) = (&mut scenario.clusters[0], &mut scenario.jobs[0].spec);

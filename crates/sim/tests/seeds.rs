@@ -172,6 +172,14 @@ fn check_that_no_holder_is_left_out(scale: Scale) {
 }
 
 #[test]
+fn workers_that_return_with_a_checkpoint_which_the_job_has_given_up_do_not_bring_it_back() {
+    let summary = run_all(0..100, Scale::Abandonment);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::PeerCheckpointLost) > 50, "{}", summary.coverage);
+}
+
+#[test]
 fn four_jobs_that_compete_for_workers_all_end() {
     let summary = run_all(0..100, Scale::Crowd);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();

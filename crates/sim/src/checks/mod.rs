@@ -146,6 +146,8 @@ struct AttemptFacts {
     has_run: bool,
     /// The superstep from which a member has agreed to resume, which it does long before it restores.
     agreed_superstep: Option<u64>,
+    /// The executors that know of that agreement.
+    witnesses: BTreeSet<u32>,
     /// The checkpoints that a member has called complete on the peers, oldest first.
     on_peers: Vec<CheckpointId>,
     /// By partition, the executors that have had a sound state of it in the last of those.
@@ -176,6 +178,7 @@ impl AttemptFacts {
             resumed_from: None,
             has_run: false,
             agreed_superstep: None,
+            witnesses: BTreeSet::new(),
             on_peers: Vec::new(),
             keepers: Vec::new(),
             within_reach: peers::within_reach(world, job),

@@ -94,6 +94,9 @@ pub fn progress_shown(executor: &Process, key: JobKey, rank: Rank, progress: &Pr
     }
     let mut jobs = executor.world.checks.jobs.borrow_mut();
     let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
+    if progress.resumed_superstep.is_some() {
+        job.attempts[progress.attempt.0 as usize - 1].witnesses.insert(executor.id);
+    }
     judge(&executor.world, check_progress(&executor.world, job, rank, progress));
 }
 
@@ -197,6 +200,15 @@ fn check_resumption(
     }
 
     let present = BTreeSet::from_iter(attempt.participants.values().map(|member| member.process));
+    // An attempt that never ran has abandoned the checkpoints that it went back behind, if any member is left to say so.
+    let last_known = earlier.iter().enumerate().rfind(|(_, it)| !it.witnesses.is_disjoint(&present));
+    if let Some(((index, known), id)) = last_known.zip(checkpoint.filter(|_| checkpoint != attempt.restore)) {
+        ensure!(
+            id.attempt.0 as usize > index || known.agreed_superstep >= Some(id.superstep),
+            "attempt {} has agreed to go back behind that",
+            index + 1
+        );
+    }
     let is_present = |member: &Participant| present.contains(&member.process);
     if attempt.restore.is_some() && !earlier.iter().flat_map(|it| it.participants.values()).any(is_present) {
         ensure!(checkpoint == attempt.restore, "no member is left that could have it");

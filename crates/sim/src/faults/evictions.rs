@@ -19,6 +19,22 @@ impl Saboteur {
         holder.kill();
     }
 
+    /// An owner and its holder sleep until the job has agreed to go back behind their checkpoint. They wake while it loads,
+    /// and a member dies, so that they are recalled from the reserve.
+    pub(super) async fn bring_back_an_abandoned_checkpoint(&self) {
+        let world = self.world();
+        world.await_seeing(&self.process, Seen::PeerCheckpointComplete, seconds(60)).await;
+        let keepers = self.workers_on(&world.checks.keepers_of_a_partition(self.dice()));
+        let sleepers = Vec::from_iter(keepers.iter().flat_map(|it| [it.process(), it.executor()]).flatten());
+        world.see(Seen::WorkerPaused);
+        sleepers.iter().for_each(|process| process.pause());
+        world.await_seeing(&self.process, Seen::InputRead, seconds(90)).await;
+        sleepers.iter().for_each(|process| process.resume());
+        if !world.checks.members().is_empty() {
+            self.kill(vec![self.some_members(1)[0].clone()]).await;
+        }
+    }
+
     /// A member dies as all scratch disks fill up, so that copies are refused. Then a worker joins whose disk has room.
     pub(super) async fn fill_disks(&self) {
         let world = self.world();

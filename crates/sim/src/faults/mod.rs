@@ -74,6 +74,7 @@ impl Saboteur {
             | Theme::Divide
             | Theme::HungWrite
             | Theme::FullDisks
+            | Theme::Abandonment
             | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
             Theme::Sleeper => (dice.among(0..=1), 2),
@@ -104,6 +105,7 @@ impl Saboteur {
             Theme::Outage => self.cause_outage().await,
             Theme::HungWrite => self.hang_a_write().await,
             Theme::FullDisks => self.fill_disks().await,
+            Theme::Abandonment => self.bring_back_an_abandoned_checkpoint().await,
             Theme::Restore => self.restore_store().await,
             Theme::Storm => self.storm().await,
             Theme::Wide if world.scenario.has_one_silence => self.silence_a_member().await,
