@@ -271,6 +271,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [A job showed as paused for a move that waited for the store, although its members computed on](a-move-that-awaits-saved-files-shows-a-pause.md)
 - [A notice that came while a move was being logged made the move redo a superstep](a-further-notice-spoils-a-move-that-is-being-logged.md)
 - [A deposed leader that could not reach the store showed a running job as paused, without a word of doubt](a-deposed-leader-shows-a-running-job-as-paused.md)
 - [A job's seconds lacked the time that the log took to accept it](a-jobs-age-lacks-the-time-of-its-submission.md)

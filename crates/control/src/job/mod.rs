@@ -536,7 +536,8 @@ impl Job {
         }
         // A checkup is to name a fault, not to get round it.
         let may_change = matches!(health, Health::Sound) && record.spec.checkup.is_none();
-        let may_move = may_change && !attempt.has_donors();
+        // Members do not wait long for a move, so one that cannot be logged would show the job as paused while it computes on.
+        let may_move = may_change && !attempt.has_donors() && log_obstacle.is_none();
         let moved = self.step_moves(record, may_move, context);
         let attempt = self.attempt.as_mut().expect("the caller has checked");
 

@@ -269,6 +269,21 @@ fn a_slow_log_leaves_the_stop_alone_for_as_long_as_the_members_would_wait() {
 }
 
 #[test]
+fn a_move_that_waits_for_a_look_at_saved_files_is_called_off_and_shows_no_pause() {
+    let mut world = World::running(4, spec("out", 4));
+    world.checkpoint_on_peers(50);
+    world.hanging_prefix = Some("jobs/");
+    (0..4).for_each(|worker| world.save_graph(worker));
+    world.give_notice(1);
+    world.run(STOP_PATIENCE);
+    assert_eq!((world.status().state, world.executor(0).orders.stop), (Running, None));
+    world.answer_late();
+    world.run(MOMENT);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.moves), (1, 1));
+}
+
+#[test]
 fn a_job_waits_for_a_move_no_longer_than_the_grace_allows() {
     let mut world = running_at(104, seldom_saved());
     world.ignores_stops = true;

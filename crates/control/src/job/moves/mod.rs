@@ -106,7 +106,7 @@ impl Mover {
         Some(StopOrder { id: *id, leavers, reason: reason.clone() })
     }
 
-    /// This is called while the attempt is not sound.
+    /// This is called while the attempt is not sound, or no move could be logged.
     pub fn withdraw(&mut self) -> Step {
         self.order = None;
         Step::Nothing
@@ -121,7 +121,7 @@ impl Mover {
         departure: Option<Departure>,
     ) -> Step {
         let Prospects { record, attempt, context, .. } = *prospects;
-        if !attempt.all_compute() || context.log_obstacle.is_some() {
+        if !attempt.all_compute() {
             return self.withdraw();
         }
         if self.order.is_none() {
