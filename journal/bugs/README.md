@@ -196,6 +196,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Hangs
 
+- [A program with a combiner never gave its spools up to a spill](combining-program-keeps-its-spools-from-a-spill.md)
+- [A job waited for ever for room that only its own spools took](spools-fill-the-disk-of-the-store-or-the-output.md)
+- [One flipped bit in the spilled messages of a snapshot hung a job that could not spare that worker](spoilt-snapshot-is-restored-for-ever.md)
 - [A job stayed queued for as long as another cluster's store did not answer](a-claim-from-a-dead-mount-keeps-a-job-queued.md)
 - [A job's fourth hung mount, or two at once, held it for ever while spares stood by](a-fourth-hung-mount-holds-the-job-for-ever.md)
 - [One worker whose scratch disk hung held its job up for ever](a-hung-scratch-disk-hangs-the-job.md)

@@ -98,14 +98,9 @@ impl Executor {
             }
             Task::Restore(restore) => {
                 let (plan, room) = planned.as_ref().expect(IN_ORDER);
-                if !self.combine || self.traits.sends_by_id {
-                    let warden = Warden::start(
-                        assignment,
-                        self.spill.folder().into(),
-                        self.loader.spools().by_split(),
-                    )?;
-                    self.spill.when_full(Arc::new(warden));
-                }
+                let (folder, spools) = (self.spill.folder().into(), self.loader.spools().by_split());
+                let spills_as_a_rule = !self.combine || self.traits.sends_by_id;
+                self.spill.when_full(Arc::new(Warden::start(assignment, folder, spools, spills_as_a_rule)?));
                 let computation = self.restore(assignment, plan, room, restore)?;
                 let (started, restored) = self.start(assignment, computation)?;
                 running = Some(started);

@@ -3,14 +3,17 @@
 //! Spools, copies, and snapshots that share the runs of past supersteps only make a recovery cheaper. A member lets go of
 //! them when its disk is full. It also watches the disk for that, since the member that needs the room may be another.
 //! A spill waits meanwhile, so no attempt ends while there is room to be made.
+//!
+//! The store or the output may be on that disk too. So spools leave part of it free, and go if that is not enough.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
 use lockstep_engine::{Error, MakeRoom, Result, Scratch};
-use lockstep_protocol::Trouble;
+use lockstep_protocol::{Progress, Trouble};
 
 use crate::load::SpoolMap;
 use crate::member::Assignment;
@@ -28,6 +31,29 @@ const FULL_SHARE: u64 = 1000;
 /// If the job's messages take less than one part in this many of a full disk, the fault is the disk's and not the job's.
 const BLAMELESS_SHARE: u64 = 10;
 
+/// Spools leave one part in this many of their disk free, or else so many bytes.
+const MARGIN_SHARE: u64 = 4;
+const MOST_MARGIN_BYTES: u64 = 1 << 30;
+
+fn margin_bytes(disk_bytes: u64) -> u64 {
+    MOST_MARGIN_BYTES.min(disk_bytes / MARGIN_SHARE)
+}
+
+/// A disk that does not tell its size has room until a write fails.
+pub fn has_room_for_spools(folder: &Path) -> bool {
+    !Scratch::disk_bytes(folder).is_ok_and(|(free, all)| free < margin_bytes(all))
+}
+
+/// A write that fails takes its file with it, so the disk need not look full afterwards.
+fn waits_for_room(progress: &Progress) -> bool {
+    let is_full = |why: &String| {
+        [libc::ENOSPC, libc::EDQUOT]
+            .into_iter()
+            .any(|code| why.contains(&io::Error::from_raw_os_error(code).to_string()))
+    };
+    progress.waiting_for.iter().chain(&progress.cannot_save).any(is_full)
+}
+
 /// It serves one attempt.
 #[derive(Clone)]
 pub struct Warden {
@@ -39,15 +65,26 @@ pub struct Warden {
 
 impl Warden {
     /// The computing thread must have been given the task to restore. The watch ends with the attempt.
-    pub fn start(assignment: &Arc<Assignment>, folder: PathBuf, spools: SpoolMap) -> Result<Warden> {
+    /// Unless the members spill as a rule, a full disk costs them only their spools, and the watch ends with those.
+    pub fn start(
+        assignment: &Arc<Assignment>,
+        folder: PathBuf,
+        spools: SpoolMap,
+        spills_as_a_rule: bool,
+    ) -> Result<Warden> {
         let warden = Warden { assignment: Arc::downgrade(assignment), folder, spools };
         let (watcher, assignment) = (warden.clone(), assignment.clone());
         let watch = move || {
-            while !assignment.mesh.interrupt().wait(2 * POLL_GAP) {
-                if Scratch::disk_bytes(&watcher.folder)
-                    .is_ok_and(|(free, all)| free < LEAST_FREE_BYTES.max(all / FULL_SHARE))
-                {
+            while !assignment.mesh.interrupt().wait(2 * POLL_GAP)
+                && (spills_as_a_rule || !watcher.spools.lock().is_empty())
+            {
+                let Ok((free, all)) = Scratch::disk_bytes(&watcher.folder) else { continue };
+                if spills_as_a_rule && free < LEAST_FREE_BYTES.max(all / FULL_SHARE) {
                     watcher.shed(&assignment);
+                } else if free < margin_bytes(all) / 2
+                    || assignment.drive(|member, _| waits_for_room(member.progress()))
+                {
+                    watcher.drop_spools(&assignment);
                 }
             }
         };
@@ -64,6 +101,13 @@ impl Warden {
                 .then(|| std::mem::take(&mut *self.spools.lock()));
             member.is_uploading(attempt)
         })
+    }
+
+    /// They are taken while the state machine stands still, and freed afterwards.
+    fn drop_spools(&self, assignment: &Assignment) {
+        let _spools = assignment.drive(|member, attempt| {
+            member.is_past_spools(attempt).then(|| std::mem::take(&mut *self.spools.lock()))
+        });
     }
 }
 

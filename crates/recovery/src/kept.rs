@@ -167,6 +167,13 @@ impl<D: Data> Kept<D> {
         self.replicas.release_adopted(is_useless);
     }
 
+    /// Drops the snapshots that cannot be read, so that their states come from their holders or the store.
+    pub fn release_spoilt_snapshots(&mut self) {
+        let spoilt =
+            BTreeSet::from_iter(self.snapshots.all().filter(|(_, it)| D::is_spoilt(it)).map(|(id, _)| id));
+        self.snapshots.release(|id| spoilt.contains(&id));
+    }
+
     /// Drops the copies that take scratch space, and this member's part of each such checkpoint but the `needed` one.
     pub fn shed_scratch(
         &mut self,

@@ -165,6 +165,11 @@ impl<D: Data> Member<D> {
         true
     }
 
+    /// Whether the driver may drop its spools now.
+    pub fn is_past_spools(&mut self, attempt: Attempt) -> bool {
+        self.course_of(attempt).is_some_and(Course::is_past_spools)
+    }
+
     /// Lets go of the states that this member holds for others, whose memory it needs to load or plan. Their owners have
     /// them by then.
     pub fn shed_copies(&mut self, attempt: Attempt) {

@@ -28,6 +28,11 @@ pub trait Data {
     /// Returns the partitions whose state is in `snapshot`, ascending.
     fn partitions_in(snapshot: &Self::Snapshot) -> Vec<PartitionId>;
 
+    /// Whether part of `snapshot` has turned out to be unreadable. That cannot happen to one which is all in memory.
+    fn is_spoilt(_snapshot: &Self::Snapshot) -> bool {
+        false
+    }
+
     /// Returns how much of `snapshot` differs from the one before it in its attempt.
     fn changes_in(snapshot: &Self::Snapshot) -> Changes;
 }

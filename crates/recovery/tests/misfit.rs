@@ -1,5 +1,6 @@
 //! Members whose tasks all succeed at once, except where a test says that something does not fit.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,9 +10,14 @@ use lockstep_protocol::{
     Position, ProgramSpec, Rank, Trouble,
 };
 use lockstep_recovery::inventory::Numbering;
-use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, Task};
+use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, State, Task};
 
 const NOW: Duration = Duration::ZERO;
+
+thread_local! {
+    /// The partition whose snapshots cannot be read.
+    static SPOILT: Cell<Option<PartitionId>> = const { Cell::new(None) };
+}
 
 /// The nth member owns the nth partition, and holds the other's copies.
 struct Pair([Member<Pair>; 2]);
@@ -29,6 +35,10 @@ impl Data for Pair {
 
     fn partitions_in(snapshot: &PartitionId) -> Vec<PartitionId> {
         vec![*snapshot]
+    }
+
+    fn is_spoilt(snapshot: &PartitionId) -> bool {
+        SPOILT.get() == Some(*snapshot)
     }
 
     fn changes_in(_: &PartitionId) -> Changes {
@@ -148,6 +158,25 @@ fn a_checkpoint_that_one_member_cannot_restore_is_not_fetched_again_from_its_hol
     pair.tell(1, Event::GaveUp(Trouble::CheckpointDamaged("it does not decode".into())));
     assert!(matches!(pair.0[1].progress().trouble, Some(Trouble::Broken(_))));
     assert_eq!(pair.begin(3), None);
+}
+
+#[test]
+fn a_member_whose_own_snapshot_is_spoilt_takes_its_states_from_their_holder() {
+    let mut pair = Pair::new();
+    pair.begin(1);
+    for rank in 0..2 {
+        pair.tell(rank, Event::Restored(Position::default()));
+        let position = Position { superstep: 1, ..Position::default() };
+        pair.tell(rank, Event::Stepped { position, is_unanimous: true });
+    }
+    pair.run_until(|task| matches!(task, Task::Superstep));
+
+    SPOILT.set(Some(PartitionId(0)));
+    pair.announce(2, [Rank(0), Rank(1)]);
+    let Task::Restore(Some(restore)) = pair.run_until(|task| matches!(task, Task::Restore(_))) else {
+        panic!("the checkpoint is lost")
+    };
+    assert!(matches!(restore.in_memory[..], [(PartitionId(0), State::Copy(()))]));
 }
 
 #[test]

@@ -62,6 +62,11 @@ impl Snapshot {
         self.parts.iter().flat_map(|part| &part.runs).any(|run| run.scratch_bytes > 0)
     }
 
+    /// Whether some of those messages are in a file that has failed a read.
+    pub fn is_spoilt(&self) -> bool {
+        self.parts.iter().flat_map(|part| &part.runs).any(|run| run.is_spoilt())
+    }
+
     /// Counts the blocks that differ from the previous snapshot's, and all blocks.
     pub fn count_changes(&self) -> (u64, u64) {
         let blocks: usize = self.parts.iter().map(|part| part.blocks.len()).sum();

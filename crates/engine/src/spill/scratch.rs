@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use lockstep_store::calls::Calls;
 use xxhash_rust::xxh3::xxh3_64;
@@ -33,9 +34,15 @@ struct OpenFile {
     folder: Arc<str>,
     /// It is taken only to be closed.
     file: Option<File>,
+    /// Whether a read of it has failed.
+    is_spoilt: AtomicBool,
 }
 
 impl OpenFile {
+    fn new(folder: Arc<str>, file: File) -> OpenFile {
+        OpenFile { folder, file: Some(file), is_spoilt: false.into() }
+    }
+
     fn call<T>(&self, call: impl FnOnce(&File) -> T) -> T {
         let _call = SCRATCH_CALLS.begin(&self.folder);
         call(self.file.as_ref().expect("it is open until it is dropped"))
@@ -70,10 +77,7 @@ impl Scratch {
         let name = folder.to_string_lossy().into();
         let _call = SCRATCH_CALLS.begin(&name);
         std::fs::create_dir_all(folder)?;
-        Ok(Scratch {
-            file: Arc::new(OpenFile { folder: name, file: Some(tempfile::tempfile_in(folder)?) }),
-            bytes: 0,
-        })
+        Ok(Scratch { file: Arc::new(OpenFile::new(name, tempfile::tempfile_in(folder)?)), bytes: 0 })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<Extent> {
@@ -88,11 +92,16 @@ impl Extent {
     /// Replaces the contents of `into`.
     pub fn read(&self, into: &mut Vec<u8>) -> io::Result<()> {
         into.resize(self.bytes, 0);
-        self.file.call(|file| file.read_exact_at(into, self.offset))?;
-        if xxh3_64(into) != self.checksum {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a scratch file came back changed"));
+        let mut read = self.file.call(|file| file.read_exact_at(into, self.offset));
+        if read.is_ok() && xxh3_64(into) != self.checksum {
+            read = Err(io::Error::new(io::ErrorKind::InvalidData, "a scratch file came back changed"));
         }
-        Ok(())
+        read.inspect_err(|_| self.file.is_spoilt.store(true, Relaxed))
+    }
+
+    /// Whether any read of its file has failed.
+    pub fn is_spoilt(&self) -> bool {
+        self.file.is_spoilt.load(Relaxed)
     }
 }
 
@@ -110,8 +119,18 @@ mod tests {
     fn a_large_file_is_freed_in_steps_before_it_is_closed() {
         let file = tempfile::tempfile().unwrap();
         file.set_len(3 * FREED_AT_ONCE_BYTES + 5).unwrap();
-        drop(OpenFile { folder: "/slow".into(), file: Some(file.try_clone().unwrap()) });
+        drop(OpenFile::new("/slow".into(), file.try_clone().unwrap()));
         assert_eq!(file.metadata().unwrap().len(), 5);
+    }
+
+    #[test]
+    fn a_read_that_fails_marks_all_of_its_file_as_spoilt() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut scratch = Scratch::create(folder.path()).unwrap();
+        let [first, second] = [b"one", b"two"].map(|bytes| scratch.append(bytes).unwrap());
+        scratch.file.call(|file| file.write_all_at(b"x", 3)).unwrap();
+        assert!(first.read(&mut Vec::new()).is_ok() && !first.is_spoilt());
+        assert!(second.read(&mut Vec::new()).is_err() && first.is_spoilt());
     }
 
     /// A socket that lingers over bytes which nobody reads stands in for a file on a frozen disk.
@@ -122,7 +141,7 @@ mod tests {
         socket.set_nonblocking(true).unwrap();
         while socket.write(&[0; 1 << 16]).is_ok() {}
         rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::from_secs(60))).unwrap();
-        let file = OpenFile { folder: "/frozen".into(), file: Some(OwnedFd::from(socket).into()) };
+        let file = OpenFile::new("/frozen".into(), OwnedFd::from(socket).into());
         let closing = thread::spawn(move || drop(file));
         while SCRATCH_CALLS.oldest().is_none_or(|(_, folder)| &*folder != "/frozen") {
             assert!(!closing.is_finished());

@@ -140,6 +140,10 @@ impl Run {
         Ok(())
     }
 
+    pub fn is_spoilt(&self) -> bool {
+        self.pages.iter().any(|page| matches!(page, Page::Spilled(extent) if extent.is_spoilt()))
+    }
+
     /// Replaces the contents of `into`. False past the last page.
     pub fn read_page(&self, page: usize, into: &mut Vec<u8>) -> Result<bool> {
         match self.pages.get(page) {

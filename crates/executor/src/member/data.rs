@@ -31,6 +31,10 @@ impl lockstep_recovery::Data for Data {
         partition.heap_bytes()
     }
 
+    fn is_spoilt(snapshot: &Arc<Snapshot>) -> bool {
+        snapshot.is_spoilt()
+    }
+
     fn partitions_in(snapshot: &Arc<Snapshot>) -> Vec<PartitionId> {
         snapshot.partitions().collect()
     }

@@ -246,6 +246,11 @@ impl<D: Data> Course<D> {
         matches!(self.stage, Stage::Restoring | Stage::Superstep | Stage::Snapshot)
     }
 
+    /// Whether no task of this attempt will read the spools again.
+    pub fn is_past_spools(&self) -> bool {
+        self.position.is_some() || self.may_shed()
+    }
+
     pub fn loads_or_plans(&self) -> bool {
         matches!(self.stage, Stage::ReadPrepared | Stage::Build(_) | Stage::Plan)
     }

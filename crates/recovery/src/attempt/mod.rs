@@ -187,6 +187,7 @@ impl<D: Data> Course<D> {
         Next::Run(match &self.stage {
             Stage::Link => {
                 kept.partitions.time_saving(now, false);
+                kept.release_spoilt_snapshots();
                 Task::Link
             }
             // A donor has a thread of its own, beside which the last attempt's task may still run.

@@ -24,6 +24,7 @@ use super::string_ids::SpooledStrings;
 use crate::load::progress::{READING, Stretch};
 use crate::member::{Assignment, Need};
 use crate::memory::Budget;
+use crate::scratch::has_room_for_spools;
 use crate::storage::overlap;
 
 /// The most that a member samples before the size of the input is known.
@@ -176,12 +177,15 @@ impl Spools {
                 });
                 bytes.clear();
                 coder.put(chunk, bytes);
-                spool.append(chunk, scratch.as_mut(), bytes);
+                spool.append(chunk, scratch.as_mut().filter(|_| has_room_for_spools(&self.scratch)), bytes);
                 Ok(())
             })?;
             spool.counts.digest = input.digest(split);
             if input.has_string_ids {
-                spool.strings = SpooledStrings::new(table, scratch.as_mut());
+                spool.strings = SpooledStrings::new(
+                    table,
+                    scratch.as_mut().filter(|_| has_room_for_spools(&self.scratch)),
+                );
             }
             if spool.extents.len() < spool.chunks {
                 tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());

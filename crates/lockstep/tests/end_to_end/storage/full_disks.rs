@@ -216,6 +216,39 @@ fn a_job_whose_messages_outgrow_the_scratch_disks_fails_and_says_so() {
 }
 
 #[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn spools_leave_room_on_their_disk_and_go_when_the_output_needs_more() {
+    in_each([FOLDER], |rig| {
+        let disk = Disk::mounted(rig, "disk", 8).unwrap();
+        // The spools would take more than the disk, and the ranks take over half of it.
+        rig.volume.put(INPUT, graphs::random(200_000, 3_000_000).tsv().into()).unwrap();
+        rig.start("", 0);
+        let volume = rig.volume.url().to_owned();
+        rig.add_worker("w0", &format!("--scratch {volume}/disk/scratch"));
+        let submit = |output: &str, iterations: u64| {
+            rig.cluster.submit(&format!(
+                "pagerank --input {volume}/{INPUT} --output {volume}/{output} --output-format tsv --workers 1 \
+                 --checkpoint-every 0 --iterations {iterations}"
+            ))
+        };
+        let free_mib = || {
+            let disk = rustix::fs::statvfs(disk.mount.as_ref().unwrap().1.parent().unwrap()).unwrap();
+            (disk.f_bavail * disk.f_frsize) >> 20
+        };
+
+        let endless = submit("elsewhere", 1_000_000_000);
+        rig.cluster.await_status(&endless, |status| status.superstep > 0);
+        assert!(free_mib() > 0);
+        disk.fill(rig);
+        eventually(|| (free_mib() >= 5).then_some(()).ok_or("the spools are still there".into()));
+        rig.cluster.lockstep(&format!("cancel {endless}")).succeeded();
+        disk.free(rig);
+
+        assert_eq!(rig.cluster.await_done(&submit("disk/out", 2)).attempt.0, 1);
+    });
+}
+
+#[test]
 fn short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_copies() {
     in_each_case([(FOLDER, false), (FOLDER, true)], |rig, is_full| {
         rig.start("", 0);
