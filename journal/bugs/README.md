@@ -6,7 +6,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A paused job gave its workers up to an older one although they alone had its checkpoint](a-younger-job-yields-its-only-checkpoint.md)
+None.
 
 ## Lost data
 
@@ -118,6 +118,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A rebuild that failed and was then done another way counted towards failing the job](a-failed-rebuild-counted-as-a-breakdown.md)
 - [A paused job gave its only checkpoint up to an older job a moment before restarted workers could join](a-job-yields-as-an-outage-of-the-store-ends.md)
 - [A paused job gave its only checkpoint up to an older job that had none to lose](a-job-yields-its-checkpoint-to-one-that-has-none-to-lose.md)
+- [A paused job gave its workers up to an older one although they alone had its checkpoint](a-younger-job-yields-its-only-checkpoint.md)
 - [After a worker with many threads had left, the job paused for good on workers that had held all of it](a-large-worker-that-left-pauses-the-job-for-good.md)
 - [A worker that had been given notice left with the only copies of the checkpoint as soon as its move was logged](a-leaver-goes-before-its-move-has-resumed.md)
 - [A new leader let go of evicted workers that still held part of the newest checkpoint](a-new-leader-lets-the-reserves-go.md)

@@ -9,8 +9,8 @@ waits to try an evicted worker again, whose fault has passed, and the older has 
 **Cause.** Age alone decided which of two paused jobs gave its workers up.
 
 **Fix.** If only the younger has a checkpoint that the store lacks, it keeps its workers for another 24 failure timeouts. If it could resume with the workers of others, paused jobs that lose no superstep by it give theirs up meanwhile.
-If both have such a checkpoint, or that time has passed, the younger still yields and goes back to the store's. The only other choice is that both wait for workers that may never come, since a job cannot save part of a checkpoint.
-That [stays open](a-younger-job-yields-its-only-checkpoint.md), and the simulator's check makes no exception for it.
+If both have such a checkpoint, or that time has passed, the younger still yielded and went back to the store's.
+It now [saves its checkpoint first](a-younger-job-yields-its-only-checkpoint.md).
 
 At first a third paused job still yielded, for the sake of the second, and the oldest took its workers. A job that refuses to yield now presses no younger one to give up a checkpoint.
 

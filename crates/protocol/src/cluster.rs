@@ -136,6 +136,7 @@ impl Work {
         let (old, new) = (&before.progress, &self.progress);
         (before.halted, old.phase, old.graph.last()) != (self.halted, new.phase, new.graph.last())
             || old.checkpoint != new.checkpoint
+            || old.holdings != new.holdings
             || old.stopped != new.stopped
             || (old.resumed_superstep, old.wants_donors) != (new.resumed_superstep, new.wants_donors)
             || old.trouble != new.trouble

@@ -183,10 +183,21 @@ pub struct Orders {
     /// The job is paused: give this attempt up, keep partitions and snapshots, and wait for the next.
     /// It is never taken back.
     pub halt: bool,
+    /// The job is paused, and is about to give its workers up.
+    pub salvage: Option<Salvage>,
     /// The worker has heard no leader for a failure timeout, so the job may show as paused: begin no further superstep.
     pub hold: bool,
     /// Leave to move saved state to or from the store. Held until `wants_permit` is false.
     pub permit: Option<Permit>,
+}
+
+/// What a member of a halted attempt does so that the checkpoint on the peers outlasts its executor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Salvage {
+    /// Report [`crate::Holdings`].
+    Report,
+    /// Also save every state of this checkpoint that the member has, be it its own or a copy.
+    Save(CheckpointId),
 }
 
 /// Members that have stopped compute on if the next attempt has not begun within this time.

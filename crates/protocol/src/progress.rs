@@ -39,6 +39,8 @@ pub struct Progress {
     pub peer_checkpoint: Option<u64>,
     /// The superstep of the last such checkpoint of which this member has since let go of anything, to make room.
     pub shed_checkpoint: Option<u64>,
+    /// Set while this member is ordered to [salvage](crate::Salvage), and once it has saved anything for that.
+    pub holdings: Option<Box<Holdings>>,
     /// Set while this member waits at a barrier for a move.
     pub stopped: Option<Stopped>,
     /// This member's share of the output; set with [`Phase::Finished`].
@@ -248,6 +250,24 @@ pub struct CheckpointPart {
     pub cost: Duration,
     /// The part of that which the upload took. Members pay this in turns, and the rest all at once.
     pub upload_cost: Duration,
+}
+
+/// The checkpoints of which a member of a halted attempt has any states.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// The last attempt in which it agreed with the others on where to resume.
+    pub agreed_in: Option<Attempt>,
+    /// The last checkpoint on the peers that it could not restore.
+    pub misfit: Option<CheckpointId>,
+    pub parts: Vec<HeldPart>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldPart {
+    pub id: CheckpointId,
+    pub partitions: Vec<PartitionId>,
+    /// Set once those states are durable.
+    pub file: Option<SavedFile>,
 }
 
 /// Why a member gave an attempt up, sorted by what the coordinator does next.

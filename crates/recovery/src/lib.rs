@@ -10,6 +10,8 @@
 //! | The computation | The [`Event`] that ends each task | [`Member::poll_task`], [`Member::vote`] |
 //! | The uploader | The [`Event`] that ends each upload | [`Member::poll_upload`] |
 //!
+//! A fourth comes only once a halted attempt is ordered to salvage a checkpoint, and asks [`Member::poll_salvage`].
+//!
 //! Every call names the attempt that its caller works for, because a thread may still be busy with an
 //! attempt that a newer one has replaced.
 
@@ -22,6 +24,7 @@ mod member;
 mod partitions;
 mod replicas;
 mod retry;
+mod salvage;
 mod schedule;
 mod snapshots;
 mod stop;
@@ -31,6 +34,7 @@ pub use self::agreement::Item;
 pub use self::member::{Member, Released};
 pub use self::replicas::Outcome;
 pub use self::retry::{Need, Retry};
+pub use self::salvage::SalvageUpload;
 pub use self::schedule::Changes;
 pub use self::stop::Stopping;
 pub use self::task::{Base, Data, Event, Next, Outgoing, Restore, Source, State, Task, Upload};

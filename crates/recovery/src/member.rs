@@ -6,11 +6,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Phase, Progress, Rank, Share};
+use lockstep_protocol::{
+    Attempt, AttemptPlan, CheckpointId, JobSetup, Orders, Permit, Phase, Progress, Rank, Salvage, SavedFile,
+    Share,
+};
 
+use crate::agreement::Item;
 use crate::attempt::Course;
 use crate::kept::Kept;
 use crate::retry::{Need, Retry};
+use crate::salvage::{SalvageUpload, Salvager};
 use crate::task::{Data, Event, Next, Task, Upload};
 
 /// One executor's state machine. The [crate's documentation](crate) says how it is driven.
@@ -20,6 +25,7 @@ pub struct Member<D: Data> {
     orders: Orders,
     course: Option<Course<D>>,
     kept: Kept<D>,
+    salvager: Salvager,
     /// How many threads are using storage, or waiting to try again.
     storage_calls: usize,
 }
@@ -35,7 +41,14 @@ pub struct Released<D: Data> {
 impl<D: Data> Member<D> {
     pub fn new(job: Arc<JobSetup>) -> Self {
         let kept = Kept::new(job.spec.checkpoint_every);
-        Member { job, orders: Orders::default(), course: None, kept, storage_calls: 0 }
+        Member {
+            job,
+            orders: Orders::default(),
+            course: None,
+            kept,
+            salvager: Salvager::default(),
+            storage_calls: 0,
+        }
     }
 
     /// Returns whether the attempt is newer than all before it. If so, it is now the current one.
@@ -48,11 +61,13 @@ impl<D: Data> Member<D> {
         let own = Share { input_bytes_read, footprint, ..Share::default() };
         *progress = Progress { attempt: plan.attempt, graph, own, ..Progress::default() };
         self.course = Some(Course::new(self.job.clone(), plan, rank));
+        self.salvager = Salvager::default();
         true
     }
 
     pub fn handle_orders(&mut self, orders: Orders) {
         if orders.attempt >= self.orders.attempt {
+            self.kept.is_urgent |= orders.salvage != self.orders.salvage;
             self.orders = orders;
             orders.lost_graph_file.into_iter().for_each(|file| self.kept.lose_graph_file(file));
         }
@@ -110,6 +125,9 @@ impl<D: Data> Member<D> {
         report
             .graph
             .retain(|file| !self.course.as_ref().is_some_and(|course| course.is_logged(file, &orders)));
+        if (orders.salvage.is_some() || !self.salvager.files.is_empty()) && !self.kept.is_adopting {
+            report.holdings = Some(Box::new(self.salvager.holdings(&self.kept)));
+        }
         report
     }
 }
@@ -198,13 +216,53 @@ impl<D: Data> Member<D> {
     }
 }
 
+/// The thread that salvages a checkpoint, after the attempt has been halted.
+impl<D: Data> Member<D> {
+    pub fn poll_salvage(&mut self, attempt: Attempt) -> Next<SalvageUpload<D>> {
+        let Some(course) = self.course_of(attempt) else { return Next::Over };
+        let Some(Salvage::Save(id)) = self.orders_for(attempt).salvage else { return Next::Wait(None) };
+        let states = self.salvager.unsaved(id, &self.kept);
+        match states.is_empty() || self.kept.is_adopting {
+            true => Next::Wait(None),
+            false => Next::Run(SalvageUpload { path: course.salvage_path(id), id, states }),
+        }
+    }
+
+    /// As [`Self::poll_permit`]. It first waits until the halted threads have given theirs back.
+    pub fn poll_salvage_permit(&mut self, attempt: Attempt) -> Next<Permit> {
+        if !self.is_current(attempt) {
+            return Next::Over;
+        }
+        self.salvager.has_the_request |= !self.kept.progress.wants_permit;
+        if self.salvager.has_the_request { self.request_permit(attempt) } else { Next::Wait(None) }
+    }
+
+    pub fn release_salvage_permit(&mut self, attempt: Attempt, bytes: u64) {
+        self.salvager.has_the_request &= !self.is_current(attempt);
+        self.release_permit(attempt, bytes);
+    }
+
+    /// Drops copies that have turned out to be damaged.
+    pub fn handle_damage(&mut self, damaged: &[Item]) {
+        self.kept.replicas.release_damaged(damaged);
+    }
+
+    pub fn handle_salvaged(&mut self, attempt: Attempt, id: CheckpointId, file: SavedFile) {
+        if self.is_current(attempt) {
+            self.salvager.files.insert(id, file);
+            self.kept.announce();
+        }
+    }
+}
+
 /// Work with storage, on any thread.
 impl<D: Data> Member<D> {
     /// Asks for a permit to move saved state, and returns it once it is granted. One thread at a time may ask.
     pub fn poll_permit(&mut self, attempt: Attempt) -> Next<Permit> {
-        if !self.is_live(attempt) {
-            return Next::Over;
-        }
+        if self.is_live(attempt) { self.request_permit(attempt) } else { Next::Over }
+    }
+
+    fn request_permit(&mut self, attempt: Attempt) -> Next<Permit> {
         match (self.kept.progress.wants_permit, self.orders_for(attempt).permit) {
             (true, Some(permit)) => return Next::Run(permit),
             (false, None) => self.kept.announce().wants_permit = true,
@@ -217,7 +275,7 @@ impl<D: Data> Member<D> {
     /// Gives the permit back, or withdraws the request for it.
     /// The coordinator measures the store by the `bytes` that were moved, which are none if the transfer failed.
     pub fn release_permit(&mut self, attempt: Attempt, bytes: u64) {
-        if self.is_current(attempt) {
+        if self.is_current(attempt) && !self.salvager.has_the_request {
             let progress = self.kept.announce();
             (progress.wants_permit, progress.last_transfer_bytes) = (false, bytes);
         }

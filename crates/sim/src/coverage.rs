@@ -33,7 +33,7 @@ sightings! {
     CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
     CheckpointOfPreparedGraph, RelayedOnUnevenMachines, Done, OutputEmptied, UserLeft,
     // Recovery.
-    CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, DonorSeated, SpreadOverSurvivors, Paused, Yielded, OutOfMemory,
+    CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, DonorSeated, SpreadOverSurvivors, Paused, Salvaged, Yielded, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
     // Copies on peers.

@@ -60,6 +60,9 @@ struct Options {
     /// Have workers return with all of a checkpoint that the job has given up, which it must not resume from
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd"])]
     abandonment: bool,
+    /// Take a member from each of several jobs for long, so that the younger must save their checkpoints and yield
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment"])]
+    rivals: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -83,6 +86,7 @@ fn main() -> ExitCode {
         Options { abandonment: true, .. } => Scale::Abandonment,
         Options { divide: true, .. } => Scale::Divide,
         Options { crowd: true, .. } => Scale::Crowd,
+        Options { rivals: true, .. } => Scale::Rivals,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

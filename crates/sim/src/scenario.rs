@@ -33,6 +33,8 @@ pub enum Scale {
     LostParts,
     /// As small, but four longer jobs that can spare no member compete for one cluster's workers.
     Crowd,
+    /// Jobs that fill the cluster each lose a member for long, with their checkpoints on the peers alone. Other faults follow.
+    Rivals,
     /// One longer job on up to twelve workers, with faults that aim at its copies and its moves.
     Peers,
     /// As peers, but the only fault is an outage of the whole network.
@@ -61,6 +63,8 @@ pub struct Scenario {
     pub has_bad_control_connections: bool,
     /// See [`Scale::LostParts`].
     pub loses_parts: bool,
+    /// See [`Scale::Rivals`].
+    pub starves_jobs: bool,
     /// See [`Scale::Silence`]. Executors then report as often as real ones do.
     pub has_one_silence: bool,
     pub failure_timeout: Duration,
@@ -181,6 +185,7 @@ impl Scenario {
                 Scenario { loses_parts: true, theme, ..scenario }
             }
             Scale::Crowd => Scenario::crowd(dice),
+            Scale::Rivals => Scenario::rivals(dice),
             Scale::Peers => {
                 let mut scenario = Scenario::peers(dice);
                 if scenario.theme == Theme::Peers && dice.one_in(5) {
@@ -240,6 +245,7 @@ impl Scenario {
             theme: Theme::Wide,
             has_bad_control_connections: false,
             loses_parts: false,
+            starves_jobs: false,
             has_one_silence: false,
             failure_timeout: seconds(5),
             tick: millis(2),
@@ -266,6 +272,7 @@ impl Scenario {
             theme,
             has_bad_control_connections: false,
             loses_parts: false,
+            starves_jobs: false,
             has_one_silence: false,
             failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
             tick: Duration::from_nanos(1),
@@ -359,6 +366,21 @@ impl Scenario {
             (job.spec.min_workers, job.superstep_time) = (job.spec.workers, millis(400));
         }
         Scenario { max_queued_jobs: 8, ..scenario }
+    }
+
+    fn rivals(dice: &Dice) -> Scenario {
+        let mut scenario = Scenario::crowd(dice);
+        scenario.jobs.truncate(dice.among(2..=3));
+        let mut workers = 0;
+        for job in &mut scenario.jobs {
+            let members = dice.among(2..=4);
+            (job.spec.workers, job.spec.min_workers) = (Some(members as u32), Some(members as u32));
+            (job.spec.checkpoint_every, job.last_superstep) = (Some(2), 30);
+            workers += members;
+        }
+        scenario.clusters[0].worker_machines = (0..workers).collect();
+        scenario.clusters[0].worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; workers];
+        Scenario { starves_jobs: true, transfer_time: dice.pick(&[millis(300), seconds(2)]), ..scenario }
     }
 
     fn overlapping(dice: &Dice) -> Scenario {

@@ -76,7 +76,8 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     // No job may lose its output after its commit here. The races for outputs have those that do.
     // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
     let usual = Seen::ALL.iter().filter(|event| {
-        ![Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored, Seen::OrphanAborted].contains(event)
+        ![Seen::Salvaged, Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored, Seen::OrphanAborted]
+            .contains(event)
     });
     let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event) && !LOST_PARTS.contains(event));
     let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
@@ -185,6 +186,14 @@ fn four_jobs_that_compete_for_workers_all_end() {
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(summary.coverage.count(Seen::Paused) > 30 && summary.coverage.count(Seen::Done) > 200);
+}
+
+#[test]
+fn a_job_that_yields_its_workers_keeps_the_checkpoint_that_they_had() {
+    let summary = run_all(0..100, Scale::Rivals);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::Salvaged) > 30, "{}", summary.coverage);
 }
 
 #[test]

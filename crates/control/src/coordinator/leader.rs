@@ -31,6 +31,7 @@ pub(super) struct Leader {
     desk: Desk,
     /// When the store last seemed not to answer, or this leader began.
     doubted_at: Tick,
+    beacon_written_at: Tick,
     /// As of the last step.
     in_doubt: bool,
     is_log_held_up: bool,
@@ -46,6 +47,7 @@ impl Leader {
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             desk: Desk::new(io),
             doubted_at: io.now(),
+            beacon_written_at: io.now(),
             in_doubt: false,
             is_log_held_up: false,
             retention: Retention::new(io, id),
@@ -71,6 +73,10 @@ impl Leader {
     pub fn runs_others(&self) -> bool {
         let runs = |job: &Job| job.live_attempt().is_some() && !job.lacks_workers() && !job.is_held_up_here();
         !self.is_log_held_up && self.jobs.iter().any(runs)
+    }
+
+    pub fn note_beacon(&mut self, written_at: Tick) {
+        self.beacon_written_at = written_at;
     }
 
     pub fn resign(self, outbox: &mut Outbox) {
@@ -189,6 +195,7 @@ impl Leader {
             is_log_ready: log.is_ready(),
             store_transfers: self.permits.limit() as u32,
             store_contact: self.io.now() - self.doubted_at,
+            store_takes_writes: self.io.now() - self.beacon_written_at <= 2 * config.failure_timeout,
         };
         let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
         let mut entries = Vec::new();

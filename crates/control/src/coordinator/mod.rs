@@ -207,7 +207,10 @@ impl Coordinator {
         let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
         self.membership.name_standbys(self.presence.as_ref().map(Presence::rivals).unwrap_or_default());
         match &mut self.leader {
-            Some(leader) => leader.step(&self.config, &mut self.log, &mut self.membership, &mut self.outbox),
+            Some(leader) => {
+                leader.note_beacon(self.presence.as_ref().map(Presence::written_at).unwrap_or_default());
+                leader.step(&self.config, &mut self.log, &mut self.membership, &mut self.outbox)
+            }
             None => self.membership.reassure_knockers(&mut self.outbox),
         }
         if let Some(vacancy) = vacancy.filter(|_| self.log.is_ready()) {

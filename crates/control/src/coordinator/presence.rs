@@ -20,6 +20,7 @@ use lockstep_protocol::{Beacon, CoordinatorId, JobKey, Term};
 use lockstep_store::{Error, Owned};
 
 use super::Config;
+use crate::Tick;
 use crate::io::{Io, Operation, Task};
 use crate::ledger::Leadership;
 use crate::periods::beat_interval;
@@ -66,8 +67,9 @@ pub(super) struct Presence {
     leader_beacon: Rc<RefCell<Option<Beacon>>>,
     /// Ends only for a standby, with its reason for a bid.
     beat: Task<&'static str>,
-    /// These three are a leader's.
+    /// These four are a leader's.
     beats: Rc<Cell<Beats>>,
+    written_at: Rc<Cell<Tick>>,
     chores: Vec<Task<()>>,
     rivals: Rc<RefCell<Standbys>>,
 }
@@ -76,13 +78,21 @@ impl Presence {
     pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, log_length: u64) -> Presence {
         let figures = Rc::new(Cell::new(Figures { log_length, ..Figures::default() }));
         let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), figures: Rc::clone(&figures) };
-        let beats = Rc::default();
-        let beat = Task::start(io, |io| lead(io, beacon, Rc::clone(&beats)));
+        let (beats, written_at) = (Rc::default(), Rc::new(Cell::new(io.now())));
+        let beat = Task::start(io, |io| lead(io, beacon, Rc::clone(&beats), Rc::clone(&written_at)));
         let sweep = Task::start(io, |io| sweep_beacons(io, config.clone(), id, term));
         let rivals = Rc::default();
         let watch =
             Task::start(io, |io| watch_rivals(io, config.clone(), Rc::clone(&figures), Rc::clone(&rivals)));
-        Presence { figures, leader_beacon: Rc::default(), beat, beats, chores: vec![sweep, watch], rivals }
+        Presence {
+            figures,
+            leader_beacon: Rc::default(),
+            beat,
+            beats,
+            written_at,
+            chores: vec![sweep, watch],
+            rivals,
+        }
     }
 
     pub fn standing_by(
@@ -102,6 +112,7 @@ impl Presence {
             leader_beacon,
             beat,
             beats: Rc::default(),
+            written_at: Rc::default(),
             chores: Vec::new(),
             rivals: Rc::default(),
         }
@@ -120,6 +131,11 @@ impl Presence {
     /// The standbys that may do better than this leader.
     pub fn rivals(&self) -> Standbys {
         self.rivals.borrow().clone()
+    }
+
+    /// When the store last took a leader's beacon.
+    pub fn written_at(&self) -> Tick {
+        self.written_at.get()
     }
 
     /// Gives a reason once this standby should bid for the lead.
@@ -186,15 +202,16 @@ impl OwnBeacon {
 }
 
 /// Writes the beacon at intervals, and as soon as the log has grown.
-async fn lead(io: Io, own: OwnBeacon, beats: Rc<Cell<Beats>>) -> &'static str {
+async fn lead(io: Io, own: OwnBeacon, beats: Rc<Cell<Beats>>, written_at: Rc<Cell<Tick>>) -> &'static str {
     loop {
         let beacon = own.next(&io);
         let (announced, beat) = (beacon.log_length, beacon.beat);
         beats.set((beats.get().0, beat));
         let outcome = own.put(&io, beacon).await;
         beats.set((outcome.is_ok().then_some(beat), beat));
-        if let Err(error) = outcome {
-            tracing::warn!("cannot write this coordinator's beacon: {error}");
+        match outcome {
+            Ok(()) => written_at.set(io.now()),
+            Err(error) => tracing::warn!("cannot write this coordinator's beacon: {error}"),
         }
         let has_grown = || own.figures.get().log_length > announced;
         io.sleep_unless(beat_interval(own.config.failure_timeout), has_grown).await;

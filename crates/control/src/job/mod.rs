@@ -40,7 +40,7 @@ use rustc_hash::FxHashSet;
 
 use self::admission::{Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
-use self::checkpoints::{Pacer, RollCall, Sweeper};
+use self::checkpoints::{Pacer, RollCall, Salvager, Sweeper};
 use self::ending::{Ending, Precommit, Recognition};
 use self::health::{Health, Monitor};
 use self::history::Historian;
@@ -101,6 +101,8 @@ pub(crate) struct Context<'a> {
     pub is_log_ready: bool,
     /// For how long the store has answered this coordinator without a break.
     pub store_contact: Duration,
+    /// Whether it has lately taken this coordinator's beacon. One that is full or read-only still answers.
+    pub store_takes_writes: bool,
     /// How many members may now move saved state at once.
     pub store_transfers: u32,
 }
@@ -153,6 +155,7 @@ pub(crate) struct Job {
     counted_on: Option<FxHashSet<Incarnation>>,
     pacer: Pacer,
     roll_call: RollCall,
+    salvager: Salvager,
     sweeper: Sweeper,
     precommit: Option<Precommit>,
     ending: Ending,
@@ -198,6 +201,7 @@ impl Job {
             counted_on: None,
             pacer: Pacer::default(),
             roll_call: RollCall::default(),
+            salvager: Salvager::default(),
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
@@ -468,7 +472,7 @@ impl Job {
         self.pace.begin_attempt();
         self.holdup = Holdup::default();
         self.pacer.begin_attempt(is_move);
-        self.roll_call = RollCall::default();
+        (self.roll_call, self.salvager) = Default::default();
         self.precommit = None;
     }
 
@@ -705,7 +709,21 @@ impl Job {
                 self.asks_older_jobs_to_yield = refuses && needs_only_busy_workers;
                 let is_wanted_elsewhere = (context.younger_needs_workers && has_lasted)
                     || (context.several_wait && self.is_stranded);
-                let yields = gives_way || (is_asked && !refuses) || (is_wanted_elsewhere && has_all_in_store);
+                let is_willing = gives_way || (is_wanted_elsewhere && has_all_in_store);
+                // The members know best what they hold, so they are asked even if the store seems to have it all.
+                let is_due = is_asked || (is_willing && attempt.has_begun_salvage());
+                let must_save = is_due && self.keeps_workers && record.spec.checkpoint_every != Some(0);
+                let is_saving = if must_save && !has_lent {
+                    self.salvager.step(&self.io, record, attempt, context)
+                } else {
+                    self.salvager.rest();
+                    must_save
+                };
+                if is_saving {
+                    let why = "it saves its checkpoint, since another job needs its workers";
+                    self.meter.show(JobState::Paused, Some(format!("{reason}; {need}; {why}")));
+                }
+                let yields = (is_willing || (is_asked && !refuses)) && !is_saving;
                 context.older_needs_workers |= needs_only_busy_workers;
                 context.older_would_lose |= needs_only_busy_workers && would_lose && !refuses;
                 // If no member hears the order to halt, a leader that reaches them can carry the attempt on.

@@ -50,6 +50,7 @@ pub struct Config {
 pub struct ExecutorId(pub u64);
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "events are handled one at a time")]
 pub enum Event {
     Received(ConnectionId, FromCoordinator),
     /// The connection has ended, or could not be made.

@@ -1,5 +1,8 @@
 //! Jobs that want the same workers.
 
+use std::time::Duration;
+
+use lockstep_control::io::StoreCall;
 use lockstep_protocol::JobState::{self, Paused, Queued, Running};
 use lockstep_protocol::{Footprint, JobSpec, Trouble};
 
@@ -33,18 +36,111 @@ fn a_paused_job_gets_the_worker_that_it_has_evicted_back_from_a_younger_paused_j
     assert_eq!(world.status_of("younger").state, Running);
 }
 
-#[test]
-#[should_panic(expected = "known bug: the younger job has given up its only checkpoint")]
-fn a_younger_paused_job_keeps_the_workers_that_alone_have_its_checkpoint() {
-    let mut world = World::running(4, all_of("out", 2));
-    world.submit("younger", all_of("younger", 2));
+/// Both jobs have a checkpoint on their peers alone, and have just lost their last member. The younger has workers 2 and up,
+/// each of which holds its own states and those of the member before it.
+fn rivals(younger_workers: u32) -> World {
+    let mut world = World::running(2 + younger_workers as usize, all_of("out", 2));
+    world.submit("younger", all_of("younger", younger_workers));
     world.checkpoint_on_peers(50);
+    for rank in 0..younger_workers {
+        world.hold(2 + rank as usize, 50, &[rank, (rank + younger_workers - 1) % younger_workers]);
+    }
+    [1, 1 + younger_workers as usize].into_iter().for_each(|worker| world.kill_worker(worker));
+    world
+}
+
+#[track_caller]
+fn assert_younger_keeps_its_workers(world: &mut World, duration: Duration) {
     let holder = world.executor(2).id;
-    [1, 3].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(duration);
+    assert_eq!((states(world, ["job", "younger"]), world.executor(2).id), ([Paused; 2], holder));
+}
+
+#[track_caller]
+fn assert_younger_has_yielded(world: &mut World, stored_superstep: Option<u64>) {
+    assert_eq!(states(world, ["job", "younger"]), [Running, Paused]);
+    assert_eq!(world.status_of("younger").checkpoint_superstep, stored_superstep);
+}
+
+#[test]
+fn a_younger_paused_job_keeps_the_workers_that_alone_have_its_checkpoint() {
+    let mut world = rivals(2);
+    // Its upload takes long.
+    world.executor(2).progress.wants_permit = true;
+    assert_younger_keeps_its_workers(&mut world, 40 * TIMEOUT);
+    assert!(world.status_of("younger").reason.unwrap().contains("saves its checkpoint"));
+    world.executor(2).progress.wants_permit = false;
+    world.run(SECOND);
+    assert_younger_has_yielded(&mut world, Some(50));
+
+    (0..2).for_each(|_| world.add_worker());
     world.run(TIMEOUT);
-    assert_eq!((states(&mut world, ["job", "younger"]), world.executor(2).id), ([Paused; 2], holder));
+    let executor = world.executor(4);
+    assert_eq!(executor.plan.as_ref().unwrap().restore.as_ref().map(|it| it.id.superstep), Some(50));
+    assert!(!executor.orders.is_graph_saved, "it has yet to save its graph");
+}
+
+#[test]
+fn a_new_leader_carries_a_salvage_on_after_an_outage_of_the_store() {
+    let mut world = rivals(3);
+    world.executor(2).progress.cannot_save = Some("the store is down".into());
+    assert_younger_keeps_its_workers(&mut world, 20 * TIMEOUT);
+    world.storage.is_down = true;
+    world.run(40 * TIMEOUT);
+    world.kill_coordinator(0);
+    world.storage.is_down = false;
+    world.add_coordinator();
+    assert_younger_keeps_its_workers(&mut world, 20 * TIMEOUT);
+    // What a member has saved counts even if it is lost.
+    world.kill_worker(3);
+    world.executor(2).progress.cannot_save = None;
+    world.run(TIMEOUT);
+    assert_younger_has_yielded(&mut world, Some(50));
+}
+
+#[test]
+fn a_salvage_outlasts_a_store_that_is_full() {
+    let mut world = rivals(2);
+    world.run(TIMEOUT);
+    world.executor(2).progress.cannot_save = Some("the store is full".into());
+    world.storage.meddler = Some(|_, call| {
+        let is_write = matches!(call, StoreCall::Put(_) | StoreCall::Create(_));
+        is_write.then(|| Err(lockstep_store::Error::Unavailable("it is full".into())))
+    });
+    world.run(40 * TIMEOUT);
+    world.storage.meddler = None;
+    assert_younger_keeps_its_workers(&mut world, TIMEOUT);
+    world.executor(2).progress.cannot_save = None;
+    world.run(SECOND);
+    assert_younger_has_yielded(&mut world, Some(50));
+}
+
+#[test]
+fn a_job_salvages_the_newest_checkpoint_of_which_its_survivors_have_every_partition() {
+    let mut world = rivals(3);
+    world.hold(2, 40, &[0, 1, 2]);
+    world.hold(2, 60, &[0]);
+    world.hold(3, 60, &[0, 1]);
     world.run(5 * TIMEOUT);
-    assert_eq!(world.executor(2).id, holder, "known bug: the younger job has given up its only checkpoint");
+    assert_younger_has_yielded(&mut world, Some(50));
+}
+
+#[test]
+fn a_job_whose_survivors_lack_part_of_its_checkpoint_yields_at_once() {
+    let mut world = rivals(3);
+    world.kill_worker(3);
+    world.run(5 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, None);
+}
+
+#[test]
+fn an_older_job_does_not_wait_for_ever_for_a_member_that_cannot_save() {
+    let mut world = rivals(2);
+    let progress = &mut world.executor(2).progress;
+    (progress.wants_permit, progress.cannot_save) = (true, Some("it is refused".into()));
+    assert_younger_keeps_its_workers(&mut world, 27 * TIMEOUT);
+    world.run(2 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, None);
 }
 
 #[test]

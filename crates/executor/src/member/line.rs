@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use lockstep_engine::{Error, SCRATCH_CALLS};
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
-    Activity, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources, Succession,
-    ToExecutor, Trouble, channel,
+    Activity, Attempt, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources,
+    Salvage, Succession, ToExecutor, Trouble, channel,
 };
 use lockstep_security::Identity;
 use lockstep_store::calls::FOLDER_CALLS;
@@ -26,8 +26,8 @@ use super::data::Member;
 use super::{Assignment, Event, donor, whereabouts};
 use crate::code::succession;
 use crate::load::Survey;
-use crate::memory;
 use crate::storage::watch::Watch;
+use crate::{memory, save};
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 
@@ -101,7 +101,7 @@ impl Line {
             line.resume(succession);
         }
         whereabouts::enter_job(&job, &resources);
-        line.start_threads(worker, job.clone())?;
+        line.start_threads(worker, job.clone(), resources.clone())?;
         Ok((line, job, resources))
     }
 
@@ -172,10 +172,15 @@ impl Line {
         assignment.tell(Event::GaveUp(trouble));
     }
 
-    fn start_threads(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
+    fn start_threads(
+        self: &Arc<Self>,
+        worker: UnixStream,
+        job: Arc<JobSetup>,
+        resources: Resources,
+    ) -> io::Result<()> {
         let timeout = job.failure_timeout;
         let (listener, reporter, down) = (self.clone(), self.clone(), worker.try_clone()?);
-        start_thread("orders", move || exit_after(listener.listen(&down, &job)))?;
+        start_thread("orders", move || exit_after(listener.listen(&down, &job, &resources)))?;
         start_thread("progress", move || exit_after(reporter.report(&worker, timeout)))
     }
 
@@ -223,7 +228,13 @@ impl Line {
         state.current.clone().expect("just waited for")
     }
 
-    fn listen(self: &Arc<Self>, worker: &UnixStream, job: &JobSetup) -> io::Result<()> {
+    fn listen(
+        self: &Arc<Self>,
+        worker: &UnixStream,
+        job: &JobSetup,
+        resources: &Resources,
+    ) -> io::Result<()> {
+        let mut salvaged = Attempt(0);
         loop {
             rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(worker, PollFlags::IN)], None))?;
             let _reading = self.reading.lock();
@@ -239,6 +250,15 @@ impl Line {
                 (ToExecutor::Orders(orders), _) => state.member.handle_orders(orders),
                 (ToExecutor::Peer(call), Some(socket)) => state.early_calls.push((call, socket.into())),
                 _ => {}
+            }
+            if let Orders { attempt, salvage: Some(Salvage::Save(_)), .. } = state.member.orders()
+                && attempt > salvaged
+            {
+                let (line, resources) = (self.clone(), resources.clone());
+                match start_thread("salvage", move || save::salvage(&line, &resources, attempt)) {
+                    Ok(()) => salvaged = attempt,
+                    Err(error) => tracing::warn!("cannot save its part of the checkpoint: {error}"),
+                }
             }
             let State { current, member, early_calls, .. } = &mut *state;
             if let Some(current) = current {

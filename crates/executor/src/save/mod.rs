@@ -5,9 +5,11 @@
 //! to take up the partitions in it.
 
 mod read;
+mod salvage;
 mod write;
 
 pub use read::{read_graph, read_grouping, restore};
+pub use salvage::salvage;
 pub use write::start_uploads;
 
 const HEADER_KEY: u64 = u64::MAX;

@@ -59,7 +59,7 @@ impl Uploads {
         let partitions = Vec::from_iter(partitions.into_iter().map(|(_, it)| Arc::downgrade(&it)));
         let file = self.upload(
             path,
-            &[(HEADER_KEY, &self.survey.to_bytes())],
+            &[(HEADER_KEY, self.survey.to_bytes())],
             ids,
             || Ok(()),
             |nth, append| {
@@ -73,12 +73,10 @@ impl Uploads {
     }
 
     fn save_snapshot(&self, path: String, states: &[(PartitionId, State)]) -> Result<()> {
-        let (partitions, header) =
-            (states.iter().map(|&(id, _)| id).collect(), replicas::header(&states[0].1)?);
+        let (partitions, headers) =
+            (states.iter().map(|&(id, _)| id).collect(), snapshot_headers(&states[0].1, &self.survey)?);
         let work_time = || thread_cpu_time() + self.store.background_time();
         let began = work_time();
-        let grouping = postcard::to_stdvec(&self.survey.grouping).expect("it is plain data");
-        let headers = [(HEADER_KEY, &header[..]), (GROUPING_KEY, &grouping)];
         let check = || if self.assignment.is_overtaken() { Err(Error::Interrupted) } else { Ok(()) };
         let uploaded = self.upload(path, &headers, partitions, check, |nth, append| {
             replicas::read_state(&states[nth].1, states[nth].0, append)
@@ -94,34 +92,51 @@ impl Uploads {
         Ok(())
     }
 
-    /// `pieces` hands the pieces of the nth of `partitions` to the function given. `check` fails once the file is no longer wanted.
+    /// `check` fails once the file is no longer wanted.
     fn upload(
         &self,
         path: String,
-        headers: &[(u64, &[u8])],
+        headers: &[(u64, Vec<u8>)],
         partitions: Vec<PartitionId>,
         check: impl Fn() -> Result<()>,
         mut pieces: impl FnMut(usize, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>,
     ) -> Result<SavedFile> {
-        let mut write = |pace: Pace| {
-            // A store that is down may refuse even to begin a file.
-            check()?;
-            let mut bundle = BundleWriter::create(&self.store, &path, pace).map_err(failure::of_upload)?;
-            for &(key, header) in headers {
-                bundle.append(key, header).map_err(failure::of_upload)?;
-            }
-            for (nth, partition) in partitions.iter().enumerate() {
-                check()?;
-                pieces(nth, &mut |piece| {
-                    self.assignment.check()?;
-                    bundle.append(partition.0.into(), piece).map_err(failure::of_upload)
-                })?;
-            }
-            bundle.finish().map_err(failure::of_upload)
+        let mut write = |pace| {
+            write_bundle(&self.store, &path, pace, headers, &partitions, &check, |nth, append| {
+                pieces(nth, &mut |piece| self.assignment.check().and_then(|()| append(piece)))
+            })
         };
         let bytes = self.assignment.retry(Need::Background, || self.assignment.with_permit(&mut write))?;
         Ok(SavedFile { path, partitions, bytes })
     }
+}
+
+pub(super) fn snapshot_headers(any: &State, survey: &Survey) -> Result<[(u64, Vec<u8>); 2]> {
+    let grouping = postcard::to_stdvec(&survey.grouping).expect("it is plain data");
+    Ok([(HEADER_KEY, replicas::header(any)?), (GROUPING_KEY, grouping)])
+}
+
+/// `pieces` hands the pieces of the nth of `partitions` to the function given. Returns the file's size.
+pub(super) fn write_bundle(
+    store: &Store,
+    path: &str,
+    pace: Pace,
+    headers: &[(u64, Vec<u8>)],
+    partitions: &[PartitionId],
+    check: impl Fn() -> Result<()>,
+    mut pieces: impl FnMut(usize, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>,
+) -> Result<u64> {
+    // A store that is down may refuse even to begin a file.
+    check()?;
+    let mut bundle = BundleWriter::create(store, path, pace).map_err(failure::of_upload)?;
+    for (key, header) in headers {
+        bundle.append(*key, header).map_err(failure::of_upload)?;
+    }
+    for (nth, partition) in partitions.iter().enumerate() {
+        check()?;
+        pieces(nth, &mut |piece| bundle.append(partition.0.into(), piece).map_err(failure::of_upload))?;
+    }
+    bundle.finish().map_err(failure::of_upload)
 }
 
 fn thread_cpu_time() -> Duration {

@@ -183,7 +183,7 @@ impl<D: Data> Course<D> {
         }
     }
 
-    /// The graph goes first, since no checkpoint in the store is complete without it.
+    /// The graph goes first, since no checkpoint that the attempt uploads is complete without it.
     pub fn poll_upload(&mut self, now: Duration, orders: &Orders, kept: &mut Kept<D>) -> Next<Upload<D>> {
         if !kept.snapshots.saves_anything() {
             return Next::Over;
@@ -210,6 +210,16 @@ impl<D: Data> Course<D> {
     /// the same author. A file that replaces a lost one has another `edition`, since the leader knows files by their paths.
     fn mark(&self, path: &str, edition: u32) -> String {
         self.job.key.mark(&format!("{path}.{}", (self.plan.author.0 as u32).wrapping_add(edition)))
+    }
+
+    /// A salvaged checkpoint counts as this attempt's. Its files are named as those of a resumable upload, which may share
+    /// their folder, but with numbers beyond the last partition's.
+    pub fn salvage_path(&self, id: CheckpointId) -> String {
+        let (attempt, number) = (self.plan.attempt, self.plan.owners.len() + self.rank.index());
+        self.mark(
+            &format!("{}/{attempt}-{number}", CheckpointId { attempt, ..id }.folder(&self.job.folder)),
+            0,
+        )
     }
 
     /// Whether reports need not repeat this file of the graph. Of a file that only replaces another, the next plan will tell.

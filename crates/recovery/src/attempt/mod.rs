@@ -275,12 +275,13 @@ impl<D: Data> Course<D> {
         })
     }
 
-    /// A checkpoint is complete in the store only once the whole graph is saved. From then on, spools are only of use
+    /// Once the store has a checkpoint and the whole graph, spools are only of use
     /// against damage to it, unless the store is slower than a rebuild.
     fn has_no_use_for_spools(&self, orders: &Orders, kept: &Kept<D>) -> bool {
         matches!(self.stage, Stage::Superstep | Stage::Write)
             && self.position.is_some()
             && orders.complete.is_some()
+            && orders.is_graph_saved
             && !self.has_dropped_spools
             && !kept.partitions.costs().favours_rebuilding(1.0 / f64::from(self.plan.members))
     }

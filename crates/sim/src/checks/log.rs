@@ -280,7 +280,15 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
     }
     check_files(world, job, &checkpoint.files, id.superstep)
         .map_err(|it| format!("checkpoint {id:?} {it}"))?;
-    if uses_prepared(world, job) {
+    // The names of salvaged files are numbered beyond the partitions. The graph may lack what a lost member had not saved.
+    let is_salvaged = |file: &SavedFile| {
+        let name = file.path.rsplit('/').next().and_then(|name| name.split_once('-')?.1.split_once('.'));
+        name.and_then(|(number, _)| number.parse::<usize>().ok()) >= Some(job.reference[0].len())
+    };
+    if checkpoint.files.iter().all(is_salvaged) {
+        ensure!(job.attempts.last().is_some_and(|it| it.has_paused), "a job that is not paused salvages");
+        world.see(Seen::Salvaged);
+    } else if uses_prepared(world, job) {
         world.see(Seen::CheckpointOfPreparedGraph);
     } else {
         check_files(world, job, &job.graph, 0)

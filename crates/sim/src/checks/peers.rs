@@ -36,6 +36,14 @@ impl Checks {
         keepers.map(|keeper| keeper.host).collect()
     }
 
+    /// Returns the members' hosts for each job whose present attempt has a checkpoint on the peers.
+    pub fn teams_with_copies(&self) -> Vec<Vec<Host>> {
+        let jobs = self.jobs.borrow();
+        let attempts =
+            jobs.values().filter_map(|job| job.attempts.last()).filter(|it| !it.on_peers.is_empty());
+        attempts.map(|attempt| attempt.participants.values().map(|member| member.host).collect()).collect()
+    }
+
     pub fn damage_copies(&self, is_hit: impl Fn() -> bool) {
         for job in self.jobs.borrow_mut().values_mut() {
             let members = job.attempts.last().into_iter().flat_map(|attempt| attempt.participants.values());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_net::Routes;
-use lockstep_protocol::{Attempt, AttemptPlan, PartitionId, Progress, Rank};
+use lockstep_protocol::{Attempt, AttemptPlan, PartitionId, Permit, Progress, Rank};
 use lockstep_recovery::{Member, Need, Next};
 
 use super::{Data, Error, Event, Line, Neighbour, REPORT_EVERY, Result};
@@ -30,6 +30,7 @@ pub struct Assignment {
     /// The neighbours that the background thread is to dial again.
     pub redials: RefCell<Vec<Rank>>,
     pub is_saving_checkpoint: Cell<bool>,
+    pub is_salvaging: Cell<bool>,
     is_abandoned: Cell<bool>,
 }
 
@@ -53,6 +54,7 @@ impl Assignment {
             links_due_at: Cell::default(),
             redials: RefCell::default(),
             is_saving_checkpoint: Cell::new(false),
+            is_salvaging: Cell::new(false),
             is_abandoned: Cell::new(false),
         }
     }
@@ -134,13 +136,29 @@ impl Assignment {
     }
 
     pub async fn with_permit<T>(&self, transfer: impl AsyncFnOnce() -> Result<T>) -> Result<T> {
+        let delayed = async |delay| {
+            self.sleep(delay).await?;
+            transfer().await
+        };
+        self.with_permit_of((Member::poll_permit, Member::release_permit), delayed).await
+    }
+
+    /// The `transfer` is given the time that it is to take.
+    pub async fn with_permit_of<T>(
+        &self,
+        (poll, release): (
+            impl Fn(&mut Member<Data>, Attempt) -> Next<Permit>,
+            impl Fn(&mut Member<Data>, Attempt, u64),
+        ),
+        transfer: impl AsyncFnOnce(Duration) -> Result<T>,
+    ) -> Result<T> {
         let process = &self.line.process;
         let mut wanted_at = process.world.now();
         let permit = self.next(|member, _, attempt| {
             if !member.progress().wants_permit {
                 wanted_at = process.world.now();
             }
-            member.poll_permit(attempt)
+            poll(member, attempt)
         });
         let permit = permit.await;
         let result = async {
@@ -151,11 +169,10 @@ impl Assignment {
                 .checks
                 .permits
                 .begin(process, Transfer { job, attempt, rank, permit, wanted_at });
-            self.sleep(process.world.dice.up_to(process.world.scenario.transfer_time)).await?;
-            transfer().await
+            transfer(process.world.dice.up_to(process.world.scenario.transfer_time)).await
         };
         let result = result.await;
-        self.line.drive(|member, _| member.release_permit(self.plan.attempt, result.is_ok().into()));
+        self.line.drive(|member, _| release(member, self.plan.attempt, result.is_ok().into()));
         result
     }
 

@@ -167,6 +167,13 @@ impl Listener {
         if !self.line.member.borrow().is_live(current.plan.attempt) {
             current.abandon();
         }
+        let orders = self.line.member.borrow().orders();
+        if orders.attempt == current.plan.attempt
+            && orders.salvage.is_some()
+            && !current.is_salvaging.replace(true)
+        {
+            self.line.process.spawn(save::run_salvage(current.clone()));
+        }
     }
 
     fn begin(&mut self, plan: Arc<AttemptPlan>, rank: Rank) {

@@ -9,6 +9,7 @@ mod notice;
 mod passing;
 mod peers;
 mod restore;
+mod rivals;
 mod silences;
 mod wide;
 
@@ -78,6 +79,7 @@ impl Saboteur {
             | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
             Theme::Sleeper => (dice.among(0..=1), 2),
+            Theme::Faults if world.scenario.starves_jobs => (0, 0),
             Theme::Faults => (dice.among(1..=4), 3),
         };
         for _ in 0..threads {
@@ -111,6 +113,7 @@ impl Saboteur {
             Theme::Wide if world.scenario.has_one_silence => self.silence_a_member().await,
             Theme::Wide => self.strike_wide().await,
             Theme::Peers | Theme::Moves => self.cause_moves().await,
+            Theme::Faults if world.scenario.starves_jobs => self.starve_jobs().await,
             Theme::Calm | Theme::Faults => {}
         }
         while world.times_seen(Seen::FaultsPassed) < threads as u64 + u64::from(world.scenario.loses_parts) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, Attempt, CheckpointId, Duty, Incarnation, JobSetup, Orders, Part, Permit, Phase, Progress,
-    Rank, SavedFile, Stop, Trouble, Wait, Work, WorkerInfo, count_owners,
+    Rank, Salvage, SavedFile, Stop, Trouble, Wait, Work, WorkerInfo, count_owners,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -244,6 +244,10 @@ impl LiveAttempt {
         self.orders = Orders { complete, is_graph_saved, checkpoint_due, rollbacks, ..self.orders };
     }
 
+    pub(super) fn order_salvage(&mut self, salvage: Salvage) {
+        self.orders.salvage = Some(salvage);
+    }
+
     pub(super) fn order_stop(&mut self, stop: Option<StopOrder>) {
         self.stop = stop;
     }
@@ -296,6 +300,10 @@ impl LiveAttempt {
 
     pub(super) fn has_lost(&self, file: &SavedFile) -> bool {
         self.lost_files.contains(&file.path)
+    }
+
+    pub(super) fn has_begun_salvage(&self) -> bool {
+        self.orders.salvage.is_some()
     }
 
     pub(super) fn is_halted(&self) -> bool {
@@ -394,9 +402,10 @@ impl LiveAttempt {
         self.heard[rank.index()].as_ref().map_or(Duration::ZERO, |heard| heard.stalled_for)
     }
 
-    /// For the checkpoint that all members have just saved.
+    /// For the checkpoint that all members have just saved. A salvage is not timed.
     pub(super) fn upload_time(&self) -> Duration {
         let uploads = self.heard.iter().flatten().map(|heard| heard.upload.clone());
+        let uploads = uploads.filter(|_| !self.has_begun_salvage());
         let whole = uploads.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         whole.map_or(Duration::ZERO, |whole| whole.end - whole.start)
     }

@@ -1,19 +1,22 @@
 //! Which saved state goes in the log. `interval` says when a checkpoint is due, `roll_call` whether its files are
-//! in the store, and `sweeper` when it may go.
+//! in the store, and `sweeper` when it may go. `salvage` gets one from the members of a paused job.
 //!
 //! Invariant: a checkpoint is logged only when the files of one snapshot, which one attempt took at one barrier, hold every
 //! partition's state, and the log, with that entry, names a saved graph file for every partition,
-//! unless the partitions are those of a prepared input.
+//! unless the partitions are those of a prepared input, or the checkpoint is salvaged. What a lost member had not saved of
+//! the graph is then built from the input again.
 
 mod interval;
 mod roll_call;
+mod salvage;
 mod sweeper;
 
-use lockstep_protocol::{Checkpoint, SavedFile, Trouble};
+use lockstep_protocol::{Checkpoint, PartitionId, SavedFile, Trouble};
 use rustc_hash::FxHashSet;
 
 pub(super) use self::interval::Pacer;
 pub(super) use self::roll_call::{Findings, RollCall, look};
+pub(super) use self::salvage::Salvager;
 pub(super) use self::sweeper::Sweeper;
 use super::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord};
@@ -37,7 +40,9 @@ pub(super) fn news(
     if !unlogged.is_empty() && (is_over || graph_is_saved()) {
         events.push(JobEvent::GraphSaved(unlogged.iter().copied().cloned().collect()));
     }
-    if let Some(checkpoint) = unlogged_checkpoint(record, attempt)
+    if let Some(checkpoint) = salvage::salvaged(record, attempt) {
+        events.push(JobEvent::CheckpointComplete(checkpoint));
+    } else if let Some(checkpoint) = unlogged_checkpoint(record, attempt)
         && hold_all(partitions, &checkpoint.files)
         && !checkpoint.files.iter().any(|file| attempt.has_lost(file))
         && graph_is_saved()
@@ -64,7 +69,7 @@ pub(super) fn files_of(event: &JobEvent) -> &[SavedFile] {
 
 /// Whether the log has all of the graph that a checkpoint needs.
 pub(super) fn is_graph_saved(record: &JobRecord, attempt: &LiveAttempt) -> bool {
-    record.newest_checkpoint().is_some() || complete_the_graph(attempt, &record.graph)
+    complete_the_graph(attempt, &record.graph)
 }
 
 fn complete_the_graph<'a>(attempt: &LiveAttempt, files: impl IntoIterator<Item = &'a SavedFile>) -> bool {
@@ -80,8 +85,12 @@ fn unlogged_checkpoint(record: &JobRecord, attempt: &LiveAttempt) -> Option<Chec
 }
 
 fn hold_all<'a>(partitions: usize, files: impl IntoIterator<Item = &'a SavedFile>) -> bool {
+    cover(partitions, files.into_iter().flat_map(|file| &file.partitions))
+}
+
+fn cover<'a>(partitions: usize, held: impl Iterator<Item = &'a PartitionId>) -> bool {
     let mut is_held = vec![false; partitions];
-    for partition in files.into_iter().flat_map(|file| &file.partitions) {
+    for partition in held {
         if let Some(slot) = is_held.get_mut(partition.index()) {
             *slot = true;
         }

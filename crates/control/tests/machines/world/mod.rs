@@ -197,6 +197,10 @@ impl World {
             for executor in self.executors.values_mut().filter(|it| !it.is_frozen && !self.ignores_stops) {
                 self.last_stop = executor.obey_stop().or(self.last_stop);
             }
+            for executor in self.executors.values_mut().filter(|it| !it.is_frozen) {
+                let saved = executor.obey_salvage().map(|path| (format!("/store/{path}"), "saved".into()));
+                self.storage.objects.extend(saved);
+            }
             for (worker, executor) in
                 self.executors.iter().chain(&self.parked).filter(|(_, it)| !it.is_frozen)
             {

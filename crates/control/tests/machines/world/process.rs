@@ -6,7 +6,8 @@ use std::sync::Arc;
 use lockstep_control::worker::ExecutorId;
 use lockstep_control::{Machine, Tick};
 use lockstep_protocol::{
-    AttemptPlan, CheckpointId, JobSetup, Orders, PartitionId, Phase, Progress, Rank, Stopped, ToExecutor,
+    AttemptPlan, CheckpointId, HeldPart, Holdings, JobSetup, Orders, PartitionId, Phase, Progress, Rank,
+    Salvage, SavedFile, Stopped, ToExecutor,
 };
 
 pub struct Process<M: Machine> {
@@ -37,13 +38,24 @@ pub struct Executor {
     pub rank: Rank,
     pub orders: Orders,
     pub progress: Progress,
+    /// What it has of the checkpoints on the peers.
+    pub held: Vec<HeldPart>,
     pub is_frozen: bool,
 }
 
 impl Executor {
     pub fn new(id: ExecutorId) -> Executor {
         let (orders, progress) = Default::default();
-        Executor { id, setup: None, plan: None, rank: Rank(0), orders, progress, is_frozen: false }
+        Executor {
+            id,
+            setup: None,
+            plan: None,
+            rank: Rank(0),
+            orders,
+            progress,
+            held: Vec::new(),
+            is_frozen: false,
+        }
     }
 
     pub fn partitions(&self) -> Vec<PartitionId> {
@@ -57,6 +69,21 @@ impl Executor {
         let stop = self.orders.stop.filter(|_| self.orders.attempt == attempt && phase == Phase::Running);
         self.progress.stopped = stop.map(|stop| Stopped { id: stop.id, superstep });
         stop.map(|_| CheckpointId { attempt, superstep })
+    }
+
+    /// Reports its holdings if it has that order. Gives the path of a file that it saves, which it does at once
+    /// unless it says that it wants a permit or cannot save.
+    pub fn obey_salvage(&mut self) -> Option<String> {
+        let attempt = self.progress.attempt;
+        let order = self.orders.salvage.filter(|_| self.orders.attempt == attempt)?;
+        self.progress.holdings = Some(Box::new(Holdings { parts: self.held.clone(), ..Holdings::default() }));
+        let is_held_up = self.progress.wants_permit || self.progress.cannot_save.is_some();
+        let is_due = |it: &&mut HeldPart| order == Salvage::Save(it.id) && it.file.is_none() && !is_held_up;
+        let (part, setup) = (self.held.iter_mut().find(is_due)?, self.setup.as_ref()?);
+        let folder = CheckpointId { attempt, ..part.id }.folder(&setup.folder);
+        let path = setup.key.mark(&format!("{folder}/{attempt}-{}", self.rank));
+        part.file = Some(SavedFile { path: path.clone(), partitions: part.partitions.clone(), bytes: 5 });
+        Some(path)
     }
 
     /// It loads in no time, and then stays in the superstep that it restored.

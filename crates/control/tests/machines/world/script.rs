@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    AttemptPlan, CheckpointId, CheckpointPart, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat,
-    Part, Phase, ProgramSpec, Reply, Request, SavedFile, Seal, Staged, SubmissionKey, Trouble,
+    AttemptPlan, CheckpointId, CheckpointPart, HeldPart, InputSpec, JobId, JobSpec, JobState, JobStatus,
+    OutputFormat, Part, PartitionId, Phase, ProgramSpec, Reply, Request, SavedFile, Seal, Staged,
+    SubmissionKey, Trouble,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -125,6 +126,15 @@ impl World {
             (executor.progress.phase, executor.progress.peer_checkpoint) = (Phase::Running, Some(superstep));
         }
         self.advance_to(superstep);
+    }
+
+    /// The worker has the states of these ranks' partitions in a checkpoint of its attempt.
+    pub fn hold(&mut self, worker: usize, superstep: u64, ranks: &[u32]) {
+        let executor = self.executor(worker);
+        let owners = (0..).map(PartitionId).zip(executor.plan.iter().flat_map(|plan| plan.owners.iter()));
+        let partitions = owners.filter(|(_, owner)| ranks.contains(&owner.0)).map(|(id, _)| id).collect();
+        let id = CheckpointId { attempt: executor.progress.attempt, superstep };
+        executor.held.push(HeldPart { id, partitions, file: None });
     }
 
     pub fn complain(&mut self, worker: usize, trouble: Trouble) {

@@ -15,6 +15,7 @@ mod partitions;
 mod regions;
 mod relays;
 mod replicas;
+mod salvage;
 mod settling;
 mod silence;
 mod sleepers;

@@ -1,0 +1,52 @@
+//! A paused job's survivors save its checkpoint before an older job takes their workers.
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use crate::support::Storage::Bucket;
+use crate::support::graphs::long_road;
+use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, Order, Target};
+use crate::support::side_by_side;
+
+#[test]
+fn a_job_that_gives_its_workers_to_an_older_one_resumes_from_the_checkpoint_that_they_alone_had() {
+    // Each case says whether the survivors can save their part of the graph.
+    let cases = [
+        ("pagerank --iterations 300 --damping 0.99", "", true),
+        ("checksum --iterations 300 --ids string", "--no-combiner --output-format tsv", false),
+        ("sssp --source 0", "", false),
+    ];
+    side_by_side(cases, |(program, how, saves_some_of_the_graph)| {
+        let mut rig = NetworkRig::start(Bucket, 5);
+        if program.starts_with("sssp") {
+            rig.put_edges(long_road().tsv());
+        }
+        let names = ["w0", "w1", "w2", "w3", "w4"];
+        // No checkpoint goes to the store while its graph is not there.
+        names
+            .into_iter()
+            .for_each(|name| rig.store_proxy(name).turn_away(|line| line.contains("/older/graph/")));
+        let mut older = rig.submit("older", CHECKSUM, [2, 2], "");
+        let of_older = older.until(|status| status.workers.len() == 2).workers;
+        let victim = names.into_iter().find(|name| of_older.iter().all(|it| it.name != *name)).unwrap();
+        for name in names.into_iter().filter(|&name| name == victim || !saves_some_of_the_graph) {
+            rig.store_proxy(name).turn_away(|line| line.contains("/graph/"));
+        }
+        let (question, how) = (format!("{program} --input {}", rig.place.url("edges")), how.to_owned());
+        let (id, output) = ("younger".to_owned(), "other".to_owned());
+        let mut younger =
+            Job::submit(&rig.place, Order { id, question, output, workers: 3, min_workers: 3, how });
+        let has_copies = |status: &JobStatus| status.peer_checkpoint_superstep >= Some(1);
+        // The older job then has a checkpoint to lose too, so that it does not give way.
+        older.advance_until(has_copies);
+        let before = younger.advance_until(has_copies);
+        assert_eq!((before.state, before.checkpoint_superstep), (JobState::Running, None));
+
+        rig.kill(victim, Target::Both);
+        rig.kill(&of_older[1].name, Target::Both);
+        older.finish();
+        names.into_iter().for_each(|name| rig.store_proxy(name).heal());
+        younger.finish();
+        let resumed = younger.resumed_supersteps();
+        assert!(resumed.iter().min() >= before.peer_checkpoint_superstep.as_ref(), "{resumed:?}, {before:?}");
+    });
+}

@@ -1,0 +1,27 @@
+//! Losses that leave paused jobs in need of each other's workers.
+
+use super::Saboteur;
+use crate::coverage::Seen;
+use crate::world::{millis, seconds};
+
+impl Saboteur {
+    /// Each job loses a member. Any other faults come at about the time when the younger jobs save their checkpoints.
+    pub(super) async fn starve_jobs(&self) {
+        let (world, dice, timeout) = (self.world(), self.dice(), self.world().scenario.failure_timeout);
+        let deadline = world.now() + seconds(30);
+        while world.checks.teams_with_copies().len() < world.scenario.jobs.len() && world.now() < deadline {
+            self.process.sleep(millis(100)).await;
+        }
+        self.process.sleep(dice.at_any_scale(seconds(4))).await;
+        let teams = world.checks.teams_with_copies();
+        let victims = self.workers_on(&Vec::from_iter(teams.iter().map(|hosts| dice.pick(hosts))));
+        world.see(Seen::WorkerKilled);
+        victims.iter().for_each(|victim| victim.kill());
+        self.process.sleep(4 * timeout - dice.up_to(timeout / 4) + dice.at_any_scale(seconds(2))).await;
+        for _ in 0..dice.among(0..=2) {
+            self.any_passing_fault().await;
+        }
+        self.process.sleep(dice.at_any_scale(10 * timeout)).await;
+        victims.iter().for_each(|victim| victim.start());
+    }
+}
