@@ -76,6 +76,7 @@ None.
 - [A first line with the numbers of vertices and edges became an edge](line-of-counts-becomes-an-edge.md)
 - [Rows and headers that start with `#` or `%` were passed over as comments](line-that-starts-with-a-hash-is-taken-for-a-comment.md)
 - [With string ids, a list of ids was written as the engine's own numbers](list-of-string-ids-is-written-as-numbers.md)
+- [pandas' durations in a list were cut to microseconds](listed-durations-are-cut-to-microseconds.md)
 - [After a restore of the store, a frozen executor of a lost attempt could overwrite a file of the attempt that took its number](lost-attempt-overwrites-a-checkpoint.md)
 - [A record's own comparisons, truth and constructor were left out of the compiled program](methods-of-a-record-are-ignored.md)
 - [A folder that lacked one of the files that their names count was read as the whole graph](missing-shard-is-not-noticed.md)

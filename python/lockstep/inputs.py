@@ -8,6 +8,8 @@ with what to pass instead.
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
+from datetime import timedelta
+from numbers import Number
 from typing import Any, Protocol
 
 import numpy
@@ -120,8 +122,24 @@ def column(values: Any) -> pa.Array | pa.ChunkedArray:
     except OverflowError:
         # Arrow takes Python's integers for signed, but ids go up to 2^64 - 1.
         return pa.array(values, pa.uint64())
+    if not pa.types.is_duration(array.type):
+        return array
+    is_typed = isinstance(values, numpy.ndarray) and values.dtype != object
     # Arrow makes a null of NumPy's NaT.
-    return _with_nan_for_null(array) if pa.types.is_duration(array.type) else array
+    return _with_nan_for_null(array if is_typed else _durations(values, array.type))
+
+
+def _durations(values: Any, inferred: pa.DataType) -> pa.Array:
+    """Arrow would cut pandas' durations to microseconds, and take a number among them for that unit."""
+    units = set()
+    for value in values:
+        if isinstance(value, timedelta):
+            units.add(getattr(value, "unit", "us"))
+        elif isinstance(value, numpy.timedelta64):
+            units.add(inferred.unit)
+        elif isinstance(value, Number) and value == value:
+            raise ValueError(f"a column has both durations and numbers, such as {value!r}; give one kind")
+    return pa.array(values, pa.duration(max(units, key=["s", "ms", "us", "ns"].index)), from_pandas=True)
 
 
 def _pandas_column(values: Any) -> pa.Array | pa.ChunkedArray:
@@ -130,6 +148,8 @@ def _pandas_column(values: Any) -> pa.Array | pa.ChunkedArray:
     array = (
         column(list(values)) if is_object and not values.isna().any() else pa.array(values, from_pandas=True)
     )
+    if is_object and pa.types.is_duration(array.type):
+        array = _durations(values, array.type)
     return array if values.dtype.kind in "iu" else _with_nan_for_null(array)
 
 

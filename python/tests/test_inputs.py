@@ -4,6 +4,7 @@ import math
 import random
 import sqlite3
 from collections import namedtuple
+from datetime import timedelta
 from decimal import Decimal
 
 import networkx
@@ -86,6 +87,25 @@ def test_a_nan_weight_fails_an_uncompiled_run(kind, columns):
 )
 def test_a_weight_that_is_really_missing_is_1(edges, cluster):
     assert cluster.sssp(edges, 1).to_dict() == {1: 0, 2: 1, 3: 5}
+
+
+@pytest.mark.parametrize("unit", ["ns", "s"])
+def test_durations_are_the_same_weights_in_a_frame_and_in_its_rows(unit, cluster):
+    frame = frame_with([900, 200, 300], f"timedelta64[{unit}]")
+    rows = list(frame.itertuples(index=False))
+    for edges in frame, rows, frame.to_dict("records"), frame.to_dict("list"), frame.astype(object):
+        assert cluster.sssp(edges, 1).to_dict() == {1: 0, 2: 500, 3: 200}
+
+
+def test_durations_of_several_units_are_counted_in_the_finest(cluster):
+    weights = [timedelta(seconds=1), pandas.Timedelta(200, "ns"), pandas.Timedelta(3, "us")]
+    assert cluster.sssp(ENDS | {"weight": weights}, 1).to_dict() == {1: 0, 2: 3200, 3: 200}
+
+
+@pytest.mark.parametrize("number", [2, 2.5])
+def test_a_number_among_durations_is_refused(number, cluster):
+    with pytest.raises(lockstep.UsageError, match="both durations and numbers"):
+        cluster.sssp([(1, 2, timedelta(seconds=1)), (1, 3, number)], 1)
 
 
 def database_rows():
