@@ -50,9 +50,16 @@ worker() {
 # Runs on another node than this script, and outlives it. With --no-kill, Slurm only takes a dead node out of the
 # allocation, even if it ran the script, and nothing would then restart a task or end the batch job.
 watch_script() {
+    trap 'requeue_if_killed; exit' TERM
     while sleep 5; do
         requeue_without_node "$1"
     done
+}
+
+# A node that is set down while it is alive kills the script and reports that, and Slurm then ends the batch job.
+requeue_if_killed() {
+    (($(squeue --jobs="$SLURM_JOB_ID" --states=all --noheader --Format=exit_code) == 9)) &&
+        scontrol requeue "$SLURM_JOB_ID"
 }
 
 # Succeeds if the node has left the allocation of a batch job that is still running.
@@ -80,20 +87,23 @@ await_workers() {
     done
 }
 
-# Slurm sends the same signal for a requeue as for scancel or the time limit, but counts the requeue first.
-# It is ending the coordinators too, so cancelling, which frees the output folder, takes one more.
-cancel_unless_requeued() {
-    local restarts
-    requeue_without_node "$SLURMD_NODENAME" && return
-    if restarts=$(squeue --jobs="$SLURM_JOB_ID" --states=all --noheader --Format=RestartCnt) &&
-        ((restarts == ${SLURM_RESTART_COUNT:-0})); then
+# Slurm sends the same signal for a requeue as for scancel or the time limit, but counts the requeue first. If the
+# batch job is still running, the signal is somebody else's, as when this node shuts down.
+# Slurm is ending the coordinators too, so cancelling, which frees the output folder, takes one more.
+cancel_or_requeue() {
+    local state restarts
+    read -r state restarts < <(squeue --jobs="$SLURM_JOB_ID" --states=all --noheader --Format=State,RestartCnt) &&
+        ((restarts == ${SLURM_RESTART_COUNT:-0})) || return
+    if [[ $state == RUNNING || $state == SUSPENDED ]]; then
+        scontrol requeue "$SLURM_JOB_ID"
+    else
         lockstep coordinator --store "$store" &
         lockstep cancel "$job" --store "$store"
     fi
 }
 
 trap 'trap "" TERM; kill 0' EXIT
-trap 'cancel_unless_requeued; exit 1' TERM
+trap 'trap "" TERM; cancel_or_requeue; exit 1' TERM
 mapfile -t nodes < <(sinfo --Node --nodes="$SLURM_JOB_NODELIST" --partition="$SLURM_JOB_PARTITION" \
     --noheader --format='%N %o')
 for entry in "${nodes[0]}" "${nodes[-1]}"; do
@@ -103,7 +113,7 @@ for entry in "${nodes[0]}" "${nodes[-1]}"; do
 done
 if ((${#nodes[@]} > 1)); then
     keep_running watcher --exclude="$SLURMD_NODENAME" --output=/dev/null --error=/dev/null \
-        bash -c "$(declare -f watch_script requeue_without_node); watch_script $SLURMD_NODENAME" &
+        bash -c "$(declare -f watch_script requeue_if_killed requeue_without_node); watch_script $SLURMD_NODENAME" &
 fi
 # A coordinator may start later than `lockstep status` waits for one.
 until cancel_abandoned_jobs || ((SECONDS > 90)); do
@@ -117,10 +127,11 @@ done
 
 await_workers
 lockstep submit --store "$store" "$@" >/dev/null || exit
-trap : TERM
-lockstep wait "$job" --store "$store" &
-wait $!
-code=$?
-((code > 128)) || exit $code
-cancel_unless_requeued
-exit 1
+# A signal that ends only `lockstep wait` says nothing about the job.
+while true; do
+    lockstep wait "$job" --store "$store" &
+    wait $!
+    code=$?
+    ((code > 128)) || exit $code
+    sleep 1
+done

@@ -172,6 +172,7 @@ None.
 - [A job that had outlasted one refusal of all its workers failed at once at the next](second-refusal-fails-the-job-at-once.md)
 - [A second SIGTERM during a move started the job over](second-sigterm-during-a-move-starts-over.md)
 - [A worker that got SIGTERM left although nobody had kept what it handed over](sigterm-without-room-for-copies-started-over.md)
+- [A shutdown of a Slurm job's first node cancelled the job and deleted its checkpoints](slurm-first-node-shut-down.md)
 - [One worker's breakdowns failed a job whose only spare was too small and on another machine](small-spare-lets-one-worker-fail-the-job.md)
 - [Beside a spare that was too small, one worker still failed the job if its neighbour had broken down once, or by filling its disk](small-spare-still-let-one-worker-fail-the-job.md)
 - [A job that had been running was failed for memory after a spare changed its exchange](spare-on-another-machine-fails-the-job.md)

@@ -154,6 +154,43 @@ def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(own_sl
         slurm("scontrol", "update", "NodeName=n1", "State=RESUME")
 
 
+@pytest.mark.parametrize("fault", ["shut down", "set down"])
+def test_a_first_node_that_is_taken_away_alive_requeues_the_batch_job(own_slurm, tmp_path, fault):
+    slurm = own_slurm
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=("--nodes=3", "--mem=1000"))
+    batch.await_checkpoint()
+    eventually(
+        "the watcher runs", lambda: any(it[:2] == ["sleep", "5"] for it, _ in batch.processes().values())
+    )
+    saved = status(batch.store, batch.job)
+    if fault == "shut down":
+        processes = batch.processes().items()
+        send(signal.SIGTERM, [pid for pid, (_, settings) in processes if "SLURMD_NODENAME=n1" in settings])
+    else:
+        slurm("scontrol", "update", "NodeName=n1", "State=DOWN", "Reason=test")
+    eventually("it is requeued", lambda: "Restarts=1" in slurm("scontrol", "show", "job", batch.id))
+    eventually("it waits", lambda: slurm("squeue", "-h", "-j", batch.id, "-o", "%T").strip() != "COMPLETING")
+    batch.await_checkpoint()
+    resumed = status(batch.store, batch.job)
+    assert resumed["state"] != "cancelled"
+    assert resumed["checkpoint_superstep"] >= saved["checkpoint_superstep"]
+    # What Slurm has recorded of the first run must not turn this into another requeue.
+    slurm("scancel", batch.id)
+    assert batch.end() == ("CANCELLED", 1)
+    batch.assert_cancelled()
+
+
+def test_a_killed_wait_is_started_again(slurm, tmp_path):
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB)
+    batch.await_checkpoint()
+    killed = batch.tasks("wait")
+    send(signal.SIGKILL, killed)
+    eventually("there is another", lambda: set(batch.tasks("wait")) - set(killed))
+    assert status(batch.store, batch.job)["state"] != "cancelled"
+    slurm("scancel", batch.id)
+    assert batch.end() == ("CANCELLED", 1)
+
+
 def step_daemons_of(pids):
     found = set()
     for pid in pids:
