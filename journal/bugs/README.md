@@ -94,6 +94,7 @@ None.
 - [A file of a prepared graph, or a part in a bucket, could be changed before `_SUCCESS` if it kept its size](same-size-change-passes-the-commit.md)
 - [Preparing an undirected graph from NetworkX doubled its self-loops, and so changed its ranks](self-loops-of-a-prepared-networkx-graph-count-twice.md)
 - [`verify-shares` accepted an output whose parts held the ranks of different updates](shares-accept-ranks-of-two-updates.md)
+- [String vertices in a `.csv` with tabs or semicolons were read as whole lines](string-vertices-in-a-csv-are-not-split.md)
 - [A compiled `sum` was rounded differently from that of Python 3.12 and later](sum-rounded-unlike-python.md)
 - [A compiled `sum` that started at a bool, or met a subclass of a number, was rounded unlike that of Python 3.12](sum-that-starts-at-a-bool-is-rounded-unlike-python.md)
 - [pandas' header became an edge if its numbered columns had been swapped](swapped-header-of-pandas-becomes-an-edge.md)

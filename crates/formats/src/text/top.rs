@@ -131,14 +131,16 @@ impl FirstLine<'_> {
     }
 
     fn is_named_csv(&self) -> bool {
-        [".csv", ".csv.gz", ".csv.zst"].iter().any(|ending| self.url.ends_with(ending))
+        let extension = Encoding::strip_compression(self.url).rsplit_once('.');
+        extension.is_some_and(|(_, extension)| extension.eq_ignore_ascii_case("csv"))
     }
 
     fn dialect_of(&self, line: &[u8]) -> Dialect {
         let found = possible_delimiters(line);
         let punctuation = found.iter().copied().find(|byte| b",;".contains(byte));
+        let is_before_tabs = found.iter().copied().find(|&byte| byte != b' ') == punctuation;
         let delimiter = match punctuation {
-            Some(delimiter) if self.is_named_csv() && found[0] != b'\t' => delimiter,
+            Some(delimiter) if self.is_named_csv() && is_before_tabs => delimiter,
             _ if found.contains(&b'\t') => b'\t',
             Some(delimiter) => delimiter,
             None if found.is_empty() && self.is_named_csv() => b',',
@@ -345,8 +347,18 @@ impl FirstLine<'_> {
     fn delimiter_of_string_row(&self, likeliest: u8) -> Result<u8, Problem> {
         if self.request.table == Table::Vertices {
             let has_one_column = self.request.positions().is_none_or(|positions| positions == [0]);
-            let whole_lines = if self.is_named_csv() { b',' } else { b'\t' };
-            return Ok(if has_one_column { whole_lines } else { likeliest });
+            // In a list of one column, a semicolon may be part of an id. A delimiter is in every row.
+            let mut rows = self.below.split_inclusive(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
+            let lacks_semicolon =
+                |row: &[u8]| row.ends_with(b"\n") && !row.trim_ascii().is_empty() && !row.contains(&b';');
+            return match likeliest {
+                _ if !has_one_column => Ok(likeliest),
+                _ if !self.is_named_csv() => Ok(b'\t'),
+                b'\t' if possible_delimiters(self.line).contains(&b'\t') => Ok(b'\t'),
+                b';' if self.line.starts_with(b"\"") => Ok(b';'),
+                b';' if !rows.any(lacks_semicolon) => Err(Problem::UnclearDelimiter(excerpt(self.line))),
+                _ => Ok(b','),
+            };
         }
         let mut others = possible_delimiters(self.line.trim_ascii());
         others.retain(|&byte| byte != likeliest && !(self.is_named_csv() && b" \t".contains(&byte)));

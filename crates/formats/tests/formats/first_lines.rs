@@ -229,3 +229,27 @@ fn the_header_of_pandas_is_noticed_above_small_ids_where_the_rows_tell_it_apart(
     }
     assert_eq!(edges(&folder.write("edges.tsv", format!("0\t1\t2.0\n{weighted}"))).len(), 31);
 }
+
+#[test]
+fn string_vertices_in_a_csv_are_split_at_its_delimiter_or_refused() {
+    for column in [None, Some("1"), Some("position:1")] {
+        for (name, text) in [
+            ("v.csv", "a.org\t7\nb.org\t7\n"),
+            ("v.csv", "\"a.org\";7\nb.org;7\n"),
+            ("V.CSV", "a.org,7\nb.org,7\n"),
+        ] {
+            assert_eq!(strings(name, text, column).unwrap(), ["a.org", "b.org"], "{name}: {text}");
+        }
+        for text in ["a.org;7\nb.org;7\n", "a.org;0,5\nb.org;0,5\n"] {
+            assert_bad_input(strings("v.csv", text, column), &["several delimiters"]);
+        }
+    }
+    for (text, ids) in [
+        ("Le Mans\t0,5\nLyon\t0,5\n", ["Le Mans", "Lyon"]),
+        ("a.org,x;y\nb.org,x;z\n", ["a.org", "b.org"]),
+        ("Le Mans\nLyon\n", ["Le Mans", "Lyon"]),
+        ("/a;session=1\n/b\n", ["/a;session=1", "/b"]),
+    ] {
+        assert_eq!(strings("v.csv", text, Some("1")).unwrap(), ids);
+    }
+}
