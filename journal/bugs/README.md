@@ -312,6 +312,7 @@ None.
 - [A short file was refused for a zstd window that it would never have filled](short-file-is-refused-for-its-zstd-window.md)
 - [SIGTERM just after its start killed a coordinator or a worker, and one that came blocked was never heard](sigterm-at-the-start-kills-the-process.md)
 - [A worker that got SIGTERM near the end was not let finish its parts](sigterm-near-the-end-costs-a-rollback.md)
+- [SIGTERM while its handler was being installed killed the process, or was lost](sigterm-while-the-handler-is-installed.md)
 - [On a wide job, a worker that was cut off could cost a second attempt before it was evicted](silent-link-taken-for-reset-on-wide-job.md)
 - [A job outlived the cancellation of a batch job that was waiting after a requeue](slurm-cancelled-while-pending.md)
 - [A batch job whose coordinators started late left an abandoned job running](slurm-late-coordinator-cancels-nothing.md)

@@ -4,7 +4,7 @@
 
 use std::sync::OnceLock;
 use std::time::Duration;
-use std::{env, mem, ptr, thread};
+use std::{env, mem, thread};
 
 use signal_hook::consts::SIGTERM;
 use signal_hook::iterator::Signals;
@@ -23,9 +23,13 @@ static RECIPIENT: OnceLock<Recipient> = OnceLock::new();
 /// This is the first thing for a binary to call, since SIGTERM kills it until then. It acts only if the command is
 /// `coordinator` or `worker`.
 pub fn expect_notice() {
+    // A signal stays pending until the handler is complete, which takes several steps.
+    let was_blocked = set_blocked(true);
     if env::args_os().nth(1).is_some_and(|command| command == "coordinator" || command == "worker") {
         // An error shows when the process begins to serve.
         Notice::listen().ok();
+    } else {
+        set_blocked(was_blocked);
     }
 }
 
@@ -44,7 +48,8 @@ impl Notice {
         };
         let start = || {
             let signals = Signals::new([SIGTERM])?;
-            unblock();
+            // Whoever started the process may have blocked the signal too, by mistake or so that none comes early.
+            set_blocked(false);
             spawn("notice", move || listen(signals))
         };
         let started =
@@ -57,13 +62,18 @@ impl Notice {
     }
 }
 
-/// Whoever started the process may have blocked the signal, by mistake or so that none comes before the handler.
-fn unblock() {
-    // SAFETY: the set is initialised before it is read, and the calls change nothing but this thread's mask.
+/// Blocks or unblocks SIGTERM on this thread, and tells whether it was blocked before.
+fn set_blocked(is_blocked: bool) -> bool {
+    // SAFETY: the sets are initialised before they are read, and the calls change nothing but this thread's mask.
     unsafe {
-        let mut set = mem::zeroed();
+        let (mut set, mut before) = (mem::zeroed(), mem::zeroed());
         libc::sigemptyset(&mut set);
         libc::sigaddset(&mut set, SIGTERM);
-        libc::pthread_sigmask(libc::SIG_UNBLOCK, &set, ptr::null_mut());
+        libc::pthread_sigmask(
+            if is_blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK },
+            &set,
+            &mut before,
+        );
+        libc::sigismember(&before, SIGTERM) == 1
     }
 }

@@ -6,6 +6,7 @@ use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use crate::support::Storage::{self, Bucket, Folder};
 use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, PAGERANK, Target};
+use crate::support::storage_rig::build_shim;
 use crate::support::{Process, Signal, Site, eventually, names, side_by_side};
 
 /// So any checkpoint but the last is a hand-over's.
@@ -182,6 +183,18 @@ fn a_process_that_is_given_notice_before_it_has_read_its_options_exits_with_succ
         launcher.args(["--block-signal=TERM", "bash", "-c", script, env!("CARGO_BIN_EXE_lockstep"), command]);
         Process::spawn(launcher).finish().succeeded();
     }
+}
+
+#[test]
+fn a_process_that_is_given_notice_while_it_installs_its_handler_exits_with_success() {
+    let shim = build_shim("recovery/early_notice.c");
+    let cases = ["before", "after"].into_iter().flat_map(|when| [("coordinator", when), ("worker", when)]);
+    side_by_side(cases, |(command, when)| {
+        let site = Site::new();
+        let mut command = site.command(&format!("{command} --store store"));
+        command.env("LD_PRELOAD", &shim).env("NOTICE", when);
+        Process::spawn(command).finish().succeeded();
+    });
 }
 
 #[test]
