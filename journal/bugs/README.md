@@ -101,6 +101,7 @@ None.
 - [Some tables and graphs in Python were read as another graph than they hold](table-in-memory-is-read-as-another-graph.md)
 - [With a tight tolerance, the last update depended on the number of workers](tight-tolerance-stops-by-the-number-of-workers.md)
 - [A transactional Hive table was read with its replaced and aborted rows](transactional-hive-table-is-read.md)
+- [A program whose edges lead both ways got each edge of a symmetric matrix twice](undirected-program-doubles-a-symmetric-matrix.md)
 - [A file that was named as an unfinished copy or download was read as data](unfinished-copy-is-read-as-edges.md)
 - [Unfinished output of Spark was read as the whole graph](unfinished-spark-output-is-read.md)
 - [Where pandas' unnamed index held the ids, another column was read as the vertices](unnamed-index-that-holds-the-ids-is-passed-over.md)

@@ -12,7 +12,7 @@ use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, PartitionId, PreparedGraph};
 
 use super::progress::{READING_PARTITIONS, Stretch};
-use super::read::read_listing;
+use super::read::{has_undirected_program, read_listing};
 use super::{Loader, Survey};
 use crate::member::{Assignment, Need};
 use crate::storage::{failure, overlap};
@@ -64,6 +64,9 @@ impl Loader {
             return Ok(Vec::new());
         }
         let listing = assignment.retry(Need::Essential, || read_listing(&self.store, &self.job))?;
+        if has_undirected_program(&self.job, self.layout.both_ways) {
+            listing.check_fit_for_undirected_program().map_err(failure::of_input)?;
+        }
         let folder = listing.prepared_folder().expect("the job's setup follows from its listing");
         let own: Vec<PartitionId> = assignment.partitions().collect();
         let reader = persist(assignment, || PartitionReader::open(folder, &own))?;

@@ -98,6 +98,18 @@ impl Listing {
         self.look.reading()
     }
 
+    /// Fails if a program that makes every edge lead both ways would get each edge of a symmetric matrix twice.
+    pub fn check_fit_for_undirected_program(&self) -> Result<()> {
+        match self.prepared_folder() {
+            Some(folder) if folder.has_mirrored_entries() => Err(Error::BadInput(format!(
+                "{} was prepared from a symmetric matrix, whose edges it already has in both directions, and this \
+                 program would double them; give --undirected to `lockstep prepare` with the matrix",
+                folder.set.url
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// If the input is one.
     pub fn prepared_graph(&self) -> Option<PreparedGraph> {
         self.prepared_folder().map(prepared::Folder::graph)

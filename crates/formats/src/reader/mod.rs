@@ -35,6 +35,8 @@ pub struct Reader {
     input: InputSpec,
     id_notes: Arc<IdNotes>,
     has_mirrored: AtomicBool,
+    /// Whether the caller adds the reversed copies of a symmetric matrix's entries.
+    is_undirected: bool,
     /// Whether the caller will stop after the first batch.
     pub(crate) is_glance: bool,
     room: Room,
@@ -91,6 +93,7 @@ impl Reader {
                 .prepared_folder()
                 .is_some_and(prepared::Folder::has_mirrored_entries)
                 .into(),
+            is_undirected: input.undirected,
             is_glance: false,
             room: Room::default(),
         })
@@ -99,6 +102,11 @@ impl Reader {
     /// Its decoders will ask `room` before they take much memory.
     pub fn within(self, room: Room) -> Self {
         Self { room, ..self }
+    }
+
+    /// For a program that makes every edge lead both ways. It is given a symmetric matrix as with `undirected`.
+    pub fn for_undirected_program(self) -> Self {
+        Self { is_undirected: true, ..self }
     }
 
     /// Whether reads wait for a network, so that it pays to read more splits at once than there are cores.
@@ -223,7 +231,7 @@ impl Reader {
             Format::Declared(declared) => {
                 let wanted = Wanted {
                     weights: request.weights,
-                    is_undirected: self.input.undirected,
+                    is_undirected: self.is_undirected,
                     has_mirrored: &self.has_mirrored,
                 };
                 // Such a file lists all of its vertices, so the ends of its edges show nothing more.

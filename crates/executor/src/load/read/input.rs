@@ -45,7 +45,11 @@ impl Input {
         both_ways: bool,
     ) -> Result<Input> {
         let listing = read_listing(store, job)?;
-        let reader = Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?;
+        let mut reader = Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?;
+        if has_undirected_program(job, both_ways) {
+            listing.check_fit_for_undirected_program().map_err(failure::of_input)?;
+            reader = reader.for_undirected_program();
+        }
         let decoders = Decoders::new(budget);
         Ok(Input {
             reader: reader.within(decoders.room()),
@@ -156,6 +160,12 @@ impl Input {
             }
         }
     }
+}
+
+/// Whether a user's program asks for the reversed copies, and so takes the graph for undirected. The built-in ones
+/// that ask for them are defined on directed edges: `cdlp` counts both directions of a link, and `wcc` counts nothing.
+pub fn has_undirected_program(job: &JobSetup, both_ways: bool) -> bool {
+    both_ways && !job.is_undirected() && job.spec.program.code.is_some()
 }
 
 pub fn read_listing(store: &Store, job: &JobSetup) -> Result<Listing> {

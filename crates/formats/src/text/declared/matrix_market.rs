@@ -19,7 +19,8 @@ const DENSE: &str = "the matrix is a dense array, which does not say whether a z
 const SKEW_NEGATIVE: &str = "a skew-symmetric matrix has negative entries, and this program needs weights of 0 \
                              or more; write the absolute values as a symmetric matrix";
 const SKEW_UNDIRECTED: &str = "the two directions of an edge have opposite weights in a skew-symmetric matrix, \
-                               so it is not undirected; leave out --undirected";
+                               so it is not undirected; leave out --undirected, and use a program that keeps \
+                               to the direction of edges";
 
 /// Whether there is a banner among the comments that open `top`, the start of a file.
 pub(crate) fn has_banner(top: &[u8]) -> bool {

@@ -245,3 +245,30 @@ fn a_program_that_cannot_run_is_refused_before_any_store_is_touched() {
     Process::spawn(without_package).finish().exited_with(2, &["no lockstep package", "LOCKSTEP_PYTHON"]);
     assert!(!site.path("store").exists());
 }
+
+#[test]
+fn a_program_whose_edges_lead_both_ways_gets_each_edge_of_a_symmetric_matrix_once() {
+    let site = Site::new();
+    site.write("triangle", "%%MatrixMarket matrix coordinate pattern symmetric\n3 3 3\n2 1\n3 1\n3 2\n");
+    compile_example(&site, "kcore");
+    let cluster = Cluster::start(&site, 1);
+    for options in ["--output plain", "--for wcc --output for-wcc", "--undirected --output undirected"] {
+        cluster.lockstep(&format!("prepare --input triangle {options}")).succeeded();
+    }
+    let submit = |input: &str, output: &str| {
+        cluster.submit(&format!("kcore.so --input {input} --output {output} --output-format tsv"))
+    };
+    for (input, output) in [("triangle", "a"), ("triangle --undirected", "b"), ("undirected", "c")] {
+        cluster.await_done(&submit(input, output));
+        let part = |name: &String| fs::read_to_string(site.path(output).join(name)).unwrap();
+        let rows = String::from_iter(site.names_in(output).iter().map(part));
+        let cores = Vec::from_iter(rows.lines().map(|row| row.split('\t').nth(1).unwrap()));
+        assert_eq!(cores, ["2"; 3], "{input}");
+    }
+    for prepared in ["plain", "for-wcc"] {
+        let job = submit(prepared, "refused");
+        cluster.lockstep(&format!("wait {job}")).exited_with(1, &["symmetric matrix", "--undirected"]);
+        cluster
+            .await_done(&cluster.submit(&format!("wcc --input {prepared} --output components-{prepared}")));
+    }
+}
