@@ -34,6 +34,7 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - The protocol has changed, so users' Rust programs must be built again.
 - The names of a job's files in the store end in the job's key. Checkpoints and the saved survey hold a hash of the input.
 - A commit records where each part came from, and the store has two copies of a job's list of input files.
+- A submission's entry names a folder above the output, so an older release refuses a log that has one.
 - `generate` leaves a hidden marker in its folder.
 - `_SUCCESS` carries a receipt, as an extended attribute or as an object's metadata. It has a hash of the input, which the log records for a job that is done by its receipt.
 - Saved files and staged parts are named after the leader that began their attempt, and clients' folders in the store begin with `lockstep-`.

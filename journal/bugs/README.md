@@ -31,6 +31,7 @@ None.
 - [A part that was replaced in a bucket just after it was written was published, and the job was done](part-replaced-before-its-seal.md)
 - [One passing I/O error just before the commit failed a job that had computed everything](passing-error-fails-a-finished-job.md)
 - [On Azure, a copy that was still pending counted as published](pending-copy-counts-as-done.md)
+- [After a change of leader, a queued job wrote its output into a bare mount point](queued-job-publishes-into-a-bare-mount-point.md)
 - [`--report` replaced any file that began with `{`, and any file under `/dev/shm`](report-replaces-a-users-file.md)
 - [After the store was restored, the reports of a lost attempt counted in a new one of the same number](restored-store-reuses-an-attempts-number.md)
 - [A Python result gave only some of its rows, or those of a later job](result-silently-lacks-rows.md)

@@ -9,8 +9,7 @@ second after the coordinator had started. The job computed again, and failed bec
 error for its absence. That included the missing marker in a bare mount point, and a bucket's passing refusal.
 
 **Fix.** The search goes on while the output's disk is out of sight, and bears refusals for 10 s. It begins anew when the job is about to
-fail, and the failure waits for it. So a job whose input has been deleted since its end is done again too. The log names the disk only once
-the job has started, so a job that is restored as queued, and that fails or ends before the disk is mounted, cannot know of its receipt.
+fail, and the failure waits for it. So a job whose input has been deleted since its end is done again too.
 
 **Test.** `a_restored_job_is_done_again_although_its_output_is_mounted_late`,
 `a_restored_job_that_would_fail_waits_for_the_disk_that_may_have_its_receipt` and

@@ -59,14 +59,8 @@ impl Mounts {
             let point = read_note(&note)?.0.into_iter().find(|point| is_missing(point))?;
             Some((point, format!("delete {}", note.display())))
         });
-        // Any program may write into a mount point while its mount is away, so what lies there counts only against a foreign table.
-        let is_bare = |point: &Path| fs::read_dir(point).is_ok_and(|mut names| names.next().is_none());
-        let by_table = || {
-            let _call = calls::begin_if_folder(&url.into());
-            let point =
-                self.expected.iter().find(|it| is_missing(it) && (!self.is_table_foreign || is_bare(it)))?;
-            Some((point.clone(), "take it out of /etc/fstab".to_owned()))
-        };
+        let by_table =
+            || Some((self.listed_and_missing(&real)?.to_owned(), "take it out of /etc/fstab".to_owned()));
         match by_note.or_else(by_table) {
             Some((point, remedy)) => Err(Error::Unavailable(format!(
                 "{url} belongs on a file system at {}, and nothing is mounted there; mount it, or to begin a new store \
@@ -75,6 +69,27 @@ impl Mounts {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Gives an outage if a job's output lies in a mount point that the table lists, and nothing is mounted there.
+    pub fn check_output(&self, url: &str) -> Result<()> {
+        let Some(point) = self.listed_and_missing(url.as_ref()) else { return Ok(()) };
+        Err(Error::Unavailable(format!(
+            "the output {url} belongs on a file system at {}, and nothing is mounted there on the coordinator's machine; \
+             mount it, or to write without it, take it out of /etc/fstab",
+            point.display()
+        )))
+    }
+
+    fn listed_and_missing(&self, path: &Path) -> Option<&PathBuf> {
+        // Any program may write into a mount point while its mount is away, so what lies there counts only against a foreign table.
+        let is_bare = |point: &Path| {
+            let _call = calls::begin_if_folder(&point.to_string_lossy().into());
+            fs::read_dir(point).is_ok_and(|mut names| names.next().is_none())
+        };
+        let mut missing =
+            self.expected.iter().filter(|it| !self.present.is_empty() && self.is_missing_above(it, path));
+        missing.find(|it| !self.is_table_foreign || is_bare(it))
     }
 
     /// Notes the mount point under a store that is there, and drops the notes of that mount's stores that have been deleted.
@@ -288,6 +303,15 @@ mod tests {
         let mounts = |present: String| Mounts::new(&present, &table(&[&point]), None);
         assert!(outage(mounts(table(&[])).check(&store)).contains("/etc/fstab"));
         mounts(table(&[&point])).check(&store).unwrap();
+    }
+
+    #[test]
+    fn no_output_is_begun_in_a_mount_point_that_the_machine_lists() {
+        let listed = table(&["/results".as_ref()]);
+        let [gone, mounted] = [&table(&[]), &listed].map(|present| Mounts::new(present, &listed, None));
+        assert!(outage(gone.check_output("/results/ranks/monday")).contains("at /results,"));
+        mounted.check_output("/results/ranks/monday").unwrap();
+        gone.check_output("/results-2/monday").and(gone.check_output("s3://results/monday")).unwrap();
     }
 
     #[test]

@@ -13,7 +13,7 @@ use lockstep_store::{Error, Store, calls, cluster, outputs, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
-use crate::mounts::check_mounted;
+use crate::mounts::{Mounts, check_mounted};
 use crate::{connection, host};
 
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -101,6 +101,7 @@ impl Operations {
             Operation::FindInput(input) => inspector::ask(Question::Find(input)),
             Operation::CheckInput(listing) => inspector::ask(Question::Check(listing.into())),
             Operation::CheckOutputFolder(url) => {
+                Mounts::of_this_machine().check_output(&url)?;
                 outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
             }
             Operation::IdentifyFolder(url) => outputs::identify(&self.store(&url)?).map(Answer::Identity),

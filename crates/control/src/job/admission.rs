@@ -52,14 +52,29 @@ impl Preparation {
     pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Preparation {
         let store = config.store_url.clone();
         let claim = Claim::new(config, &record.id);
+        let (key, timeout, folder, spec) =
+            (record.key, config.failure_timeout, record.folder(), record.spec.clone());
+        let await_disk = |io: Io| {
+            let (output, landmark) = (output.clone(), record.landmark.clone());
+            async move { claim::await_disk(&io, &output, key, landmark).await }
+        };
         Preparation {
             io: io.clone(),
             since: io.now(),
             claim: Task::start(io, |io| {
-                claim::acquire(io, output.clone(), record.key, claim, config.failure_timeout)
+                let (disk, output) = (await_disk(io.clone()), output.clone());
+                async move {
+                    disk.await;
+                    claim::acquire(io, output, key, claim, timeout).await
+                }
             }),
+            // The input is often on the same disk, and would seem to have no files without it.
             listing: Task::start(io, |io| {
-                input::list(io, store, record.folder(), record.key, record.spec.clone())
+                let disk = await_disk(io.clone());
+                async move {
+                    disk.await;
+                    input::list(io, store, folder, key, spec).await
+                }
             }),
         }
     }

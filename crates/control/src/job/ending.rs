@@ -131,16 +131,16 @@ pub(super) struct Recognition {
 }
 
 impl Recognition {
-    pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Recognition {
+    pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Recognition {
         let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
         let (commit, is_retracting) = premise.clone();
-        let tenure = record.start.is_some().then(|| Tenure::of(config, record, output));
+        let landmark = output.landmark(record);
         let (output, key, retracted) = (output.clone(), record.key, record.retracted_files.clone());
         let search = Task::start(io, |io| async move {
             let (mut retries, mut refused_since) = (io.retries(), None);
             loop {
                 let find = receipt::find(&io, &output, key, commit.clone(), is_retracting, &retracted);
-                let error = match receipt::unless_out_of_sight(&io, tenure.as_ref(), find).await {
+                let error = match receipt::unless_out_of_sight(&io, &output, landmark.as_ref(), find).await {
                     Ok(found) => return found,
                     Err(error) => error,
                 };
@@ -167,7 +167,6 @@ impl Recognition {
     pub fn overrule(
         &mut self,
         io: &Io,
-        config: &Config,
         record: &JobRecord,
         output: &Output,
         events: &mut Vec<JobEvent>,
@@ -175,7 +174,7 @@ impl Recognition {
     ) {
         let fails = matches!(events[..], [.., JobEvent::Stopping { state: JobState::Failed, .. }]);
         if fails && self.failing_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
-            *self = Recognition::start(io, config, record, output);
+            *self = Recognition::start(io, record, output);
         }
         // A checkup has a time limit to keep.
         let patience = if record.spec.checkup.is_some() { RECEIPT_PATIENCE } else { commit::PATIENCE };

@@ -205,7 +205,7 @@ impl Job {
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
-            recognition: is_inherited.then(|| Recognition::start(io, config, record, &output)),
+            recognition: is_inherited.then(|| Recognition::start(io, record, &output)),
             output,
         }
     }
@@ -361,14 +361,7 @@ impl Job {
         };
         self.recognition.take_if(|recognition| recognition.is_outdated(record));
         if let Some(recognition) = &mut self.recognition {
-            recognition.overrule(
-                &self.io,
-                context.config,
-                record,
-                &self.output,
-                &mut events,
-                &mut self.meter,
-            );
+            recognition.overrule(&self.io, record, &self.output, &mut events, &mut self.meter);
         }
         self.catch_up_on_age(context.membership);
         // The last entry settles the job's age for good.

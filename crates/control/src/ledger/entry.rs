@@ -21,12 +21,22 @@ pub enum Entry {
         submission: SubmissionKey,
         spec: Box<JobSpec>,
         unix_seconds: f64,
+        /// A bucket has none, nor has a disk that did not answer in time.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        landmark: Option<Landmark>,
     },
     Job {
         id: JobId,
         events: Vec<JobEvent>,
         tally: Box<Tally>,
     },
+}
+
+/// A folder above a job's output, by which its disk can be told from a bare mount point.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Landmark {
+    pub url: String,
+    pub identity: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

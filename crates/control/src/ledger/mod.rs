@@ -46,6 +46,8 @@ pub struct JobRecord {
     pub stage: Stage,
     pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
+    /// As of the submission.
+    pub landmark: Option<Landmark>,
     pub start: Option<Start>,
     pub attempt: Option<AttemptRecord>,
     /// The number of the newest attempt, or 0. It outlives the job, and unlike the status's it counts moves.
@@ -168,9 +170,9 @@ impl Ledger {
                 self.predecessors.extend(before.map(|leader| (leader.coordinator, self.length)));
                 self.predecessors.drain(..self.predecessors.len().saturating_sub(PREDECESSORS_KEPT));
             }
-            Entry::Submitted { id, key, submission, spec, unix_seconds } => {
+            Entry::Submitted { id, key, submission, spec, unix_seconds, landmark } => {
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.jobs.len());
-                record.submitted_at_position = self.length;
+                (record.submitted_at_position, record.landmark) = (self.length, landmark);
                 record.tally.status.submitted_unix_seconds = unix_seconds;
                 assert!(self.jobs.insert(id.clone(), record).is_none(), "job {id} was submitted twice");
                 self.open_jobs.push(id);
@@ -209,6 +211,7 @@ impl JobRecord {
             stage: Stage::Active,
             submitted_at_position: 0,
             ended_at_position: None,
+            landmark: None,
             start: None,
             attempt: None,
             last_attempt: Attempt(0),

@@ -45,7 +45,14 @@ mod tests {
         let (id, mut ledger) = (JobId("job".into()), Ledger::default());
         let spec = JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "/out".into()).into();
         let (key, submission) = Default::default();
-        ledger.extend(vec![Entry::Submitted { id: id.clone(), key, submission, spec, unix_seconds: 0.0 }]);
+        ledger.extend(vec![Entry::Submitted {
+            id: id.clone(),
+            key,
+            submission,
+            spec,
+            unix_seconds: 0.0,
+            landmark: None,
+        }]);
 
         let roster =
             Roster { owners: vec![Rank(0); MOST_PARTITIONS as usize + 1].into(), ..Roster::default() };

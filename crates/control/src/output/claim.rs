@@ -23,8 +23,8 @@ use super::retraction::each;
 use super::{Output, keys, receipt, witnesses};
 use crate::Tick;
 use crate::coordinator::Config;
-use crate::io::{Answer, Io, Operation, ProcessName};
-use crate::ledger::JobRecord;
+use crate::io::{Io, Operation, ProcessName};
+use crate::ledger::{JobRecord, Landmark};
 use crate::log::{self, foreign, read_ledger};
 
 /// When racers see each other, the one with the lowest key waits this long for the others to give up.
@@ -132,8 +132,7 @@ impl Tenure {
 
     /// Whether the output's disk is certainly there, so that whatever is missing from it has been deleted.
     pub(super) async fn is_in_sight(&self, io: &Io) -> Result<bool, Error> {
-        let (url, identity) = (self.output.parent_url.clone(), self.parent.clone());
-        Ok(io.start(Operation::ProbeFolder { url, identity }).await? == Answer::Gone(false))
+        Landmark { url: self.output.parent_url.clone(), identity: self.parent.clone() }.is_in_sight(io).await
     }
 
     /// Claims the output again, unless the log shows that the job is past needing it.
@@ -189,6 +188,21 @@ pub(crate) async fn vet(io: Io, output: Output) -> Result<(), Error> {
         Some(rival) => Err(rival.refusal(&output, &output)),
         None => output.check_empty(&io).await,
     }
+}
+
+/// Waits for the disk that the output of a queued job was on when it was submitted. The job's claim or its staging folder
+/// vouches for any disk. A refusal is left for the claim to report.
+pub(crate) async fn await_disk(io: &Io, output: &Output, key: JobKey, landmark: Option<Landmark>) {
+    let Some(landmark) = landmark else { return };
+    let look = || async {
+        if landmark.is_in_sight(io).await? {
+            return Ok(());
+        }
+        let names = output.companions(io).await?;
+        let is_vouched_for = [CLAIM_PREFIX, STAGING_PREFIX].iter().any(|it| keys(&names, it).contains(&key));
+        if is_vouched_for { Ok(()) } else { Err(output.out_of_sight(key)) }
+    };
+    io.persist(look).await.ok();
 }
 
 /// A loser leaves its claim in place until its failure is in the log. It may be a deposed coordinator,

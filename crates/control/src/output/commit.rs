@@ -500,7 +500,7 @@ impl<'a> Publication<'a> {
                 || self.tenure.is_in_sight(self.io).await == Ok(true);
             // The disk may have come back just now.
             if !has_trace || !self.list(&self.staging).await?.is_empty() {
-                return Ok(out_of_sight(self.tenure));
+                return Ok(self.tenure.output.out_of_sight(self.tenure.key));
             }
         }
         let url = self.output.url_of(&copy.from);
@@ -539,13 +539,6 @@ pub(super) fn intrusion(output: &Output, path: &str) -> Error {
          again with a folder of its own",
         output.url_of(path),
         output.url
-    ))
-}
-
-pub(super) fn out_of_sight(tenure: &Tenure) -> Error {
-    Error::Unavailable(format!(
-        "{} is missing; mount its disk again, or if it is gone for good, make that folder to have the output written again",
-        tenure.output.staging_url(tenure.key)
     ))
 }
 

@@ -28,6 +28,7 @@ use lockstep_store::outputs::{CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS,
 use lockstep_store::{Error, Object, split_url};
 
 use crate::io::{Answer, Io, Operation};
+use crate::ledger::{JobRecord, Landmark};
 
 /// Where an output and its companions lie. Paths are relative to `parent_url`.
 #[derive(Clone)]
@@ -101,6 +102,32 @@ impl Output {
         }
     }
 
+    /// Gives the nearest folder above an output on a disk that can be identified. The nearer ones may not exist yet.
+    pub async fn find_landmark(self, io: Io) -> Option<Landmark> {
+        let mut inner = Some(self).filter(|output| output.url.starts_with('/'))?;
+        loop {
+            match inner.identify_parent(&io).await {
+                Ok(identity) => return Some(Landmark { url: inner.parent_url, identity }),
+                Err(_) => inner = Output::at(&inner.parent_url).ok()?,
+            }
+        }
+    }
+
+    /// Gives the newest one that the log has for the job.
+    pub fn landmark(&self, record: &JobRecord) -> Option<Landmark> {
+        let identity = record.start.as_ref().map(|start| start.output_parent.clone());
+        identity
+            .map(|identity| Landmark { url: self.parent_url.clone(), identity })
+            .or(record.landmark.clone())
+    }
+
+    fn out_of_sight(&self, key: JobKey) -> Error {
+        Error::Unavailable(format!(
+            "{} is missing; mount its disk again, or if it is gone for good, make that folder to have the output written again",
+            self.staging_url(key)
+        ))
+    }
+
     async fn check_folder(&self, io: &Io) -> Result<(), Error> {
         io.persist(|| io.start(Operation::CheckOutputFolder(self.url.clone()))).await.map(drop)
     }
@@ -123,6 +150,14 @@ impl Output {
                 self.url_of(&object.path)
             ))),
         }
+    }
+}
+
+impl Landmark {
+    /// Whether its disk is certainly there, so that whatever is missing from it has been deleted.
+    async fn is_in_sight(&self, io: &Io) -> Result<bool, Error> {
+        let Landmark { url, identity } = self.clone();
+        Ok(io.start(Operation::ProbeFolder { url, identity }).await? == Answer::Gone(false))
     }
 }
 

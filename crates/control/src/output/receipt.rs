@@ -11,11 +11,10 @@ use lockstep_store::outputs::SUCCESS;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::claim::Tenure;
 use super::{Output, published_name};
 use crate::fingerprint;
 use crate::io::Io;
-use crate::ledger::{Commit, Fingerprint, JobRecord};
+use crate::ledger::{Commit, Fingerprint, JobRecord, Landmark};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Receipt {
@@ -73,24 +72,25 @@ pub(crate) async fn find(
     Ok(is_whole.then(|| (receipt, fingerprint::of(&files))))
 }
 
-/// Takes a missing marker for no receipt only if the output's disk is there. Until a job has started, nothing tells which
-/// disk that is.
+/// Takes a missing marker for no receipt only if the output's disk is there.
 pub(crate) async fn unless_out_of_sight<T>(
     io: &Io,
-    tenure: Option<&Tenure>,
+    output: &Output,
+    landmark: Option<&Landmark>,
     find: impl Future<Output = Result<Option<T>, Error>>,
 ) -> Result<Option<T>, Error> {
     // The probe comes first, since the disk may be mounted between the two.
-    let hidden = match tenure {
-        Some(tenure) if !tenure.is_in_sight(io).await? => Some(&tenure.output.url),
-        _ => None,
+    let is_in_sight = match landmark {
+        Some(landmark) => landmark.is_in_sight(io).await?,
+        None => true,
     };
-    match (find.await, hidden) {
-        (Err(Error::NotFound(_)), None) => Ok(None),
-        (Err(Error::NotFound(_)), Some(url)) => Err(Error::Unavailable(format!(
-            "the output {url} is out of sight, and may show that the job is done; mount its disk again, or cancel the job"
+    match find.await {
+        Err(Error::NotFound(_)) if is_in_sight => Ok(None),
+        Err(Error::NotFound(_)) => Err(Error::Unavailable(format!(
+            "the output {} is out of sight, and may show that the job is done; mount its disk again, or cancel the job",
+            output.url
         ))),
-        (found, _) => found,
+        found => found,
     }
 }
 

@@ -15,7 +15,7 @@ use lockstep_store::{Error, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::claim::Tenure;
-use super::commit::{MOST_COPIES_AT_ONCE, incomplete, intrusion, is_copy_of, out_of_sight, outlast};
+use super::commit::{MOST_COPIES_AT_ONCE, incomplete, intrusion, is_copy_of, outlast};
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
 use crate::io::{Io, Pending};
@@ -229,7 +229,7 @@ where
                 return Ok(Err(intrusion(output, &format!("{}/{SUCCESS}", output.name))));
             }
             if files.is_empty() && output.companions(io).await?.is_empty() && !tenure.is_in_sight(io).await? {
-                return Err(out_of_sight(tenure));
+                return Err(tenure.output.out_of_sight(tenure.key));
             }
             match tenure.renew(io).await {
                 // A job that has claimed the folder meanwhile gives it up only if it finds our parts there.

@@ -2,7 +2,7 @@
 
 use lockstep_control::io::StoreCall;
 use lockstep_control::log;
-use lockstep_protocol::JobState::{Done, Failed, Paused, Running};
+use lockstep_protocol::JobState::{Done, Failed, Paused, Queued, Running};
 use lockstep_protocol::{Finding, JobStatus, Reply, Request};
 use lockstep_store::{Error, Object};
 
@@ -193,9 +193,9 @@ fn mount_late(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
 
 #[test]
 fn a_restored_job_is_done_again_although_its_output_is_mounted_late() {
-    for was_running in [true, false] {
+    for (was_running, state) in [(true, Running), (false, Queued)] {
         let mut world = restored_after_the_end(was_running);
-        mount_late(&mut world, |world| world.assert_job(Running, 1 + u32::from(was_running), ""));
+        mount_late(&mut world, |world| world.assert_job(state, 1 + u32::from(was_running), ""));
         world.finish();
         world.run(4 * TIMEOUT);
         assert_eq!(world.status().state, Done, "{:?}", world.status().reason);
@@ -250,5 +250,33 @@ fn a_job_that_is_done_again_knows_which_input_it_has_read() {
         assert!(matches!(finding, Reply::Checked(Finding::Changed(_))), "{finding:?}");
         world.storage.input_files[0].version = "first".into();
         assert_eq!(world.ask(Request::CheckInput(id("job"))), Reply::Checked(Finding::Unchanged));
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_claim_a_queued_jobs_output_in_a_bare_mount_point() {
+    for is_gone_for_good in [false, true] {
+        let mut world = World::with_workers(0);
+        world.submit("job", spec(if is_gone_for_good { "out" } else { "unmade/out" }, 2));
+        world.kill_coordinator(0);
+        (0..2).for_each(|_| world.add_worker());
+        mount_late(&mut world, |world| {
+            world.assert_job(Queued, 1, "mount its disk again");
+            assert_eq!(world.storage.under("/data"), [""; 0]);
+            if is_gone_for_good {
+                let reason = world.status().reason.unwrap();
+                let staging = reason.split(' ').find(|word| word.contains("/staging-")).unwrap();
+                world.storage.objects.insert(format!("{staging}/made"), "".into());
+                world.run(4 * TIMEOUT);
+                world.assert_job(Running, 1, "");
+                world.finish();
+                world.assert_job(Done, 1, "");
+            }
+        });
+        if !is_gone_for_good {
+            world.run(4 * TIMEOUT);
+            world.finish();
+            world.assert_job(Done, 1, "");
+        }
     }
 }

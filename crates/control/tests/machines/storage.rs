@@ -90,6 +90,9 @@ impl Storage {
             Operation::CheckInput(_) | Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => {
                 Ok(Answer::Done)
             }
+            Operation::IdentifyFolder(url) if url.ends_with("/unmade") && self.under(&url).is_empty() => {
+                Err(Error::Unavailable("no such directory".into()))
+            }
             Operation::IdentifyFolder(url) => Ok(Answer::Identity(url)),
             Operation::ProbeFolder { .. } => Ok(Answer::Gone(self.is_unmounted)),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(self.dead_pids.contains(&process.pid))),

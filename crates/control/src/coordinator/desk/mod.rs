@@ -56,7 +56,7 @@ struct Caller {
     request: Request,
     needs_proof: bool,
     since: Tick,
-    vetting: Option<Task<Result<(), Error>>>,
+    vetting: Option<submission::Vetting>,
     recalling: Option<Task<Result<JobHistory, Error>>>,
     checking: Option<Task<Finding>>,
     ticket: Option<Ticket>,

@@ -9,12 +9,18 @@ use super::{Ruling, View};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
-use crate::ledger::{Entry, JobRecord, Ledger};
+use crate::ledger::{Entry, JobRecord, Landmark, Ledger};
 use crate::log::check_readable;
 use crate::output::{Output, claim};
 
 /// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
 const VETTING_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The looks at a new job's output.
+pub(super) struct Vetting {
+    verdict: Task<Result<(), Error>>,
+    landmark: Task<Option<Landmark>>,
+}
 
 /// For an id that is in the log already.
 pub(super) fn rule_again(
@@ -40,7 +46,7 @@ pub(super) fn rule(
     ledger: &Ledger,
     (id, spec, submission): (&JobId, &JobSpec, SubmissionKey),
     since: Tick,
-    vetting: &mut Option<Task<Result<(), Error>>>,
+    vetting: &mut Option<Vetting>,
 ) -> Ruling {
     let checked = id.check().and(check_worker_counts(spec.workers, spec.min_workers));
     let output = match checked.and(Output::at(&spec.output)) {
@@ -50,16 +56,21 @@ pub(super) fn rule(
     if let Err(reason) = check_room(config, ledger, spec) {
         return Ruling::TellIfStillLeading(Reply::Refused(reason));
     }
-    match vetting.get_or_insert_with(|| Task::start(io, |io| claim::vet(io, output))).poll() {
-        Some(Err(error)) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
-        None if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
-        _ => {
+    let vetting = vetting.get_or_insert_with(|| Vetting {
+        landmark: Task::start(io, |io| output.clone().find_landmark(io)),
+        verdict: Task::start(io, |io| claim::vet(io, output)),
+    });
+    match (vetting.verdict.poll(), vetting.landmark.poll()) {
+        (Some(Err(error)), _) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
+        (None, _) | (_, None) if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
+        (_, landmark) => {
             let entry = Entry::Submitted {
                 id: id.clone(),
                 key: JobKey(io.nonce()),
                 submission,
                 spec: Box::new(spec.clone()),
                 unix_seconds: config.unix_seconds(io),
+                landmark: landmark.cloned().flatten(),
             };
             match check_readable(&entry) {
                 Ok(()) => Ruling::Log(entry),
