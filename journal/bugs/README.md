@@ -26,6 +26,7 @@ None.
 - [A `run` whose coordinator had been replaced lost its output to a second job](live-run-loses-its-claim.md)
 - [A committed job that had lost only its marker deleted all of its sound parts](lost-marker-retracts-sound-parts.md)
 - [A committed job that has lost only its marker deletes all of its parts if one was an upload](lost-marker-retracts-uploaded-parts.md)
+- [A coordinator led on the old copy of its store that a missing mount had uncovered](missing-mount-uncovers-an-old-store.md)
 - [One submission with a very large `--workers` wrote a log entry that no coordinator could read](one-submission-makes-the-log-unreadable.md)
 - [A worker that lacked the output's mount staged its part on its own disk, and the job failed after its commit](part-on-the-wrong-disk-is-committed.md)
 - [A part that was replaced in a bucket just after it was written was published, and the job was done](part-replaced-before-its-seal.md)

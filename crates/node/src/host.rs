@@ -105,6 +105,10 @@ fn start_time(pid: u32) -> std::io::Result<Option<String>> {
     }
 }
 
+pub(crate) fn name() -> String {
+    fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

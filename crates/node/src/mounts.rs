@@ -1,17 +1,33 @@
-//! Keeps a process from founding a new store where a mount is missing.
+//! Keeps a process from founding a new store, or serving an old copy, where a mount is missing.
 //!
-//! A mount that is gone leaves a folder that is just like a new one, so the evidence must lie elsewhere. A coordinator
+//! A mount that is gone leaves a folder that is just like a new one, or has what it had before the mount, so the evidence must lie elsewhere. A coordinator
 //! leaves a *note* in its user's home of the mount point under its store, and `/etc/fstab` may name it too.
 
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 use std::{env, fs};
 
 use lockstep_control::log;
-use lockstep_store::{Error, Result, Store, calls, real_url};
+use lockstep_store::{Error, Result, Store, calls, real_url, start_thread};
 
 /// Nothing tells a mount that is gone for good from one that is missing, so the oldest notes give way.
 const MOST_NOTES: usize = 256;
+
+/// A note names the last few machines that have written it.
+const MOST_HOSTS: usize = 16;
+
+/// A store that has a log waits no longer than this for a home that hangs.
+const NOTE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// It is stored as two lines: the points, and then the URL and the hosts. Zero bytes part the items of each.
+struct Note {
+    /// The store's own mount comes first.
+    points: Vec<PathBuf>,
+    url: String,
+    hosts: Vec<String>,
+}
 
 pub(crate) struct Mounts {
     /// The places at which something is mounted now.
@@ -20,8 +36,9 @@ pub(crate) struct Mounts {
     expected: Vec<PathBuf>,
     /// Whether those may be another machine's, as in a container that was made from its disk.
     is_table_foreign: bool,
-    /// The folder of the notes. Each has mount points and a store's URL, on two lines. The store's own mount comes first.
+    /// The folder of the notes.
     notes: Option<PathBuf>,
+    host: String,
 }
 
 impl Mounts {
@@ -43,27 +60,42 @@ impl Mounts {
         let is_table_foreign = root_type(mounted).is_none_or(|found| {
             root_type(table).is_some_and(|listed| !listed.split(',').any(|it| it == found || it == "auto"))
         });
-        Mounts { present: mount_points(mounted), expected: mount_points(table), is_table_foreign, notes }
+        Mounts {
+            present: mount_points(mounted),
+            expected: mount_points(table),
+            is_table_foreign,
+            notes,
+            host: crate::host::name(),
+        }
     }
 
-    /// Gives an outage if the store has no log, and lies where something should be mounted and is not.
+    /// Gives an outage if the store lies where something should be mounted and is not.
     pub fn check(&self, store: &Store) -> Result<()> {
-        // A store that has a log must not wait for a home that hangs.
-        let is_new = || matches!(store.head(&log::path(0)), Err(Error::NotFound(_)));
-        if !store.is_local() || self.present.is_empty() || !is_new() {
+        if !store.is_local() || self.present.is_empty() {
             return Ok(());
         }
+        let is_new = matches!(store.head(&log::path(0)), Err(Error::NotFound(_)));
         let (url, real) = (store.url(), PathBuf::from(real_url(store.url())?));
-        let is_missing = |point: &Path| self.is_missing_above(point, &real);
-        let by_note = self.note_of(url).and_then(|note| {
-            let point = read_note(&note)?.0.into_iter().find(|point| is_missing(point))?;
-            Some((point, format!("delete {}", note.display())))
-        });
+        let by_note = || {
+            let path = self.note_of(url)?;
+            let note = match is_new {
+                true => read_note(&path),
+                // The machine that exports the store may share the home, and rightly has no mount there.
+                false => read_note_in_time(path.clone()).filter(|note| note.hosts.contains(&self.host)),
+            };
+            let point = note?.points.into_iter().find(|point| self.is_missing_above(point, &real))?;
+            Some((point, format!("delete {}", path.display())))
+        };
         let by_table =
             || Some((self.listed_and_missing(&real)?.to_owned(), "take it out of /etc/fstab".to_owned()));
-        match by_note.or_else(by_table) {
+        let aim = if is_new {
+            "begin a new store"
+        } else {
+            "serve the store that is there, which may be an old copy,"
+        };
+        match by_table().or_else(by_note) {
             Some((point, remedy)) => Err(Error::Unavailable(format!(
-                "{url} belongs on a file system at {}, and nothing is mounted there; mount it, or to begin a new store \
+                "{url} belongs on a file system at {}, and nothing is mounted there; mount it, or to {aim} \
                  without it, {remedy}",
                 point.display()
             ))),
@@ -107,7 +139,7 @@ impl Mounts {
         let mut others = Vec::from_iter(fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()));
         others.retain(|other| *other != note);
         others.sort_by_cached_key(|other| Reverse(fs::metadata(other).and_then(|it| it.modified()).ok()));
-        let is_deleted = |(points, url): (Vec<PathBuf>, String)| {
+        let is_deleted = |Note { points, url, .. }| {
             let is_hidden = |real: String| points.iter().any(|it| self.is_missing_above(it, real.as_ref()));
             points[0] == *point
                 && matches!(fs::exists(&url), Ok(false))
@@ -122,7 +154,12 @@ impl Mounts {
         let others = self.present.iter().filter(|it| has_link && *it != point);
         let others = others.filter_map(|it| it.to_str()).filter(|it| !it.contains('\n'));
         let points = Vec::from_iter([point.to_str()?].into_iter().chain(others));
-        let content = format!("{}\n{}", points.join("\0"), store.url());
+        let mut hosts =
+            read_note(&note).filter(|it| it.points[0] == *point).map_or(Vec::new(), |it| it.hosts);
+        hosts.retain(|host| *host != self.host);
+        hosts.insert(0, self.host.clone());
+        hosts.truncate(MOST_HOSTS);
+        let content = format!("{}\n{}\0{}", points.join("\0"), store.url(), hosts.join("\0"));
         Store::open(folder.to_str()?).ok()?.put(note.file_name()?.to_str()?, content.into()).ok()
     }
 
@@ -135,17 +172,27 @@ impl Mounts {
     }
 }
 
-/// Gives an outage if the store has no log, and belongs on a mount that this machine is known to lack.
+/// Gives an outage if the store belongs on a mount that this machine is known to lack.
 pub fn check_mounted(store: &Store) -> Result<()> {
     Mounts::of_this_machine().check(store)
 }
 
-fn read_note(note: &Path) -> Option<(Vec<PathBuf>, String)> {
+fn read_note(note: &Path) -> Option<Note> {
     let _call = calls::begin_if_folder(&note.to_string_lossy().into());
     let content = fs::read_to_string(note).ok()?;
-    content
-        .split_once('\n')
-        .map(|(points, url)| (points.split('\0').map(Into::into).collect(), url.to_owned()))
+    let (points, rest) = content.split_once('\n')?;
+    let mut rest = rest.split('\0').map(str::to_owned);
+    Some(Note {
+        points: points.split('\0').map(Into::into).collect(),
+        url: rest.next()?,
+        hosts: rest.collect(),
+    })
+}
+
+fn read_note_in_time(note: PathBuf) -> Option<Note> {
+    let (sender, content) = mpsc::channel();
+    start_thread("note", move || _ = sender.send(read_note(&note))).ok()?;
+    content.recv_timeout(NOTE_PATIENCE).ok()?
 }
 
 /// Reads a table in the format of `/etc/fstab`, without the lines that are mounted only on demand.
@@ -204,14 +251,38 @@ mod tests {
         mounted.note(&store).unwrap();
         let note = mounted.note_of(store.url()).unwrap();
         assert!(outage(gone.check(&store)).ends_with(&format!("delete {}", note.display())));
-        // An emptied store on its mount, another store, and one that has been copied off the mount all work.
+        // An emptied store on its mount and another store both work.
         mounted.check(&store).and(gone.check(&other)).unwrap();
-        store.put(&log::path(0), "first".into()).unwrap();
-        gone.check(&store).unwrap();
 
-        fs::remove_dir_all(store.url()).unwrap();
         mounted.note(&other).unwrap();
         assert!(!note.exists());
+    }
+
+    #[test]
+    fn an_old_copy_that_a_missing_mount_uncovers_is_not_served() {
+        let site = tempfile::tempdir().unwrap();
+        let (point, notes) = (site.path().canonicalize().unwrap().join("disk"), site.path().join("notes"));
+        let store = Store::open(point.join("store").to_str().unwrap()).unwrap();
+        store.put(&log::path(0), "first".into()).unwrap();
+        let (mounted, gone) = (table(&[&point]), table(&[]));
+        let on = |host: &str, present| Mounts {
+            host: host.into(),
+            ..Mounts::new(present, "", Some(notes.clone()))
+        };
+        for host in ["one", "two"] {
+            on(host, &mounted).note(&store).unwrap();
+        }
+        let note = on("one", &gone).note_of(store.url()).unwrap();
+        for host in ["one", "two"] {
+            assert!(outage(on(host, &gone).check(&store)).ends_with(&format!("delete {}", note.display())));
+            on(host, &mounted).check(&store).unwrap();
+        }
+        on("file server", &gone).check(&store).unwrap();
+
+        // A store that has been moved off its mount works once nothing names that any more.
+        fs::remove_file(note).unwrap();
+        assert!(outage(Mounts::new(&gone, &mounted, None).check(&store)).contains("/etc/fstab"));
+        on("one", &gone).check(&store).unwrap();
     }
 
     #[test]

@@ -104,8 +104,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
 /// The host's name alone would not do: clones of a virtual machine may share one, and so do network namespaces
 /// that each have a link of their own.
 fn default_machine() -> String {
-    let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
-    format!("{}/{}", host.trim(), outward_ip())
+    format!("{}/{}", host::name(), outward_ip())
 }
 
 fn make_scratch(scratch: PathBuf, store: &Store) -> Result<PathBuf, Error> {
