@@ -69,6 +69,7 @@ None.
 - [A first row was dropped if one of its cells looked like a column's name](first-row-is-dropped-as-a-header.md)
 - [In a bucket, an empty object with the name of a folder hid that folder](folder-marker-hides-the-folder.md)
 - [What showed only after a text file's first 8 KiB was read as edges](format-is-judged-by-its-first-8-kib.md)
+- [`generate --base` wrote another graph than its recipe](generate-writes-another-graph-than-its-base.md)
 - [A glob or a folder stood for other files than it named](glob-or-folder-stands-for-other-files.md)
 - [With string ids, some headers became an edge](header-above-string-ids-becomes-an-edge.md)
 - [`--header` dropped the first edge below a header that starts with `#`](header-option-drops-the-edge-below-a-commented-header.md)

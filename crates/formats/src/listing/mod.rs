@@ -10,8 +10,9 @@ mod stamp;
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
 use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading};
 use lockstep_store::Object;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::bare::find_files;
 use self::checks::Role;
@@ -189,6 +190,21 @@ impl Listing {
     /// Every file of the input, with its whole URL as its path.
     pub fn files(&self) -> Vec<Object> {
         self.all_sets().flat_map(FileSet::with_whole_urls).collect()
+    }
+
+    /// Reads every file, and gives a hash of their names and contents. Unlike a version, it is the same for a copy.
+    pub(crate) fn checksum(&self) -> Result<u64> {
+        let mut hashes = Vec::new();
+        for set in self.all_sets() {
+            let store = find::open(&set.root)?;
+            let hash = |file: &Object| {
+                let content =
+                    store.checksum(file).map_err(|error| Error::from_store(&set.url_of(file), error))?;
+                Ok(xxh3_64_with_seed(file.path.as_bytes(), content))
+            };
+            hashes.extend(set.files.par_iter().map(hash).collect::<Result<Vec<_>>>()?);
+        }
+        Ok(hashes.into_iter().fold(0, u64::wrapping_add))
     }
 
     fn all_sets(&self) -> impl Iterator<Item = &FileSet> {

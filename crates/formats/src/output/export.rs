@@ -9,8 +9,10 @@
 
 use std::io::{self, Write};
 use std::ops::{ControlFlow, Range};
+use std::sync::OnceLock;
 
 use lockstep_generate::{Base, Recipe};
+use lockstep_program::Signedness;
 use lockstep_protocol::{InputSpec, OutputFormat};
 use lockstep_store::outputs::check_outside;
 use lockstep_store::{Store, Writer, real_url};
@@ -20,11 +22,15 @@ use super::isolated::isolated_vertices;
 use super::marker::{MARKER, Marker};
 use super::shuffled;
 use crate::generated::check_ids;
+use crate::listing::Edges;
 use crate::reader::batch::BATCH_ROWS;
 use crate::{Batch, EdgeWriter, Listing, Reader, Split, Weights, would_include};
 
 /// Splits end where a base's files do, so they are uneven. Runs of this many are not.
 const SPLITS_PER_FILE: usize = 16;
+
+/// The search for weights reads this many splits. It is the same on every machine, so that all shares agree.
+const SPLITS_TO_SEARCH: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Files<'a> {
@@ -69,6 +75,12 @@ impl Share {
 pub enum ExportError {
     #[error("{0} is not empty; choose another folder, or empty this one")]
     FolderInUse(String),
+    #[error(
+        "{0} has files that were written from another version of the base; empty it, and run every share again"
+    )]
+    OtherBase(String),
+    #[error("the base has a negative id, and the files' ids are unsigned; number it from 0")]
+    NegativeId,
     #[error("files in {0} would be read as part of the base; choose a folder outside it")]
     FolderInBase(String),
     #[error(
@@ -86,15 +98,20 @@ pub enum ExportError {
     Write(#[from] io::Error),
 }
 
-/// Returns the number of edges written. The weights of a base in files are left out.
+/// Returns the number of edges written.
 ///
 /// The folder must be new or empty, since whatever else is in it would be read as part of the graph. A share allows
 /// the files of any share of the same graph there, and replaces its own, so one that failed can be run again.
 ///
 /// A [marker](super::marker) comes first. It goes once all files are written, but a share cannot know that.
 pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64, ExportError> {
+    let input = InputSpec { edges: recipe.to_string(), ..InputSpec::default() };
+    let listing = Listing::list(&input)?;
+    let base_checksum =
+        matches!(recipe.base(), Base::Files { .. }).then(|| listing.checksum()).transpose()?;
     let marker = |holds_vertices, count, format| Marker {
         recipe: recipe.to_string(),
+        base_checksum,
         holds_vertices,
         is_shuffled: files.is_shuffled,
         files: count,
@@ -109,9 +126,10 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64
         url => url.map(|url| open(url, marker(true, 1, OutputFormat::Tsv))).transpose()?,
     };
 
-    let input = InputSpec { edges: recipe.to_string(), ..InputSpec::default() };
-    let listing = Listing::list(&input)?;
-    let is_weighted = recipe.graph().is_some_and(|graph| graph.is_weighted());
+    let is_weighted = match recipe.graph() {
+        Some(graph) => graph.is_weighted(),
+        None => has_weights(&listing, &input)?,
+    };
     let reader = Reader::new(&listing, &input, if is_weighted { Weights::Any } else { Weights::Ignored })?;
 
     let isolated = match recipe.base() {
@@ -128,6 +146,35 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64
     edges.fill(|folder, names| write_edges(&listing, &reader, is_weighted, files, folder, names))
 }
 
+/// Whether any edge of a base in files has a weight. Only a program that uses weights fails for a column that holds
+/// something else, so such a column is left out.
+fn has_weights(listing: &Listing, input: &InputSpec) -> Result<bool, crate::Error> {
+    if !matches!(listing.edges, Edges::Files(_)) {
+        return Ok(false);
+    }
+    let base = Listing { lift: None, ..listing.clone() };
+    let (reader, unreadable) = (Reader::new(&base, input, Weights::Any)?, OnceLock::new());
+    let search = |split: &Split| {
+        let mut is_found = false;
+        let read = reader.read(split, &mut |batch| {
+            is_found |= matches!(batch, Batch::Edges { weights, .. } if !weights.is_empty());
+            if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        match read {
+            _ if is_found => return Some(Ok(true)),
+            Err(crate::Error::BadInput(why)) => drop(unreadable.set(why)),
+            Err(error) => return Some(Err(error)),
+            Ok(()) => {}
+        }
+        None
+    };
+    let found = base.splits(SPLITS_TO_SEARCH).par_iter().find_map_any(search);
+    if let (None, Some(why)) = (&found, unreadable.get()) {
+        tracing::warn!("the files will have no weights, since the base cannot be read with any: {why}");
+    }
+    found.unwrap_or(Ok(false))
+}
+
 fn write_edges(
     listing: &Listing,
     reader: &Reader,
@@ -139,6 +186,14 @@ fn write_edges(
     let open = |file: usize| -> Result<_, ExportError> {
         Ok(EdgeWriter::new(files.format, is_weighted, folder.writer(&names[file])?)?)
     };
+    let finish = |writer: EdgeWriter<Writer>| -> Result<(), ExportError> {
+        // Only a lift checks the ids as they are read, and one copy needs none.
+        if reader.ids_seen().decide()?.signedness() == Signedness::Signed {
+            return Err(ExportError::NegativeId);
+        }
+        writer.finish()?.finish()?;
+        Ok(())
+    };
     let own = files.share.map_or(0..names.len(), |share| share.of(names.len()));
     if files.is_shuffled {
         return shuffled::for_each_file(listing, reader, names.len(), own, |file, rows| {
@@ -148,8 +203,7 @@ fn write_edges(
                     batch.iter().map(|edge| (edge.source, edge.target)).unzip();
                 writer.write(&sources, &targets, &Vec::from_iter(batch.iter().map(|edge| edge.weight)))?;
             }
-            writer.finish()?.finish()?;
-            Ok(())
+            finish(writer)
         });
     }
 
@@ -158,8 +212,7 @@ fn write_edges(
         let mut writer = open(file)?;
         let own = &splits[Share { index: file as u32, count: files.count }.of(splits.len())];
         let edges = own.iter().map(|split| copy_split(reader, split, &mut writer)).sum::<Result<u64, _>>()?;
-        writer.finish()?.finish()?;
-        Ok(edges)
+        finish(writer).map(|()| edges)
     };
     own.into_par_iter().with_max_len(1).map(write_file).sum()
 }
@@ -181,7 +234,10 @@ impl Destination {
         if !found.iter().all(|object| is_expected(&object.path))
             || !found.is_empty() && !marker.is_in(&folder)?
         {
-            return Err(ExportError::FolderInUse(url.into()));
+            let has_other_base = Marker::find(&folder)?
+                .is_some_and(|it| it.recipe == marker.recipe && it.base_checksum != marker.base_checksum);
+            let refusal = if has_other_base { ExportError::OtherBase } else { ExportError::FolderInUse };
+            return Err(refusal(url.into()));
         }
         if let (Base::Files { url: base, .. }, Some(name)) = (recipe.base(), names.first())
             && would_include(base, &format!("{}/{name}", real_url(url)?.trim_end_matches('/')))
@@ -231,11 +287,12 @@ fn copy_split(
     split: &Split,
     writer: &mut EdgeWriter<impl io::Write + Send>,
 ) -> Result<u64, ExportError> {
-    let (mut edges, mut written) = (0, Ok(()));
+    let (mut edges, mut written, mut ones) = (0, Ok(()), Vec::new());
     reader.read(split, &mut |batch| {
         if let Batch::Edges { sources, targets, weights } = batch {
             edges += sources.len() as u64;
-            written = writer.write(sources, targets, weights);
+            ones.resize(sources.len(), 1.0);
+            written = writer.write(sources, targets, if weights.is_empty() { &ones } else { weights });
         }
         if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;

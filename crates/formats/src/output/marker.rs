@@ -15,6 +15,8 @@ const MOST_BYTES: u64 = 64 << 10;
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Marker {
     pub recipe: String,
+    /// Of the files of the base, if it has any.
+    pub base_checksum: Option<u64>,
     pub holds_vertices: bool,
     pub is_shuffled: bool,
     pub files: u32,
@@ -35,11 +37,15 @@ impl Marker {
         (0..self.files).map(move |file| format!("part-{file:0digits$}.{}", self.format.extension()))
     }
 
-    pub(super) fn is_in(&self, folder: &Store) -> Result<bool> {
+    pub(super) fn find(folder: &Store) -> Result<Option<Marker>> {
         match folder.head(MARKER) {
-            Err(Error::NotFound(_)) => Ok(false),
-            object => Ok(Marker::read(folder, &object?)?.as_ref() == Some(self)),
+            Err(Error::NotFound(_)) => Ok(None),
+            object => Marker::read(folder, &object?),
         }
+    }
+
+    pub(super) fn is_in(&self, folder: &Store) -> Result<bool> {
+        Ok(Marker::find(folder)?.as_ref() == Some(self))
     }
 
     /// Returns whether the folder now has this marker. Of two graphs that race for a folder, one loses here.

@@ -179,6 +179,67 @@ fn a_share_replaces_no_file_of_another_graph_of_the_vertices_or_of_its_base() {
 }
 
 #[test]
+fn the_files_have_the_weights_of_their_base_wherever_those_begin() {
+    let folder = Folder::new();
+    folder.write("base/a.tsv", "0\t1\n");
+    folder.write("base/b.tsv", "1\t2\t5\n0\t2\t-0.25\n");
+    let lift = generated(&format!("files?scale=2&copies=2&base={}", folder.input("base").edges));
+    let sorted = |mut edges: Vec<Edge>| {
+        edges.sort_by_key(|edge| (edge.0, edge.1));
+        edges
+    };
+    for (format, is_shuffled) in
+        [(OutputFormat::Tsv, false), (OutputFormat::Parquet, false), (OutputFormat::Tsv, true)]
+    {
+        let written = folder.input(&format!("{format:?}-{is_shuffled}"));
+        for share in [Share::new(0, 2), Share::new(1, 2)] {
+            export(&recipe(&lift), &written.edges, Files { share, is_shuffled, ..files(2, format) }).unwrap();
+        }
+        assert_eq!(sorted(edges(&written)), sorted(edges(&lift)));
+    }
+
+    // A program that uses no weights can read this base, so it can be written too.
+    let base = folder.write("labelled.tsv", "0\t1\tlink\n1\t2\tlink\n").edges;
+    let written = folder.input("unweighted");
+    export(
+        &recipe(&generated(&format!("files?scale=2&base={base}"))),
+        &written.edges,
+        files(1, OutputFormat::Tsv),
+    )
+    .unwrap();
+    assert_eq!(edges(&written), [(0, 1, 1.0), (1, 2, 1.0)]);
+}
+
+#[test]
+fn a_negative_id_of_a_base_is_not_written_as_a_large_one() {
+    let folder = Folder::new();
+    let base = folder.write("base.tsv", "1\t2\n-1\t1\n").edges;
+    for is_shuffled in [false, true] {
+        let written = folder.input(&format!("out-{is_shuffled}"));
+        let files = Files { is_shuffled, ..files(1, OutputFormat::Tsv) };
+        let outcome =
+            export(&recipe(&generated(&format!("files?scale=2&base={base}"))), &written.edges, files);
+        assert!(outcome.unwrap_err().to_string().contains("negative"));
+        assert!(read(&written, Weights::Any, 1).is_err());
+    }
+}
+
+#[test]
+fn shares_go_together_only_if_their_bases_have_the_same_content() {
+    let folder = Folder::new();
+    let write = |content: &str, index| {
+        let lift =
+            generated(&format!("files?scale=2&copies=2&base={}", folder.write("base.tsv", content).edges));
+        let share = Files { share: Share::new(index, 2), ..files(2, OutputFormat::Tsv) };
+        export(&recipe(&lift), &folder.input("out").edges, share)
+    };
+    write("0\t1\n2\t3\n", 0).unwrap();
+    assert!(write("0\t2\n1\t3\n", 1).unwrap_err().to_string().contains("another version of the base"));
+    // Each machine may have a copy of its own.
+    write("0\t1\n2\t3\n", 1).unwrap();
+}
+
+#[test]
 fn a_graph_that_lacks_a_share_or_whose_writing_failed_is_refused_as_input() {
     let folder = Folder::new();
     let first_share = Files { share: Share::new(0, 2), ..files(2, OutputFormat::Tsv) };
