@@ -89,6 +89,7 @@ None.
 - [`--undirected` doubled the edges of a prepared symmetric matrix](prepared-symmetric-matrix-is-doubled-by-undirected.md)
 - [A parameter's value could change on its way from the caller to the program](program-gets-another-parameter-than-was-given.md)
 - [A job that was done again by its receipt passed a changed input, if it had been restored as queued](receipt-lacks-the-input.md)
+- [A remount of the input's disk during its listing gave the answer for a part of the graph](remount-drops-files-from-the-listing.md)
 - [Submitting a done job again succeeded if its input had changed into one that a new job would refuse](resubmission-passes-a-changed-input.md)
 - [Submitting a done job again succeeded if its input had been replaced with the same sizes and times](resubmission-passes-a-disguised-input.md)
 - [A Python result in a bucket could give the rows of a later job](result-in-a-bucket-is-known-by-size-and-time.md)

@@ -2,7 +2,8 @@
 //!
 //! A listing decides which edges a graph has, so what might be an input but cannot be described, such
 //! as a broken link, is an error and is never skipped. A named pipe is listed as an empty file, for the
-//! caller to refuse. What is deleted during the walk is left out.
+//! caller to refuse. What is deleted during the walk is left out, but not what is only out of sight
+//! for a moment, as during a remount.
 
 use std::fs::{self, DirEntry, Metadata};
 use std::io;
@@ -16,64 +17,134 @@ use super::{describe, io_error, is_absence};
 use crate::url::join;
 use crate::{Error, Object, Result};
 
+/// A directory that is still not settled after so many walks counts as an outage.
+const MOST_WALKS: usize = 16;
+
 pub(super) fn list(root: &str, folder: &str) -> Result<Vec<Object>> {
-    let mut walk = Walk { root, ancestors: Vec::new(), objects: Vec::new() };
-    if let Some(metadata) = metadata_of(Path::new(&join(root, folder)))?.filter(Metadata::is_dir) {
-        walk.descend(folder, &metadata)?;
+    list_with(root, folder, &mut metadata_of)
+}
+
+fn list_with(root: &str, folder: &str, look: &mut Look<'_>) -> Result<Vec<Object>> {
+    let mut walk = Walk { root, look, ancestors: Vec::new(), objects: Vec::new() };
+    if let Some(metadata) = walk.look_at(folder)?.filter(Metadata::is_dir) {
+        walk.descend(folder, identity(&metadata))?;
     }
     Ok(walk.objects)
 }
 
 pub(super) fn sample_names(directory: &Path, most: usize) -> Result<Vec<String>> {
-    let entries = entries_in(directory, most)?;
+    let entries = entries_in(directory, most)?.unwrap_or_default();
     let names = entries.iter().map(|entry| entry.file_name().to_string_lossy().into_owned());
     Ok(names.filter(|name| !name.starts_with(UNFINISHED_PREFIX)).collect())
 }
 
-struct Walk<'a> {
+type Look<'a> = dyn FnMut(&Path) -> Result<Option<Metadata>> + 'a;
+
+/// The device and inode of a directory.
+type Identity = (u64, u64);
+
+fn identity(metadata: &Metadata) -> Identity {
+    (metadata.dev(), metadata.ino())
+}
+
+struct Walk<'a, 'b> {
     root: &'a str,
-    /// The device and inode of each directory that is being walked, to notice a link back to one.
-    ancestors: Vec<(u64, u64)>,
+    look: &'a mut Look<'b>,
+    /// The directories that are being walked, to notice a link back to one.
+    ancestors: Vec<Identity>,
     objects: Vec<Object>,
 }
 
-impl Walk<'_> {
-    fn descend(&mut self, folder: &str, metadata: &Metadata) -> Result<()> {
-        let identity = (metadata.dev(), metadata.ino());
-        if self.ancestors.contains(&identity) {
-            return Ok(());
+impl Walk<'_, '_> {
+    fn look_at(&mut self, path: &str) -> Result<Option<Metadata>> {
+        (self.look)(Path::new(&join(self.root, path)))
+    }
+
+    fn identify(&mut self, folder: &str) -> Result<Option<Identity>> {
+        Ok(self.look_at(folder)?.filter(Metadata::is_dir).as_ref().map(identity))
+    }
+
+    /// Walks a directory until whatever it misses there has been deleted. Gives false if the directory has vanished itself.
+    fn descend(&mut self, folder: &str, mut known_as: Identity) -> Result<bool> {
+        let kept = self.objects.len();
+        for _ in 0..MOST_WALKS {
+            if self.ancestors.contains(&known_as) {
+                return Ok(true);
+            }
+            self.ancestors.push(known_as);
+            let missed = self.visit(folder)?;
+            self.ancestors.pop();
+            if let Some(missed) = missed
+                && self.are_deleted(&missed, folder, known_as)?
+            {
+                return Ok(true);
+            }
+            self.objects.truncate(kept);
+            let Some(found) = self.identify(folder)? else { return Ok(false) };
+            known_as = found;
         }
-        self.ancestors.push(identity);
-        for name in names_in(Path::new(&join(self.root, folder)))? {
-            let path = join(folder, &name);
-            match metadata_of(Path::new(&join(self.root, &path)))? {
-                Some(metadata) if metadata.is_dir() => self.descend(&path, &metadata)?,
+        Err(Error::Unavailable(format!(
+            "names in {} keep vanishing and coming back",
+            join(self.root, folder)
+        )))
+    }
+
+    /// Gives the paths that vanished before they were described, or `None` if the directory did before it was read.
+    fn visit(&mut self, folder: &str) -> Result<Option<Vec<String>>> {
+        let Some(names) = names_in(Path::new(&join(self.root, folder)))? else { return Ok(None) };
+        let mut missed = Vec::new();
+        for path in names.iter().map(|name| join(folder, name)) {
+            match self.look_at(&path)? {
+                Some(metadata) if metadata.is_dir() => {
+                    let is_there = self.descend(&path, identity(&metadata))?;
+                    missed.extend((!is_there).then_some(path));
+                }
                 Some(metadata) if metadata.is_file() || metadata.file_type().is_fifo() => {
                     self.objects.push(describe(path, &metadata));
                 }
-                _ => {}
+                Some(_) => {}
+                None => missed.push(path),
             }
         }
-        self.ancestors.pop();
-        Ok(())
+        Ok(Some(missed))
+    }
+
+    /// Whether these paths are absent although their directory is in sight, both before and after the look.
+    fn are_deleted(&mut self, paths: &[String], folder: &str, known_as: Identity) -> Result<bool> {
+        if paths.is_empty() {
+            return Ok(true);
+        }
+        if self.identify(folder)? != Some(known_as) {
+            return Ok(false);
+        }
+        for path in paths {
+            if self.look_at(path)?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(self.identify(folder)? == Some(known_as))
     }
 }
 
-fn entries_in(directory: &Path, most: usize) -> Result<Vec<DirEntry>> {
+/// Gives `None` if there is no such directory.
+fn entries_in(directory: &Path, most: usize) -> Result<Option<Vec<DirEntry>>> {
     match fs::read_dir(directory).and_then(|entries| entries.take(most).collect()) {
-        Ok(entries) => Ok(entries),
-        Err(error) if is_absence(&error) => Ok(Vec::new()),
+        Ok(entries) => Ok(Some(entries)),
+        Err(error) if is_absence(&error) => Ok(None),
         Err(error) => Err(io_error("list", directory, error)),
     }
 }
 
-fn names_in(directory: &Path) -> Result<Vec<String>> {
-    let entries = entries_in(directory, usize::MAX)?;
+fn names_in(directory: &Path) -> Result<Option<Vec<String>>> {
+    let Some(entries) = entries_in(directory, usize::MAX)? else { return Ok(None) };
     let names = entries.iter().map(|entry| {
         let refuse = |_| Error::Refused(format!("the name of {:?} is not UTF-8; rename it", entry.path()));
         entry.file_name().into_string().map_err(refuse)
     });
-    names.filter(|name| !name.as_ref().is_ok_and(|name| name.starts_with(UNFINISHED_PREFIX))).collect()
+    names
+        .filter(|name| !name.as_ref().is_ok_and(|name| name.starts_with(UNFINISHED_PREFIX)))
+        .collect::<Result<_>>()
+        .map(Some)
 }
 
 fn is_a_loop(error: &io::Error) -> bool {
@@ -93,5 +164,55 @@ fn metadata_of(path: &Path) -> Result<Option<Metadata>> {
             format!("cannot follow the link {}: {error}; mend it or remove it", path.display()),
         )),
         Err(error) => Err(io_error("list", path, error)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILES: [&str; 5] = ["a/1", "a/2", "b/c/3", "b/4", "5"];
+
+    /// Lists those files, and calls `meddle` with their folder and a count after each look at a path.
+    fn count_files(mut meddle: impl FnMut(&Path, usize)) -> usize {
+        let site = tempfile::tempdir().unwrap();
+        let (root, mut looks) = (site.path().join("edges"), 0..);
+        for file in FILES.map(|name| root.join(name)) {
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, "").unwrap();
+        }
+        let look = &mut |path: &Path| {
+            let found = metadata_of(path);
+            meddle(&root, looks.next().unwrap());
+            found
+        };
+        list_with(root.to_str().unwrap(), "", look).unwrap().len()
+    }
+
+    #[test]
+    fn a_folder_that_is_out_of_sight_for_a_moment_is_listed_whole_or_not_at_all() {
+        for (start, length) in (0..10).flat_map(|start| (1..16).map(move |length| (start, length))) {
+            let count = count_files(|root, look| match root.with_file_name("away") {
+                away if look == start => fs::rename(root, away).unwrap(),
+                away if look == start + length => fs::rename(away, root).unwrap(),
+                _ => {}
+            });
+            assert!(
+                [0, FILES.len()].contains(&count),
+                "{count} files, if away for {length} looks from {start}"
+            );
+        }
+    }
+
+    #[test]
+    fn what_is_deleted_during_the_walk_costs_no_other_file() {
+        for moment in 0..10 {
+            let count = count_files(|root, look| {
+                if look == moment {
+                    fs::remove_dir_all(root.join("b")).unwrap();
+                }
+            });
+            assert!(count == 3 || (moment > 1 && count > 3), "{count} files, if deleted at {moment}");
+        }
     }
 }
