@@ -177,6 +177,7 @@ None.
 - [A second loss while the first worker's partitions were being rebuilt made the job start over](second-loss-during-a-rebuild-started-over.md)
 - [A job that had outlasted one refusal of all its workers failed at once at the next](second-refusal-fails-the-job-at-once.md)
 - [A second SIGTERM during a move started the job over](second-sigterm-during-a-move-starts-over.md)
+- [A short outage of the mount that held both the store and the input failed a job that was loading](shared-mount-outage-fails-a-loading-job.md)
 - [A worker that got SIGTERM left although nobody had kept what it handed over](sigterm-without-room-for-copies-started-over.md)
 - [A shutdown of a Slurm job's first node cancelled the job and deleted its checkpoints](slurm-first-node-shut-down.md)
 - [One worker's breakdowns failed a job whose only spare was too small and on another machine](small-spare-lets-one-worker-fail-the-job.md)

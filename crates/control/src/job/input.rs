@@ -4,10 +4,10 @@ use lockstep_protocol::{InputSpec, JobKey, JobSpec, MOST_PARTITIONS, PreparedGra
 use lockstep_store::{Bytes, Error, Object};
 
 use crate::coordinator::Config;
-use crate::fingerprint;
 use crate::io::{Answer, Io, Operation};
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::commit::PATIENCE;
+use crate::{fingerprint, log};
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
 
@@ -54,7 +54,17 @@ pub(super) async fn list(
             prepared: None,
             reading: Box::default(),
         },
-        None => io.persist(|| io.start(Operation::ListInput(input.clone()))).await?,
+        None => {
+            let list = || io.persist(|| io.start(Operation::ListInput(input.clone())));
+            match list().await {
+                Err(_)
+                    if may_share_a_mount(&store_url, &input.edges) && await_store(&io, &store_url).await =>
+                {
+                    list().await?
+                }
+                answer => answer?,
+            }
+        }
     };
     let Answer::Input { listing, files, estimated_edges, prepared, reading } = answer else {
         panic!("the driver answered a listing with {answer:?}")
@@ -195,12 +205,38 @@ async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
 
 /// Whether this coordinator finds the file or folder missing, or may not read it. A refusal may pass, so it does not
 /// count against a job that has a checkpoint.
-pub(super) async fn is_unreadable(io: Io, url: String, has_checkpoint: bool) -> bool {
+pub(super) async fn is_unreadable(io: Io, store_url: String, url: String, has_checkpoint: bool) -> bool {
     let Some((folder, name)) = url.rsplit_once('/') else { return false };
     let store = io.store(if folder.is_empty() { "/" } else { folder });
     let is_final = |error| !has_checkpoint || !matches!(error, Error::Refused(_));
-    io.persist(|| store.peek(name, 1)).await.is_err_and(is_final)
-        && !io.persist(|| store.sample_names(name, 1)).await.is_ok_and(|names| !names.is_empty())
+    let fails = || async {
+        io.persist(|| store.peek(name, 1)).await.is_err_and(is_final)
+            && !io.persist(|| store.sample_names(name, 1)).await.is_ok_and(|names| !names.is_empty())
+    };
+    if !fails().await {
+        return false;
+    }
+    if !may_share_a_mount(&store_url, &url) {
+        return true;
+    }
+    await_store(&io, &store_url).await;
+    fails().await
+}
+
+/// The files of a mount that has vanished seem to be deleted, and only the store can tell. So such an input deserves a
+/// second look once the store answers.
+fn may_share_a_mount(store_url: &str, input_url: &str) -> bool {
+    store_url.starts_with('/') && !input_url.contains("://")
+}
+
+/// Returns once the store answers, and gives whether it was down.
+async fn await_store(io: &Io, store_url: &str) -> bool {
+    let look = || io.store(store_url).head(&log::path(0));
+    let was_down = matches!(look().await, Err(Error::Unavailable(_)));
+    if was_down {
+        io.persist(look).await.ok();
+    }
+    was_down
 }
 
 #[cfg(test)]

@@ -429,6 +429,40 @@ fn an_input_file_that_a_worker_cannot_read_fails_the_job_only_if_the_coordinator
 }
 
 #[test]
+fn an_input_that_vanishes_and_returns_with_the_store_fails_no_job() {
+    for returns in [true, false] {
+        let mut world = World::running(2, spec("out", 2));
+        world.storage.down_url = Some("/store");
+        for worker in 0..2 {
+            world.complain(
+                worker,
+                Trouble::Unreadable { url: "/edges/0".into(), why: "it has vanished".into() },
+            );
+        }
+        world.run(3 * SECOND);
+        world.storage.objects.extend(returns.then(|| ("/edges/0".into(), "1 2".into())));
+        world.storage.down_url = None;
+        world.run(2 * TIMEOUT);
+        if !returns {
+            let trouble = Trouble::Unreadable { url: "/edges/0".into(), why: "it has vanished".into() };
+            keep_complaining(&mut world, &[0, 1], trouble, 1);
+        }
+        assert_eq!(world.status().state, if returns { Running } else { Failed });
+    }
+}
+
+#[test]
+fn an_input_that_all_members_miss_but_the_coordinator_finds_gets_one_more_try() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.objects.insert("/edges/0".into(), "1 2".into());
+    let trouble = Trouble::Unreadable { url: "/edges/0".into(), why: "it has vanished".into() };
+    keep_complaining(&mut world, &[0, 1], trouble.clone(), 1);
+    world.assert_job(Running, 2, "");
+    keep_complaining(&mut world, &[0, 1], trouble, 1);
+    world.assert_job(Failed, 2, "it has vanished");
+}
+
+#[test]
 fn a_job_that_has_a_checkpoint_outlasts_a_denial_of_its_input_but_not_for_ever() {
     for is_mended in [true, false] {
         let mut world = World::running(2, spec("out", 2));

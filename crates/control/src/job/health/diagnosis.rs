@@ -53,9 +53,10 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
-    /// This and the next five are since the frontier last moved.
+    /// This and the next six are since the frontier last moved.
     troubled_attempts: u32,
     has_failed_to_rebuild: bool,
+    has_excused_input: bool,
     breakdowns: Culprits,
     crashes: Culprits,
     overflows: Culprits,
@@ -96,7 +97,7 @@ impl Diagnosis {
         {
             return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
         }
-        if let Some(reason) = self.confirm_unreadable_input(io, record, attempt) {
+        if let Some(reason) = self.confirm_unreadable_input(io, &context.config.store_url, record, attempt) {
             return Health::Hopeless(reason);
         }
         if let Some(verdict) = &self.verdict {
@@ -158,6 +159,11 @@ impl Diagnosis {
             self.links.count(&evidence.links, attempt);
         }
 
+        // An input that members miss in an outage of the coordinator's storage tells against none of them, the first time.
+        let is_outage = self.second_opinion.as_ref().is_some_and(|(_, trial)| trial.obstacle().is_some());
+        if is_outage && !std::mem::replace(&mut self.has_excused_input, true) {
+            evidence.refusals.clear();
+        }
         if !evidence.refusals.is_empty() {
             self.computed_at_refusal = computed;
         }
@@ -183,6 +189,12 @@ impl Diagnosis {
                 Ruling::Swap(pairs) => {
                     bars.swaps.extend(pairs.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)))
                 }
+                // A remount may have been over before the coordinator looked, so the input gets one more try.
+                Ruling::Fail(_)
+                    if kind == Kind::Refusal && self.second_opinion.is_some() && !self.has_excused_input =>
+                {
+                    (*culprits, self.has_excused_input) = (Culprits::default(), true);
+                }
                 Ruling::Fail(attempts) => {
                     let reason = explain_failure(kind, &troubled[0], attempts, attempt);
                     return self.verdict.insert(Health::Hopeless(reason)).clone();
@@ -205,13 +217,16 @@ impl Diagnosis {
     fn confirm_unreadable_input(
         &mut self,
         io: &Io,
+        store_url: &str,
         record: &JobRecord,
         attempt: &LiveAttempt,
     ) -> Option<String> {
         let has_checkpoint = record.newest_checkpoint().is_some();
         let try_file = |(rank, trouble): (_, &Trouble)| {
             let Trouble::Unreadable { url, why } = trouble else { return None };
-            let trial = Task::start(io, |io| input::is_unreadable(io, url.clone(), has_checkpoint));
+            let trial = Task::start(io, |io| {
+                input::is_unreadable(io, store_url.to_owned(), url.clone(), has_checkpoint)
+            });
             Some((format!("{why} (on worker {})", attempt.name(rank)), trial))
         };
         self.second_opinion = self.second_opinion.take().or_else(|| attempt.troubles().find_map(try_file));
@@ -279,7 +294,7 @@ impl Diagnosis {
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
             (self.troubled_attempts, self.breakdowns, self.crashes, self.links) = Default::default();
-            self.has_failed_to_rebuild = false;
+            (self.has_failed_to_rebuild, self.has_excused_input) = (false, false);
             self.overflows.begin_again();
         }
     }
