@@ -333,7 +333,8 @@ fn a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job() {
 #[test]
 fn a_job_that_has_its_answer_waits_while_its_leader_may_not_look_at_the_input() {
     in_each([FOLDER], |rig| {
-        rig.start("", 1);
+        // The brake acts on the links between workers, so it holds no job that has only one.
+        rig.start("", 2);
         let job = rig.submit("");
         job.until_state(JobState::Running);
         rig.coordinator_tap.deny_looks(INPUT);
