@@ -1,10 +1,10 @@
 //! Finds the leader by the beacons in the store, and the secret to call it with, without ever waiting long for the store.
 //!
 //! A backup has both too. So a leader is known to be this store's only once its beacon has changed here, or it has said
-//! that the beacon here is its latest.
+//! that the beacon here is its latest. A backup may be refreshed, so neither counts once an old beacon has stayed here.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Operation, StoreCall};
 use lockstep_control::log;
@@ -16,12 +16,25 @@ use crate::operations::Operations;
 
 const MOST_READS_AT_ONCE: usize = 64;
 
+/// A beacon that is still there this long after its leader has replaced it lies in a copy of the store.
+const LONGEST_LAG: Duration = Duration::from_secs(3);
+
+/// What is known of whether the leader writes to this store.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Standing {
+    Unknown,
+    /// It has said at this time that the beacon here is not its latest.
+    Disowned(Instant),
+    Confirmed,
+    Refuted,
+}
+
 pub(super) struct Finder {
     store: Store,
     keyring: Keyring,
     /// The beacon of the highest term that was there at the last look.
     leader: Option<Beacon>,
-    is_confirmed: bool,
+    standing: Standing,
     /// Whether a coordinator has ever used the store. It is `None` until the store has answered.
     is_used: Option<bool>,
     lookup: Option<Receiver<Result<Sighting, Error>>>,
@@ -38,7 +51,7 @@ impl Finder {
             keyring: Keyring::for_client(store.clone()),
             store,
             leader: None,
-            is_confirmed: false,
+            standing: Standing::Unknown,
             is_used: None,
             lookup: None,
         }
@@ -56,13 +69,17 @@ impl Finder {
         self.leader.as_ref()
     }
 
-    /// Whether the leader is known to write to this store.
-    pub fn is_confirmed(&self) -> bool {
-        self.is_confirmed
+    pub fn standing(&self) -> Standing {
+        self.standing
     }
 
-    pub fn confirm(&mut self) {
-        self.is_confirmed = true;
+    /// Takes in the leader's word on the beat of its beacon here.
+    pub fn heed(&mut self, is_current: bool) {
+        self.standing = match self.standing {
+            Standing::Unknown | Standing::Disowned(_) if is_current => Standing::Confirmed,
+            Standing::Unknown => Standing::Disowned(Instant::now()),
+            standing => standing,
+        };
     }
 
     /// Whether the store has answered, and has never shown a sign of a cluster.
@@ -75,15 +92,23 @@ impl Finder {
         let lookup = self.lookup.take().map_or_else(|| self.start_lookup(), Ok)?;
         match lookup.recv_timeout(patience) {
             Ok(found) => found.map(|Sighting { leader, has_log }| {
-                self.is_confirmed = self.leader.as_ref().zip(leader.as_ref()).is_some_and(|(before, now)| {
-                    before.coordinator == now.coordinator && (self.is_confirmed || before.beat != now.beat)
-                });
+                self.standing = self.standing_beside(leader.as_ref());
                 (self.leader, self.is_used) = (leader, self.is_used.max(Some(has_log)));
             }),
             Err(error) => {
                 self.lookup = (error == RecvTimeoutError::Timeout).then_some(lookup);
                 Err(Error::Unavailable(format!("{} does not answer", self.store.url())))
             }
+        }
+    }
+
+    fn standing_beside(&self, found: Option<&Beacon>) -> Standing {
+        let beacons = self.leader.as_ref().zip(found).filter(|(old, new)| old.coordinator == new.coordinator);
+        match (beacons.map(|(old, new)| old.beat != new.beat), self.standing) {
+            (None, _) => Standing::Unknown,
+            (Some(true), Standing::Unknown | Standing::Disowned(_)) => Standing::Confirmed,
+            (Some(false), Standing::Disowned(since)) if since.elapsed() > LONGEST_LAG => Standing::Refuted,
+            (Some(_), standing) => standing,
         }
     }
 

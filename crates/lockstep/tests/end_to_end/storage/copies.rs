@@ -25,19 +25,21 @@ fn a_command_that_is_given_a_copy_of_the_store_does_not_reach_the_live_cluster()
     let site = Site::new();
     let _cluster = Cluster::start(&site, 0);
     back_up(&site);
-    let beacon = || {
-        let name = site.names_in("copy/coordinators").pop().expect("the leader has a beacon");
-        fs::read(site.path(&format!("store/coordinators/{name}"))).unwrap()
-    };
-    // The second write begins only when the leader knows that the first has replaced what was copied.
-    for _ in 0..2 {
+    let name = site.names_in("copy/coordinators").pop().expect("the leader has a beacon");
+    let beacon = || fs::read(site.path(&format!("store/coordinators/{name}"))).unwrap();
+    let await_beat = || {
         let before = beacon();
         eventually(|| if beacon() == before { Err("the beacon has not changed".to_owned()) } else { Ok(()) });
-    }
+    };
+    // The second write begins only when the leader knows that the first has replaced what was copied.
+    (0..2).for_each(|_| await_beat());
 
     let submit =
         site.spawn("submit wcc --input generated:web?scale=8 --output out --job-id drill --store copy");
     submit.await_log("this may be a copy of its store");
+    // It makes no difference that the backup is refreshed some seconds later.
+    (0..6).for_each(|_| await_beat());
+    site.store("copy").put(&format!("coordinators/{name}"), beacon().into()).unwrap();
     let _own = site.spawn("coordinator --store copy --failure-timeout 1s");
     submit.finish().succeeded();
     site.lockstep("status drill --store copy").succeeded();
