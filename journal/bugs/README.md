@@ -117,6 +117,7 @@ None.
 
 ## Starting over
 
+- [One kill and restart failed a job whose messages fitted the scratch disks of its whole team](a-short-team-bars-the-workers-of-the-whole-one.md)
 - [One worker that could not find the checkpoints had both discarded, or failed the job for want of its code](one-worker-discards-sound-checkpoints.md)
 - [A move that was logged late lost the checkpoint under a new leader, and cost a rollback when nothing was missing](a-late-move-is-misjudged.md)
 - [A worker that was evicted in the first superstep was let go with copies that the members had made meanwhile](a-worker-evicted-in-the-first-superstep-is-no-reserve.md)

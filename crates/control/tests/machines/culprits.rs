@@ -591,3 +591,72 @@ fn a_short_handed_job_whose_messages_fill_the_scratch_disks_waits_for_workers() 
     keep_overflowing(&mut world, |_| vec![0, 1]);
     assert!(!world.status().state.has_ended());
 }
+
+/// For so many seconds, the last member of each attempt has this trouble unless the attempt has all `workers`.
+fn crowd_short_teams(world: &mut World, workers: usize, trouble: &Trouble, seconds: u32) {
+    for _ in 0..seconds {
+        if world.status().state == Running && world.member_names().len() < workers {
+            world.complain(world.owner_of_last_partition(), trouble.clone());
+        }
+        world.run(SECOND);
+    }
+}
+
+#[test]
+fn workers_that_lacked_room_in_a_short_team_are_taken_again_once_it_can_be_whole() {
+    let troubles = [Trouble::Overflow("9 MiB of messages".into()), Trouble::Unfit("its disk is full".into())];
+    for trouble in &troubles {
+        for (workers, seconds_away) in [(3, 2), (3, 40), (8, 1), (8, 3), (8, 40)] {
+            let mut world = World::running(workers, spec("out", workers as u32));
+            world.checkpoint(7);
+            world.kill_worker(0);
+            world.run(SECOND);
+            crowd_short_teams(&mut world, workers, trouble, seconds_away);
+            world.add_worker();
+            world.run(3 * SECOND);
+            if world.status().state == Running {
+                world.advance_to(8);
+            }
+            crowd_short_teams(&mut world, workers, trouble, workers as u32);
+            let status = world.status();
+            assert!(status.state == Running && world.member_names().len() == workers, "{status:?}");
+        }
+    }
+}
+
+#[test]
+fn a_job_still_waits_for_its_whole_team_if_it_has_advanced_since_a_short_one_overflowed() {
+    let mut world = World::running(4, spec("out", 4));
+    world.checkpoint(7);
+    world.kill_worker(3);
+    world.run(SECOND);
+    world.complain(2, Trouble::Overflow("9 MiB of messages".into()));
+    world.run(SECOND);
+    world.add_worker();
+    world.kill_executor(0);
+    world.kill_worker(2);
+    world.run(SECOND);
+    world.advance_to(8);
+    keep_overflowing(&mut world, |_| vec![0, 1, 4]);
+    assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
+}
+
+#[test]
+fn a_job_waits_for_a_lost_worker_that_once_overflowed_and_has_served_it_since() {
+    let mut world = World::running(3, spec("out", 3));
+    world.checkpoint(7);
+    world.complain(2, Trouble::Overflow("9 MiB of messages".into()));
+    world.run(SECOND);
+    world.advance_to(8);
+    world.kill_worker(0);
+    world.run(3 * TIMEOUT);
+    world.add_worker();
+    world.kill_executor(1);
+    world.run(3 * SECOND);
+    world.advance_to(9);
+    assert_eq!(world.member_names().len(), 3);
+    world.kill_worker(2);
+    world.run(SECOND);
+    keep_overflowing(&mut world, |_| vec![1, 3]);
+    assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
+}

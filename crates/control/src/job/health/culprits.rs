@@ -15,7 +15,7 @@ use lockstep_protocol::{PartitionId, Rank, WorkerInfo};
 
 use super::Eviction;
 use crate::job::staffing::Prospects;
-use crate::ledger::{JobRecord, Tally};
+use crate::ledger::{JobRecord, Seat, Tally};
 
 const MOST_BREAKDOWNS: u32 = 5;
 
@@ -63,7 +63,7 @@ pub(super) struct Culprits {
     gives_up_at: Option<f64>,
     /// Whether any of those had all the workers that the job can expect.
     has_had_all_workers: bool,
-    /// The workers that were convicted before the job last advanced. The job cannot expect their help.
+    /// The workers that were convicted in a whole team, and without which the job has advanced. It cannot expect their help.
     earlier_convicts: BTreeSet<String>,
     /// The partitions that have been on the machine of every crash. The program may crash on one of them anywhere.
     suspect_partitions: Option<BTreeSet<PartitionId>>,
@@ -77,10 +77,12 @@ struct Record {
 }
 
 impl Culprits {
-    /// Begins the count again, because the job has advanced.
-    pub fn begin_again(&mut self) {
-        let Culprits { records, mut earlier_convicts, .. } = std::mem::take(self);
-        earlier_convicts.extend(records.into_iter().filter(|(_, it)| it.is_convicted).map(|(name, _)| name));
+    /// Begins the count again, because the job has advanced with the workers in these `seats`.
+    pub fn begin_again(&mut self, seats: &[Seat]) {
+        let Culprits { records, mut earlier_convicts, has_had_all_workers, .. } = std::mem::take(self);
+        let convicts = records.into_iter().filter(|(_, it)| it.is_convicted && has_had_all_workers);
+        earlier_convicts.extend(convicts.map(|(name, _)| name));
+        earlier_convicts.retain(|name| seats.iter().all(|seat| seat.worker.name != *name));
         self.earlier_convicts = earlier_convicts;
     }
 

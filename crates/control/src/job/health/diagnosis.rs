@@ -24,7 +24,7 @@ use super::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::checkpoints::{self, Findings};
-use crate::job::staffing::{Bars, Prospects};
+use crate::job::staffing::{Bars, Crowding, Prospects};
 use crate::job::status::Meter;
 use crate::job::{Context, LiveAttempt, input};
 use crate::ledger::JobRecord;
@@ -143,7 +143,10 @@ impl Diagnosis {
         if !io.has_reached(self.verdict_due(io.now(), &evidence, links_persist, attempt, timeout)) {
             return Health::Failing(reason);
         }
-        let mut verdicts = vec![Verdict { evictions: evidence.unfit.clone(), ..Verdict::default() }];
+        let crowding = |is_certain| Some(Crowding { members: attempt.owner_seats().len(), is_certain });
+        let unfit =
+            Verdict { evictions: evidence.unfit.clone(), crowding: crowding(false), ..Verdict::default() };
+        let mut verdicts = vec![unfit];
         let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
         let was_outage = silences.was_shared(io.now(), timeout);
         if links_persist
@@ -182,8 +185,9 @@ impl Diagnosis {
             let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
             match culprits.judge(kind, troubled, &prospects, (has_loaded, meter.tally())) {
                 Ruling::Evict(evictions) => {
-                    let verdict =
-                        Verdict { evictions, bars_machines: kind == Kind::Crash, ..Verdict::default() };
+                    let (bars_machines, crowding) =
+                        (kind == Kind::Crash, crowding(true).filter(|_| kind == Kind::Overflow));
+                    let verdict = Verdict { evictions, bars_machines, crowding, ..Verdict::default() };
                     verdict.impose(bars, attempt, io.now(), timeout)
                 }
                 Ruling::Swap(pairs) => {
@@ -295,7 +299,8 @@ impl Diagnosis {
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
             (self.troubled_attempts, self.breakdowns, self.crashes, self.links) = Default::default();
             (self.has_failed_to_rebuild, self.has_excused_input) = (false, false);
-            self.overflows.begin_again();
+            // A late report from an attempt that is over clears none of its members.
+            self.overflows.begin_again(if self.verdict.is_none() { attempt.owner_seats() } else { &[] });
         }
     }
 

@@ -170,6 +170,7 @@ impl BrokenLinks {
                 bars_machines,
                 are_cut_off: true,
                 pace: None,
+                crowding: None,
             }
         })
     }

@@ -48,7 +48,7 @@ use self::silence::Silences;
 use self::slow_links::SlowLinks;
 use self::stranded::Stranded;
 use super::pace::Pace;
-use super::staffing::{Bars, Prospects};
+use super::staffing::{Bars, Crowding, Prospects};
 use super::status::{Congestion, Meter};
 use super::{Context, LiveAttempt};
 use crate::Tick;
@@ -91,6 +91,8 @@ struct Verdict {
     are_cut_off: bool,
     /// The seconds that a superstep takes with them, if they go for slowing supersteps down.
     pace: Option<f64>,
+    /// This is set if they may do in a larger team.
+    crowding: Option<Crowding>,
 }
 
 impl Verdict {
@@ -101,6 +103,7 @@ impl Verdict {
     fn impose(&self, bars: &mut Bars, attempt: &LiveAttempt, now: Tick, failure_timeout: Duration) {
         for (rank, why) in &self.evictions {
             bars.impose(attempt.worker(*rank), why, self.are_cut_off, now, failure_timeout);
+            bars.note_crowding(attempt.worker(*rank), self.crowding);
             if self.bars_machines {
                 bars.widen_to_machine(attempt.worker(*rank));
             }

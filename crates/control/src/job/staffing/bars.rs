@@ -3,6 +3,8 @@
 //!
 //! That time doubles with each eviction of the same worker. Where the fault lies in a machine, its other
 //! workers are kept out too, and so are those that join there later.
+//!
+//! A worker that has lacked room in a short-handed team may have enough in a larger one, where its share is smaller.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +19,15 @@ pub(super) struct Bar {
     pub until: Tick,
     pub reason: String,
     is_for_links: bool,
+    crowding: Option<Crowding>,
+}
+
+/// The size of the team in which a worker may have been evicted only because its share was too large.
+#[derive(Clone, Copy)]
+pub(crate) struct Crowding {
+    pub members: usize,
+    /// Whether the job's own messages filled its disk. A worker that says that it is unfit may have any fault.
+    pub is_certain: bool,
 }
 
 #[derive(Default)]
@@ -43,7 +54,16 @@ impl Bars {
         *evictions += 1;
         let reason = format!("worker {} {why}", worker.name);
         tracing::warn!(event = "evicted", worker = worker.name, "evicted: {reason}");
-        self.standing.insert(worker.incarnation, Bar { until, reason, is_for_links });
+        self.standing.insert(worker.incarnation, Bar { until, reason, is_for_links, crowding: None });
+    }
+
+    /// Adds this to the bar that was just imposed on a worker.
+    pub fn note_crowding(&mut self, worker: &WorkerInfo, crowding: Option<Crowding>) {
+        self.standing.entry(worker.incarnation).and_modify(|bar| bar.crowding = crowding);
+    }
+
+    pub(super) fn crowding_of(&self, worker: &WorkerInfo) -> Option<Crowding> {
+        self.on(worker).filter(|_| !self.machines.contains_key(&worker.machine))?.crowding
     }
 
     /// Moves the bar that was just imposed on a worker to its whole machine.

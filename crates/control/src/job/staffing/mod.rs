@@ -16,7 +16,7 @@ use std::cmp::Reverse;
 
 use lockstep_protocol::{Attempt, Footprint, Rank, WorkerInfo};
 
-pub(super) use self::bars::Bars;
+pub(super) use self::bars::{Bars, Crowding};
 pub(super) use self::placement::{cut_to_fit, more_threads_bytes, needed_bytes};
 pub(super) use self::reserves::Reserves;
 use self::shortage::Shortage;

@@ -194,7 +194,8 @@ impl Vacancies {
     }
 }
 
-/// Evicted workers are taken only if they have served their time, and there is no team without them.
+/// Evicted workers are taken only if they have served their time and there is no team without them, or if they lacked room in
+/// a smaller team than they would now be in. If that lack is not certain, there must again be no team without them.
 fn best_team<'a>(
     io: &Io,
     prospects: &Prospects<'a>,
@@ -203,7 +204,25 @@ fn best_team<'a>(
     let has_served =
         |worker: &WorkerInfo| prospects.bars.on(worker).is_none_or(|bar| io.has_reached(bar.until));
     let unbarred = prospects.team(|worker| is_wanted(worker) && prospects.bars.on(worker).is_none());
-    unbarred.or_else(|_| prospects.team(|worker| is_wanted(worker) && has_served(worker)))
+    let crowded_among = |worker: &WorkerInfo| {
+        prospects
+            .bars
+            .crowding_of(worker)
+            .filter(|it| it.is_certain || unbarred.is_err())
+            .map(|it| it.members)
+    };
+    let sizes = BTreeSet::from_iter(prospects.context.membership.joined().filter_map(crowded_among));
+    let larger_than = |size: usize| {
+        let may_do = |worker: &WorkerInfo| {
+            !prospects.bars.is_barred(worker) || crowded_among(worker).is_some_and(|it| it <= size)
+        };
+        let team = prospects.team(|worker| is_wanted(worker) && may_do(worker)).ok()?;
+        (team.len() > size.max(unbarred.as_ref().map_or(0, Vec::len))).then_some(team)
+    };
+    match sizes.into_iter().rev().find_map(larger_than) {
+        Some(team) => Ok(team),
+        None => unbarred.or_else(|_| prospects.team(|worker| is_wanted(worker) && has_served(worker))),
+    }
 }
 
 /// Whether the job has run out of memory, and has never shown that it fits. One that has waits for more memory, unless

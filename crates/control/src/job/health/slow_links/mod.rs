@@ -151,6 +151,7 @@ impl SlowLinks {
             bars_machines: true,
             are_cut_off: false,
             pace,
+            crowding: None,
         })
     }
 
