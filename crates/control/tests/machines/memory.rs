@@ -1,5 +1,8 @@
 //! A job is failed for memory only if it has never loaded, and the whole cluster could not hold it.
 
+use std::collections::BTreeSet;
+
+use lockstep_control::worker::ExecutorId;
 use lockstep_protocol::JobState::{Paused, Queued, Running};
 use lockstep_protocol::{Exchange, Footprint, JobSpec, Phase, Trouble};
 
@@ -98,4 +101,40 @@ fn a_job_for_the_whole_cluster_takes_the_latecomers_whose_memory_it_needs() {
     world.run(MOMENT);
     world.assert_job(Running, 2, "");
     assert_eq!(world.plan().members, 3);
+}
+
+/// Three members have a checkpoint only on the peers when one of them is lost.
+fn rebuilding_after_a_loss(spares: usize) -> World {
+    let mut world = World::running(3 + spares, spec("out", 3));
+    world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = Some(footprint(0, 4)));
+    world.checkpoint_on_peers(5);
+    world.begins_by_loading = true;
+    world.kill_worker(1);
+    world.run(MOMENT);
+    world
+}
+
+/// For two minutes, worker 0 has too little free in each attempt. Returns the executors that it has had.
+fn find_no_room_to_rebuild(world: &mut World) -> BTreeSet<ExecutorId> {
+    let mut executors = BTreeSet::new();
+    for _ in 0..120 {
+        executors.insert(world.executor(0).id);
+        world.complain(0, Trouble::OutOfMemory(footprint(0, 9)));
+        world.run(SECOND);
+    }
+    executors
+}
+
+#[test]
+fn a_whole_team_that_finds_no_room_to_build_the_graph_again_gets_new_executors_once() {
+    let mut world = rebuilding_after_a_loss(1);
+    assert_eq!(find_no_room_to_rebuild(&mut world).len(), 2);
+    assert_eq!((world.status().state, world.member_names().len()), (Paused, 3));
+}
+
+#[test]
+fn a_short_team_that_finds_no_room_to_build_the_graph_again_keeps_its_checkpoint_on_the_peers() {
+    let mut world = rebuilding_after_a_loss(0);
+    assert_eq!(find_no_room_to_rebuild(&mut world).len(), 1);
+    assert_eq!(world.status().state, Paused);
 }

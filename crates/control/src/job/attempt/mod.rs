@@ -422,6 +422,15 @@ impl LiveAttempt {
         self.troubles().any(|(_, trouble)| matches!(trouble, Trouble::OutOfMemory(_)))
     }
 
+    /// Whether a member ran out of memory while loading by what happened to be resident, and not by its own footprint.
+    pub(super) fn found_no_room_to_load(&self) -> bool {
+        let mut loading =
+            self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase < Phase::Running);
+        loading.any(
+            |it| matches!(it.trouble, Some(Trouble::OutOfMemory(need)) if it.own.footprint != Some(need)),
+        )
+    }
+
     /// Whether the member's executor may have ended, and taken what it held with it.
     pub(super) fn has_broken_down(&self, rank: Rank) -> bool {
         self.progress(rank).is_some_and(|it| {

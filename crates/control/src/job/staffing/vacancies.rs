@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{Exchange, Incarnation, WorkerInfo};
+use lockstep_protocol::{Attempt, Exchange, Incarnation, WorkerInfo};
 
 use super::shortage::Shortage;
 use super::team::Team;
@@ -41,6 +41,8 @@ pub(crate) struct Vacancies {
     misfits: Vec<(BTreeSet<Incarnation>, Exchange)>,
     /// The names of those members.
     fitted: BTreeSet<String>,
+    /// The teams that have found no room to load since then, each with the attempt in which it has started new executors.
+    fresh_starts: BTreeMap<BTreeSet<Incarnation>, Option<Attempt>>,
 }
 
 impl Vacancies {
@@ -76,6 +78,9 @@ impl Vacancies {
                 None => {
                     self.paused_since.get_or_insert(io.now());
                     self.lacks_holders_since = None;
+                    if let Some(roster) = self.start_afresh(io, prospects, meter, pace) {
+                        return Staffing::FallBack(roster);
+                    }
                     let is_patient = !self.have_lasted(io, ABSENTEE_PATIENCE);
                     return shortage.explain(prospects, is_too_large(prospects, meter), is_patient);
                 }
@@ -129,8 +134,13 @@ impl Vacancies {
             let misfit = (workers().map(|it| it.incarnation).collect(), attempt.routes().exchange());
             self.misfits.retain(|earlier| *earlier != misfit);
             self.misfits.push(misfit);
+            if attempt.found_no_room_to_load() {
+                let owners = attempt.owner_seats().iter().map(|seat| seat.worker.incarnation);
+                self.fresh_starts.entry(owners.collect()).or_default();
+            }
         } else if attempt.furthest().is_some() {
             (self.misfits, self.fitted) = (Vec::new(), workers().map(|it| it.name.clone()).collect());
+            self.fresh_starts.clear();
         }
     }
 
@@ -151,6 +161,30 @@ impl Vacancies {
             .ok()
             .filter(is_untried)
             .or_else(|| best_team(io, &prospects, |_| true).ok().filter(is_untried))
+    }
+
+    /// Gives a roster in which all members start new executors, if a whole team has found no room to build an unsaved graph again.
+    ///
+    /// An executor that has computed has less memory free than it had in the first load, and a checkpoint obliges it to
+    /// number the vertices as that load did. The checkpoint on the peers ends with the executors, so the job first waits for
+    /// larger workers for as long as losing it costs. Each team is tried once.
+    fn start_afresh(&mut self, io: &Io, prospects: &Prospects, meter: &Meter, pace: &Pace) -> Option<Roster> {
+        let record = prospects.record;
+        let (workers, next) = (record.started().workers as usize, record.next_attempt());
+        if self.fresh_starts.is_empty() || !record.checkpoints.is_empty() {
+            return None;
+        }
+        let prospects = Prospects { footprint: Some(meter.fitted()?.0), ..*prospects };
+        let team = best_team(io, &prospects, |_| true).ok().filter(|team| team.len() >= workers)?;
+        let members = team.iter().map(|(worker, _)| worker.incarnation).collect();
+        if !self.have_lasted(io, stake(&prospects, meter, pace))
+            || *self.fresh_starts.get_mut(&members)?.get_or_insert(next) != next
+        {
+            return None;
+        }
+        let mut roster = prospects.roster(&team);
+        roster.seats.iter_mut().for_each(|seat| (seat.since, seat.input_bytes_before) = (next, 0));
+        Some(roster)
     }
 
     /// Names a silent worker without which the roster may lose the checkpoint on the peers, while it is worth waiting for.
