@@ -121,7 +121,10 @@ impl Mounts {
         };
         let mut missing =
             self.expected.iter().filter(|it| !self.present.is_empty() && self.is_missing_above(it, path));
-        missing.find(|it| !self.is_table_foreign || is_bare(it))
+        // A path that lies on a further mount below the point does not belong on the missing one.
+        let is_covered =
+            |point: &Path| self.present.iter().any(|it| it.starts_with(point) && path.starts_with(it));
+        missing.find(|it| !is_covered(it) && (!self.is_table_foreign || is_bare(it)))
     }
 
     /// Notes the mount point under a store that is there, and drops the notes of that mount's stores that have been deleted.
@@ -383,6 +386,16 @@ mod tests {
         assert!(outage(gone.check_output("/results/ranks/monday")).contains("at /results,"));
         mounted.check_output("/results/ranks/monday").unwrap();
         gone.check_output("/results-2/monday").and(gone.check_output("s3://results/monday")).unwrap();
+    }
+
+    #[test]
+    fn a_store_on_a_mount_below_a_missing_one_is_served() {
+        let site = tempfile::tempdir().unwrap();
+        let point = site.path().canonicalize().unwrap();
+        let mounts = Mounts::new(&table(&[&point.join("data")]), &table(&[&point]), None);
+        let store = |path: &str| Store::open(point.join(path).to_str().unwrap()).unwrap();
+        mounts.check(&store("data/store")).unwrap();
+        outage(mounts.check(&store("store")));
     }
 
     #[test]

@@ -33,10 +33,12 @@ pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, E
 }
 
 /// Makes a cluster's store and its secret if they do not exist, and refuses them if a stranger may have done so.
-/// It waits for a mount that is known to be missing.
-pub(crate) fn set_up_store(store: &Store) -> Result<Secret, Error> {
+/// It waits for a mount that is known to be missing, unless the store is meant to be a new one that does not last.
+pub(crate) fn set_up_store(store: &Store, is_ephemeral: bool) -> Result<Secret, Error> {
     await_store(|| {
-        check_mounted(store)?;
+        if !is_ephemeral {
+            check_mounted(store)?;
+        }
         store.make_private("")?;
         let secret = Secret::read_or_create(store)?;
         cluster::check_trusted(store).map(|()| secret)

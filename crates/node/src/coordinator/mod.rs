@@ -63,7 +63,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         }
         _ => Ok(()),
     })?;
-    let secret = set_up_store(&store)?;
+    let secret = set_up_store(&store, options.ephemeral)?;
     if !options.ephemeral {
         // The home may lie on a mount that hangs.
         let store = store.clone();

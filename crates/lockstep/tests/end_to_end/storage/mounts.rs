@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 
 use lockstep_protocol::JobState;
 
-use crate::support::{Cluster, ENDLESS, Site, graphs};
+use crate::support::{Cluster, ENDLESS, Process, Site, graphs};
 
 /// A link plays the mount: the folder `mount` shows this one.
 fn mount(site: &Site, folder: &str) {
@@ -51,4 +51,15 @@ fn a_worker_whose_mount_has_vanished_saves_nothing_there_and_is_left_out() {
         assert!(site.store("bare").list("").unwrap().is_empty());
         status.state == JobState::Running && status.workers.iter().map(|worker| &worker.name).eq(["sound"])
     });
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_run_keeps_its_temporary_store_in_a_mount_point_whose_disk_is_missing() {
+    let site = Site::new();
+    let script = "mkdir disk && mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/disk auto nofail 0 2 > /etc/fstab && \
+                  TMPDIR=$PWD/disk exec $0 run wcc --input generated:web?scale=8 --output out --workers 1";
+    let mut unshare = site.program("unshare");
+    unshare.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_lockstep")]);
+    Process::spawn(unshare).finish().succeeded();
 }
