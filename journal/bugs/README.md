@@ -56,6 +56,9 @@ None.
 
 ## Wrong answers
 
+- [Names in `--columns` were looked up in a comment that was prose](given-names-are-looked-up-in-prose.md)
+- [The header of a file that was joined on became an edge between string ids](later-header-in-other-words-is-an-edge.md)
+- [A partial download of the AWS CLI, or a list of checksums, was read as edges](partial-download-and-checksums-are-read-as-edges.md)
 - [A block of zero bytes in a text file swallowed the edges that it had replaced](block-of-zeros-in-text-swallows-edges.md)
 - [A file from `bgzip` that was cut between two blocks was read as a smaller graph](blocked-gzip-that-is-cut-short-is-accepted.md)
 - [A folder whose source was only in a partition's name was read as another graph](column-only-in-the-path-is-not-refused.md)

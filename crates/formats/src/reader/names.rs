@@ -52,6 +52,17 @@ pub(crate) fn is_well_known(name: &str) -> bool {
     is_source(name) || is_target(name) || is_weight(name) || is_id(name) || is_value
 }
 
+/// Rules out most ids as names of a source or a target, quickly enough to be asked of every row.
+pub(crate) fn may_name_an_end(cell: &[u8]) -> bool {
+    const LONGEST_BYTES: usize = 24;
+    let cell = cell.trim_ascii();
+    let starts_with =
+        |word: &&str| cell.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word.as_bytes()));
+    cell.len() <= LONGEST_BYTES
+        && cell.last().is_some_and(u8::is_ascii_alphabetic)
+        && SOURCE_WORDS.iter().chain(&TARGET_WORDS).chain(&VERTEX_WORDS).any(starts_with)
+}
+
 fn names_an_end(name: &str, role_words: &[&str]) -> bool {
     let name = normalised(name);
     let rest = without_vertex_words(&name);

@@ -49,11 +49,12 @@ impl Comments {
         dialect: Dialect,
         width: usize,
     ) -> Result<(), Problem> {
-        if !request.names.is_empty() {
-            return Ok(());
-        }
         let table = request.table;
         let unclear = match &self.named {
+            Some((line, words)) if request.gives_names() && words.len() == width => {
+                may_be_a_sentence(line, words, &request.names).then_some(line)
+            }
+            _ if !request.names.is_empty() => None,
             Some((line, words)) if may_be_prose(words, table, width) => Some(line),
             _ if self.header(width).is_some() => None,
             named => named.iter().map(|(line, _)| line).chain(&self.others).find(|line| {
@@ -129,6 +130,21 @@ fn may_be_prose(words: &[String], table: Table, width: usize) -> bool {
     };
     // The comment is a list of columns if it has either a word for each column or only well-known words.
     !are_ids_first && words.iter().all(|word| names::is_well_known(word)) != (words.len() == width)
+}
+
+/// Whether a comment that has the `given` names may have a word that is no column, as `a cites b` and `columns: a b` do.
+fn may_be_a_sentence(line: &[u8], words: &[String], given: &[String]) -> bool {
+    let place = |name: &String| words.iter().position(|word| word.eq_ignore_ascii_case(name));
+    let places = Vec::from_iter(given.iter().filter_map(place));
+    let is_between_ids =
+        |at| matches!(places[..], [one, other, ..] if (one.min(other)..one.max(other)).contains(&at));
+    let is_no_column = |(at, word): (usize, &String)| {
+        !places.contains(&at)
+            && (word.ends_with(':')
+                || is_between_ids(at) && !names::is_weight(word) && !names::is_edge_label(word))
+    };
+    !line[1..].trim_ascii().iter().any(|byte| b"\t,;".contains(byte))
+        && words.iter().enumerate().any(is_no_column)
 }
 
 /// Whether the comment could be a header whose first column is called `#`, as in `#,follower,followee`.

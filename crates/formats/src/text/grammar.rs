@@ -70,6 +70,11 @@ pub(super) enum Problem {
         "{0:?} repeats the header; remove the line, or keep the files that were joined in a folder instead"
     )]
     RepeatedHeader(String),
+    #[error(
+        "{0:?} could be an edge or a header, as if files were joined here; keep the files in a folder instead, or if it \
+         is an edge, pass --columns SOURCE,TARGET[,WEIGHT] with positions from 1"
+    )]
+    LateHeader(String),
     #[error("{0:?} could be a comment or a row; with string ids, comments must come before the first row")]
     LateComment(String),
     #[error(
@@ -130,6 +135,8 @@ pub(super) struct Grammar {
     first_width: usize,
     has_strings: bool,
     has_given_positions: bool,
+    /// Whether a row of string ids that has only well-known names is an error.
+    pub(super) refuses_late_headers: bool,
     is_undirected: bool,
     /// Whether text after the ids is an error, as it is most likely the rest of an id that holds the delimiter.
     refuses_further_text: bool,
@@ -174,6 +181,7 @@ impl Grammar {
             first_width,
             has_strings,
             has_given_positions: request.positions().is_some(),
+            refuses_late_headers: request.positions().is_none() && request.header != Some(false),
             is_undirected: request.is_undirected,
             refuses_further_text,
         }

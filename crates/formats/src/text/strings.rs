@@ -7,6 +7,7 @@ use super::BYTE_ORDER_MARK;
 use super::fields::Field;
 use super::grammar::{Grammar, Problem, checked_line, excerpt};
 use crate::reader::batch::{NumberOf, Rows};
+use crate::reader::names;
 
 impl Grammar {
     /// `line` comes without its newline.
@@ -30,6 +31,12 @@ impl Grammar {
         {
             return Err(Problem::RepeatedHeader(excerpt(line)));
         }
+        if self.refuses_late_headers
+            && [source, target].iter().all(|id| id.is_some_and(|id| names::may_name_an_end(id.text)))
+            && is_a_header(&self.dialect.names(line)?)
+        {
+            return Err(Problem::LateHeader(excerpt(line)));
+        }
         let id = |Field { text, is_quoted }| match str::from_utf8(text).map_err(|_| Problem::NotText)? {
             "" => Err(Problem::EmptyId(excerpt(line))),
             // MySQL, PostgreSQL and Hive write a null in this way.
@@ -43,6 +50,14 @@ impl Grammar {
         rows.push(source.map_or(Ok(0), id)?, target.map_or(Ok(0), id)?, self.weight(weight)?);
         Ok(())
     }
+}
+
+/// Whether the cells name a source, a target, and nothing but other well-known columns.
+fn is_a_header(cells: &[String]) -> bool {
+    let is_a_name =
+        |it: &String| names::is_well_known(it) || names::is_edge_label(it) || names::is_row_label(it);
+    [names::is_source, names::is_target].iter().all(|is_end| cells.iter().any(|it| is_end(it)))
+        && cells.iter().all(is_a_name)
 }
 
 /// Whether `field` is one of a header's names, which a comment may hold. Case counts if there is only one, since

@@ -95,6 +95,23 @@ fn a_comment_that_may_be_prose_does_not_move_the_columns() {
 }
 
 #[test]
+fn given_names_are_not_looked_up_in_a_comment_that_may_be_prose() {
+    let folder = Folder::new();
+    let under = |comment: &str, columns| {
+        with_columns(folder.write("edges", format!("# {comment}\n1 2 3\n")), columns)
+    };
+    for comment in ["a cites b", "a -> b", "b to a", "columns: a b"] {
+        assert_bad_input(Listing::list(&under(comment, &["a", "b"])), &["comment", "positions"]);
+        assert_eq!(edges(&under(comment, &["1", "2"])), [(1, 2, 1.0)]);
+    }
+    for comment in ["a weight b", "a\tyear\tb", "a, year, b"] {
+        assert_eq!(edges(&under(comment, &["a", "b"])), [(1, 3, 1.0)], "{comment}");
+    }
+    assert_eq!(edges(&under("a km b", &["a", "b", "km"])), [(1, 3, 2.0)]);
+    assert_eq!(edges(&under("year a b", &["a", "b"])), [(2, 3, 1.0)]);
+}
+
+#[test]
 fn an_unclear_weight_stops_only_a_program_that_uses_weights() {
     let folder = Folder::new();
     for text in ["src,dst,year\n1,2,7\n", "src,dst,cost,length\n1,2,7,7\n", "# from to sign\n1 2 7\n"] {

@@ -47,6 +47,22 @@ fn a_row_that_could_be_misread_is_an_error_that_names_its_line() {
 }
 
 #[test]
+fn the_header_of_a_file_that_was_joined_on_is_no_edge_whatever_its_words() {
+    let folder = Folder::new();
+    for text in [
+        "src,dst\na,b\nsource,target\n",
+        "src,dst\na,b\n\"ToNodeId\",\"FromNodeId\"\n",
+        "v1,v2\nv2,v1\nsrc,dst\n",
+        ",src,dst\n0,a,b\n,from,to\n",
+    ] {
+        assert_bad_input(edges(folder.write("edges", text)), &["line 3", "joined", "--columns"]);
+    }
+    let words = folder.write("words", "src,dst\nto,town\nto,to\nfrom,to\n");
+    assert_eq!(edges(with_columns(words.clone(), &["1", "2"])).unwrap().len(), 3);
+    assert_eq!(edges(without_header(words)).unwrap().len(), 4);
+}
+
+#[test]
 fn parquet_ids_must_be_of_the_kind_that_the_job_says_and_not_null() {
     let folder = Folder::new();
     folder.python(

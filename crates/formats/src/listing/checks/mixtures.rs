@@ -18,7 +18,8 @@ const COPY_ENDINGS: [&str; 5] = ["~", ".bak", ".old", ".orig", ".tmp"];
 const UNFINISHED_ENDINGS: [&str; 5] = [".crdownload", ".filepart", ".partial", "_.gstmp", "._COPYING_"];
 const DATA_ENDINGS: [&str; 7] = [".csv", ".tsv", ".txt", ".mtx", ".gr", ".snappy.parquet", ".parquet"];
 const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
-const DOCUMENTATION_ENDINGS: [&str; 7] = [".md", ".rst", ".pdf", ".yaml", ".yml", ".md5", ".sha256"];
+const DOCUMENTATION_ENDINGS: [&str; 5] = [".md", ".rst", ".pdf", ".yaml", ".yml"];
+const HASHES: [&str; 6] = ["md5", "sha1", "sha224", "sha256", "sha384", "sha512"];
 
 pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
     let files: Vec<&Object> = set.files.iter().filter(|file| file.bytes > 0).collect();
@@ -100,6 +101,17 @@ fn stem(path: &str) -> &str {
 fn is_unfinished(path: &str) -> bool {
     UNFINISHED_ENDINGS.iter().any(|ending| path.ends_with(ending))
         || path.strip_suffix(".part").is_some_and(|name| stem(name) != name)
+        || is_download_of_aws(path)
+}
+
+/// The AWS CLI and boto3 add eight random hexadecimal digits in both cases. A date has no letter, and a hash has one case.
+fn is_download_of_aws(path: &str) -> bool {
+    let Some((name, ending)) = path.rsplit_once('.') else { return false };
+    let cases =
+        [char::is_lowercase, char::is_uppercase].into_iter().filter(|case| ending.contains(case)).count();
+    ending.len() == 8
+        && ending.bytes().all(|byte| byte.is_ascii_hexdigit())
+        && (cases == 2 || cases == 1 && stem(name) != name)
 }
 
 fn is_documentation(path: &str) -> bool {
@@ -107,6 +119,16 @@ fn is_documentation(path: &str) -> bool {
     DOCUMENTATION_ENDINGS.iter().any(|ending| name.ends_with(ending))
         || DOCUMENTATION_STEMS.contains(&name.trim_end_matches(".txt"))
         || name.starts_with("readme.")
+        || lists_checksums(&name)
+}
+
+/// Such a file is named like `sha256sums`, `checksums.txt` or `links.csv.md5`.
+fn lists_checksums(name: &str) -> bool {
+    let word = name.trim_end_matches(".txt").rsplit('.').next().unwrap_or_default();
+    match word.strip_suffix("sums").or(word.strip_suffix("sum")) {
+        Some(kind) => kind == "check" || HASHES.contains(&kind),
+        None => HASHES.contains(&word),
+    }
 }
 
 /// LDBC Graphalytics names its lists of vertices `NAME.v`.
