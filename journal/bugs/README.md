@@ -56,6 +56,7 @@ None.
 
 ## Wrong answers
 
+- [A dictionary of neighbours with numbered keys was read as columns](dictionary-of-neighbours-is-read-as-columns.md)
 - [Names in `--columns` were looked up in a comment that was prose](given-names-are-looked-up-in-prose.md)
 - [The header of a file that was joined on became an edge between string ids](later-header-in-other-words-is-an-edge.md)
 - [A partial download of the AWS CLI, or a list of checksums, was read as edges](partial-download-and-checksums-are-read-as-edges.md)
@@ -290,6 +291,7 @@ None.
 ## Other broken promises
 
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)
+- [Python said that no job was started if its id began with a dash](job-id-with-a-dash-is-taken-for-an-option.md)
 - [A job showed as paused for a move that waited for the store, although its members computed on](a-move-that-awaits-saved-files-shows-a-pause.md)
 - [A notice that came while a move was being logged made the move redo a superstep](a-further-notice-spoils-a-move-that-is-being-logged.md)
 - [A deposed leader that could not reach the store showed a running job as paused, without a word of doubt](a-deposed-leader-shows-a-running-job-as-paused.md)

@@ -75,7 +75,8 @@ class RunningCluster:
         verb, words = words[0], [*words[1:], self._store, f"--job-id={job}"]
         # Either command prints the job's id when it is accepted. `prepare` then follows the job by itself.
         submit = Command("submit", *words) if verb == "run" else Command(verb, *words, report=True)
-        with submit, Command("wait", job, self._store, report=True) as wait:
+        # An id may start with a dash, so it comes after `--`.
+        with submit, Command("wait", self._store, "--", job, report=True) as wait:
             is_over = False
             try:
                 for folder in folders:
@@ -116,7 +117,7 @@ class RunningCluster:
             if _is_refused(submit) or not is_own_name:
                 return _is_refused(submit)
         try:
-            call("cancel", job, self._store)
+            call("cancel", self._store, "--", job)
         except Error as error:
             return "too late to cancel" in str(error)
         return True

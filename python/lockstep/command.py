@@ -31,7 +31,9 @@ class Command:
     def __init__(self, *words: str, report: bool = False) -> None:
         self._folder = tempfile.TemporaryDirectory(prefix="lockstep-")
         self._stdout, self._report = Path(self._folder.name, "stdout"), Path(self._folder.name, "report")
-        self._words = [*words, *([f"--report={self._report}"] if report else [])]
+        self._words = list(words)
+        if report:
+            self._words.insert(words.index("--") if "--" in words else len(words), f"--report={self._report}")
         self._has_report = report
         self._process: subprocess.Popen[str] | None = None
         self.complaint = ""

@@ -288,10 +288,23 @@ def _from_mapping(data: Mapping[Any, Any], role: Role, columns: Columns) -> pa.T
         raise ValueError(
             f"a dictionary is read as a list or an array for each column's name; {instead[role]}"
         )
+    if role is EDGES and not columns and _may_have_ids_as_keys(data):
+        raise ValueError(
+            "its keys could be vertices or the names of columns; for each vertex's neighbours, pass "
+            f"`networkx.DiGraph(it)`, and otherwise choose `columns` from {list(data)!s:.60}"
+        )
     indexes = [values.index for values in data.values() if is_a(values, "pandas", "Series")]
     if not all(index.equals(indexes[0]) for index in indexes):
         raise ValueError("its Series have different indexes; pass `pandas.DataFrame(it)` to align them")
     return _named(data.items(), role, columns)
+
+
+def _may_have_ids_as_keys(data: Mapping[str, Any]) -> bool:
+    """Names that only count, such as "0" and "1" or "v1" and "v2", would be read by position."""
+    if not data or not all(key[-1:].isdigit() for key in data):
+        return False
+    items = (item for it in data.values() if isinstance(it, list | tuple) for item in it)
+    return all(map(str.isdigit, data)) or any(isinstance(item, str) and item in data for item in items)
 
 
 def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:

@@ -41,6 +41,11 @@ def test_the_plain_functions_use_a_connection_until_it_is_closed(store):
     assert (state_of("there", cluster), state_of("here", cluster)) == ("done", None)
 
 
+def test_a_job_id_may_look_like_an_option(store):
+    with lockstep.connect(store) as cluster, cluster.wcc(EDGES, job_id="-x") as components:
+        assert (components.to_dict(), state_of("-x", cluster)) == (COMPONENTS, "done")
+
+
 def test_an_earlier_job_is_announced_and_is_an_error_once_its_output_is_gone(store, caplog):
     job = {"edges": "generated:chain?length=5", "output": f"{store}/nightly", "job_id": "nightly"}
     with lockstep.connect(store) as cluster:
