@@ -56,6 +56,7 @@ None.
 
 ## Wrong answers
 
+- [A restored job was done again although a part had been overwritten](receipt-accepts-an-altered-part.md)
 - [A dictionary of neighbours with numbered keys was read as columns](dictionary-of-neighbours-is-read-as-columns.md)
 - [Names in `--columns` were looked up in a comment that was prose](given-names-are-looked-up-in-prose.md)
 - [The header of a file that was joined on became an edge between string ids](later-header-in-other-words-is-an-edge.md)
@@ -291,6 +292,8 @@ None.
 ## Other broken promises
 
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)
+- [The claim of a job that a restore had forgotten was refused with advice that could not work](claim-of-a-forgotten-job-gives-useless-advice.md)
+- [A backup of a busy store could have a hole in its log](backup-of-a-busy-store-has-a-hole.md)
 - [Python said that no job was started if its id began with a dash](job-id-with-a-dash-is-taken-for-an-option.md)
 - [A job showed as paused for a move that waited for the store, although its members computed on](a-move-that-awaits-saved-files-shows-a-pause.md)
 - [A notice that came while a move was being logged made the move redo a superstep](a-further-notice-spoils-a-move-that-is-being-logged.md)

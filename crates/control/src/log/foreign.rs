@@ -74,8 +74,17 @@ pub fn skim(position: u64, object: &[u8]) -> Vec<Milestone> {
         .collect()
 }
 
-/// It is false in any doubt. It waits for as long as that log's store is down, so the caller must set a deadline.
-pub(crate) async fn has_ended(io: &Io, store_url: &str, job: &JobId, key: JobKey) -> bool {
+#[derive(PartialEq)]
+pub(crate) enum Fate {
+    Ended,
+    /// The log ends without the job. It may have been restored, or be another machine's under the same name.
+    Unrecorded,
+    /// This is the answer in any doubt.
+    MayBeOpen,
+}
+
+/// It waits for as long as that log's store is down, so the caller must set a deadline.
+pub(crate) async fn fate_of(io: &Io, store_url: &str, job: &JobId, key: JobKey) -> Fate {
     let (store, mut retries) = (io.store(store_url), io.retries());
     let (mut position, mut is_submitted, mut batch) = (0, false, 1);
     loop {
@@ -90,7 +99,8 @@ pub(crate) async fn has_ended(io: &Io, store_url: &str, job: &JobId, key: JobKey
                     retries.after(&outage).await;
                     break;
                 }
-                Err(_) => return false,
+                Err(Error::NotFound(_)) if position > 0 && !is_submitted => return Fate::Unrecorded,
+                Err(_) => return Fate::MayBeOpen,
             };
             // Decoding holds up the whole coordinator, so large entries are taken one in each step.
             if bytes.len() as u64 > MOST_ENTRY_BYTES / MOST_READS_AT_ONCE {
@@ -99,7 +109,7 @@ pub(crate) async fn has_ended(io: &Io, store_url: &str, job: &JobId, key: JobKey
             for milestone in skim(position, &bytes) {
                 match milestone {
                     Milestone::Submitted(id, its_key) => is_submitted |= id == *job && its_key == key,
-                    Milestone::Ended(id) if is_submitted && id == *job => return true,
+                    Milestone::Ended(id) if is_submitted && id == *job => return Fate::Ended,
                     Milestone::Ended(_) => {}
                 }
             }

@@ -57,7 +57,8 @@ pub(super) async fn scrub(
         for (position, get) in gets {
             let Some(bytes) = get.await? else {
                 let evidence = match versions.range(position + 1..).next() {
-                    Some((later, _)) => Evidence::LaterEntry(*later),
+                    Some((later, _)) if position < seen => Evidence::LaterEntry(*later),
+                    Some((later, _)) => Evidence::later_entry(*later, position, announced),
                     None if position < announced => Evidence::Beacon(announced),
                     None => Evidence::ReadBefore,
                 };
@@ -79,7 +80,7 @@ pub(super) async fn scrub(
 pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) -> Result<(), Error> {
     let next = find(io, store_url, &path(position + 1));
     let evidence = match (announced_length(io, store_url).await?, next.await?) {
-        (_, Some(_)) => Evidence::LaterEntry(position + 1),
+        (length, Some(_)) => Evidence::later_entry(position + 1, position, length),
         (length, None) if length > position => Evidence::Beacon(length),
         _ => return Ok(()),
     };

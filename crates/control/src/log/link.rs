@@ -102,14 +102,32 @@ impl Cursor {
 /// Why a position that is empty is known to have been written.
 pub(super) enum Evidence {
     LaterEntry(u64),
+    /// The only evidence is this later entry, and a beacon gives the log a length that does not reach the position.
+    LaterEntryPastBeacon(u64),
     ReadBefore,
     /// A leader's beacon gives the log this length.
     Beacon(u64),
 }
 
+impl Evidence {
+    /// `announced` is the length that the beacons give the log, or 0.
+    pub fn later_entry(later: u64, position: u64, announced: u64) -> Evidence {
+        match (1..=position).contains(&announced) {
+            true => Evidence::LaterEntryPastBeacon(later),
+            false => Evidence::LaterEntry(later),
+        }
+    }
+}
+
 pub(super) fn missing(store_url: &str, position: u64, evidence: Evidence) -> Error {
     let what = match evidence {
         Evidence::LaterEntry(later) => format!("is missing, although {} exists; {REMEDY}", path(later)),
+        Evidence::LaterEntryPastBeacon(later) => format!(
+            "is missing, although {} exists; {REMEDY}. If this store is itself a backup that was copied while the cluster \
+             ran, delete the entries after {}, which were written during the copying",
+            path(later),
+            path(position)
+        ),
         Evidence::ReadBefore => format!("is missing, although this coordinator has seen it; {REMEDY}"),
         Evidence::Beacon(length) => format!(
             "is missing, although a leader recorded in {}/ that the log had {length} entries; {REMEDY}",

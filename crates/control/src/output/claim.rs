@@ -25,7 +25,8 @@ use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Io, Operation, ProcessName};
 use crate::ledger::{JobRecord, Landmark};
-use crate::log::{self, foreign, read_ledger};
+use crate::log::foreign::{self, Fate};
+use crate::log::{self, read_ledger};
 
 /// When racers see each other, the one with the lowest key waits this long for the others to give up.
 const RACE_PATIENCE: Duration = Duration::from_secs(2);
@@ -156,6 +157,8 @@ impl Tenure {
 struct Rival {
     key: JobKey,
     holder: String,
+    /// Whether the log that its claim names lacks it, so that nobody could cancel it there.
+    is_unrecorded: bool,
 }
 
 impl Rival {
@@ -172,11 +175,16 @@ impl Rival {
             }
             false => format!("remove {}", claimed.url_of(&claimed.claims())),
         };
-        Error::Refused(format!(
-            "the output {} {trouble} by {}; wait for that job, cancel it, or choose another folder. If its \
-             cluster is gone for good, {remedy}",
-            output.url, self.holder
-        ))
+        let advice = match self.is_unrecorded {
+            true => {
+                "that store has no record of that job, as after a restore or if it was emptied. Choose another folder, \
+                 or unless the job is of another cluster whose store has the same name"
+            }
+            false => {
+                "wait for that job, cancel it, or choose another folder. If its cluster is gone for good"
+            }
+        };
+        Error::Refused(format!("the output {} {trouble} by {}; {advice}, {remedy}", output.url, self.holder))
     }
 }
 
@@ -477,19 +485,25 @@ async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<
         Ok(content) if content.trim_ascii() == ABANDONED.as_bytes() => return Ok(Standing::Stale),
         content => serde_json::from_slice::<Claim>(&content?).ok(),
     };
-    let holder = match claim {
-        Some(claim) if is_stale(io, key, &claim, deadline).await => return Ok(Standing::Stale),
-        Some(claim) => format!("job {} of the cluster at {}", claim.job, claim.store),
-        None => "an unknown job".to_owned(),
+    let (holder, fate) = match claim {
+        Some(claim) => (
+            format!("job {} of the cluster at {}", claim.job, claim.store),
+            fate_of(io, key, &claim, deadline).await,
+        ),
+        None => ("an unknown job".to_owned(), Fate::MayBeOpen),
     };
-    Ok(Standing::Live(Rival { key, holder }))
+    Ok(match fate {
+        Fate::Ended => Standing::Stale,
+        fate => Standing::Live(Rival { key, holder, is_unrecorded: fate == Fate::Unrecorded }),
+    })
 }
 
-async fn is_stale(io: &Io, key: JobKey, claim: &Claim, deadline: Tick) -> bool {
+async fn fate_of(io: &Io, key: JobKey, claim: &Claim, deadline: Tick) -> Fate {
     if let Some(process) = &claim.lasts_as_long_as
         && io.is_gone(Operation::ProbeProcess(process.clone())).await
     {
-        return true;
+        return Fate::Ended;
     }
-    io.within(deadline - io.now(), foreign::has_ended(io, &claim.store, &claim.job, key)).await == Some(true)
+    let fate = foreign::fate_of(io, &claim.store, &claim.job, key);
+    io.within(deadline - io.now(), fate).await.unwrap_or(Fate::MayBeOpen)
 }

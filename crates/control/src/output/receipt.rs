@@ -4,13 +4,15 @@
 //! [label](lockstep_store::Store::put_labelled). It appears in one step with the marker, and lasts as long.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 
 use lockstep_protocol::{JobKey, JobStatus, Part};
-use lockstep_store::Error;
 use lockstep_store::outputs::SUCCESS;
+use lockstep_store::{Error, Object};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::commit::MOST_COPIES_AT_ONCE;
 use super::{Output, published_name};
 use crate::fingerprint;
 use crate::io::Io;
@@ -21,6 +23,10 @@ pub(crate) struct Receipt {
     pub key: JobKey,
     /// A hash of the parts' names and sizes.
     parts: u64,
+    /// A hash of their names and origins, if each has one.
+    origins: Option<u64>,
+    /// A hash of their names and checksums, if each has one.
+    checksums: Option<u64>,
     /// Of the files that the job has read. Earlier releases left it out.
     pub input: Option<Fingerprint>,
     pub vertices: u64,
@@ -31,15 +37,37 @@ pub(crate) struct Receipt {
 
 impl Receipt {
     pub fn new(record: &JobRecord, parts: &[Part], status: &JobStatus) -> Receipt {
-        let parts = digest(parts.iter().map(|part| (published_name(&part.path), part.bytes)));
+        let names = || parts.iter().map(|part| published_name(&part.path));
+        let origins = digest_if_complete(names().zip(parts.iter().map(|part| part.origin.as_ref())));
+        let checksums =
+            digest_if_complete(names().zip(parts.iter().map(|part| Some(part.seal.as_ref()?.checksum))));
+        let parts = digest(names().zip(parts.iter().map(|part| part.bytes)));
         let JobStatus { vertices, edges, superstep, messages_sent: messages, .. } = *status;
         let input = Some(record.started().input);
-        Receipt { key: record.key, parts, input, vertices, edges, superstep, messages }
+        Receipt { key: record.key, parts, origins, checksums, input, vertices, edges, superstep, messages }
     }
 
     /// The marker's name in the staging tells the commits of one job apart.
     pub(super) fn label_of(&self, marker: &str) -> String {
         serde_json::to_string(&(marker, self)).expect("a receipt is plain data")
+    }
+
+    /// Whether these parts are still what the job has written. They are read only if their origins are not the same, as after
+    /// they have been copied back from a backup.
+    async fn vouches_for(&self, io: &Io, output: &Output, parts: &[&Object]) -> Result<bool, Error> {
+        let (store, names) = (io.store(&output.parent_url), || parts.iter().map(|part| part.path.as_str()));
+        let path = |name: &str| format!("{}/{name}", output.name);
+        if digest(names().zip(parts.iter().map(|part| part.bytes))) != self.parts {
+            return Ok(false);
+        }
+        if self.origins.is_some() {
+            let origins = ask_each(io, parts, |name| store.origin(&path(name))).await?;
+            if digest_if_complete(names().zip(origins)) == self.origins {
+                return Ok(true);
+            }
+        }
+        let Some(expected) = self.checksums else { return Ok(self.origins.is_none()) };
+        Ok(digest(names().zip(ask_each(io, parts, |name| store.checksum(&path(name))).await?)) == expected)
     }
 }
 
@@ -67,8 +95,8 @@ pub(crate) async fn find(
     }
     output.check_folder(io).await?;
     let files = io.persist(|| fingerprint::output_files(io, output)).await?;
-    let parts = files.iter().filter(|file| file.path != SUCCESS).map(|file| (file.path.as_str(), file.bytes));
-    let is_whole = digest(parts) == receipt.parts && files.iter().any(|file| file.path == SUCCESS);
+    let (markers, parts): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.path == SUCCESS);
+    let is_whole = !markers.is_empty() && receipt.vouches_for(io, output, &parts).await?;
     Ok(is_whole.then(|| (receipt, fingerprint::of(&files))))
 }
 
@@ -100,6 +128,27 @@ pub(super) async fn read(io: &Io, output: &Output) -> Result<Option<(String, Rec
     Ok(serde_json::from_slice(&label).ok())
 }
 
-fn digest<'a>(files: impl Iterator<Item = (&'a str, u64)>) -> u64 {
-    files.map(|(name, bytes)| xxh3_64(format!("{name}\0{bytes}").as_bytes())).fold(0, u64::wrapping_add)
+async fn ask_each<T, F>(io: &Io, files: &[&Object], ask: impl Fn(&str) -> F) -> Result<Vec<T>, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let mut answers = Vec::new();
+    for batch in files.chunks(MOST_COPIES_AT_ONCE) {
+        for (file, question) in Vec::from_iter(batch.iter().map(|file| (file, ask(&file.path)))) {
+            answers.push(match question.await {
+                Err(Error::Unavailable(_)) => io.persist(|| ask(&file.path)).await?,
+                answer => answer?,
+            });
+        }
+    }
+    Ok(answers)
+}
+
+fn digest<'a>(files: impl Iterator<Item = (&'a str, impl Display)>) -> u64 {
+    files.map(|(name, fact)| xxh3_64(format!("{name}\0{fact}").as_bytes())).fold(0, u64::wrapping_add)
+}
+
+fn digest_if_complete<'a>(files: impl Iterator<Item = (&'a str, Option<impl Display>)>) -> Option<u64> {
+    let files: Option<Vec<_>> = files.map(|(name, fact)| Some((name, fact?))).collect();
+    files.map(|files| digest(files.into_iter()))
 }

@@ -85,6 +85,33 @@ fn a_hole_is_refused_even_without_beacons() {
 }
 
 #[test]
+fn a_copy_with_a_hole_after_the_end_that_its_beacon_gives_is_refused_with_a_way_to_mend_it() {
+    let mut world = World::running(1, spec("out", 1));
+    world.run(TIMEOUT);
+    let (earlier, hole) = (world.storage.objects.clone(), length(&world));
+    world.finish();
+    let (last, whole) = (length(&world) - 1, log_of(&world));
+    world.kill_coordinator(0);
+    let refusal_without = |world: &mut World, position| {
+        world.storage.objects.extend(earlier.clone().into_iter().filter(|it| it.0.starts_with("/store")));
+        world.storage.objects.extend(whole.clone());
+        world.storage.objects.remove(&url(position));
+        let coordinator = world.add_coordinator();
+        world.run(3 * TIMEOUT);
+        world.exits[&coordinator].clone()
+    };
+    assert!(!refusal_without(&mut world, hole - 1).contains("delete"));
+    assert!(
+        refusal_without(&mut world, hole).contains(&format!("delete the entries after {}", log::path(hole)))
+    );
+
+    (hole..=last).for_each(|position| drop(world.storage.objects.remove(&url(position))));
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    assert_eq!(world.status().state, Done);
+}
+
+#[test]
 fn a_damaged_truncated_or_misplaced_entry_is_refused() {
     let harms: [fn(&mut Vec<u8>, &Bytes); 4] = [
         |bytes, _| bytes[20] ^= 1,

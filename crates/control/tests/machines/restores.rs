@@ -159,6 +159,43 @@ fn a_job_whose_log_has_lost_its_end_is_not_done_by_an_output_that_is_partial_or_
     }
 }
 
+#[test]
+fn a_job_whose_log_has_lost_its_end_is_not_done_by_a_part_that_has_changed_but_kept_its_size() {
+    let alter = |world: &mut World| {
+        drop(world.storage.objects.insert("/data/out/part-00001.tsv".into(), "JOB".into()))
+    };
+    for status in statuses_after_losing_the_end(alter).into_iter().rev().skip(1) {
+        assert!(status.state == Failed, "{status:?}");
+    }
+}
+
+#[test]
+fn a_job_is_done_again_by_an_output_that_has_been_copied_back() {
+    let mut world = restored_after_the_end(false);
+    world.storage.sources.retain(|url, _| url.ends_with("_SUCCESS"));
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn the_claim_of_a_job_that_a_restore_has_forgotten_is_refused_with_advice_that_works() {
+    let mut world = World::with_workers(2);
+    let backup = world.storage.objects.clone();
+    world.submit("job", spec("out", 2));
+    world.kill_coordinator(0);
+    world.storage.delete_under("/store");
+    world.storage.objects.extend(backup);
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    let Reply::Refused(reason) = world.submit("job", spec("out", 2)) else { panic!("the claim was broken") };
+    assert!(reason.contains("has no record of that job") && !reason.contains("cancel"), "{reason}");
+    world.storage.delete_under(reason.split_once("remove ").unwrap().1);
+    assert_eq!(world.submit("job", spec("out", 2)), Reply::Submitted);
+    world.finish();
+    world.assert_job(Done, 1, "");
+}
+
 /// Gives a job that was done, and a store that has gone back to when it was queued or running. No coordinator runs.
 fn restored_after_the_end(was_running: bool) -> World {
     let mut world = World::with_workers(0);
