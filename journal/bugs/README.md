@@ -56,6 +56,8 @@ None.
 
 ## Wrong answers
 
+- [`verify --cache` used the answers of another build](cached-answer-outlives-its-build.md)
+- [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
 - [A restored job was done again although a part had been overwritten](receipt-accepts-an-altered-part.md)
 - [A dictionary of neighbours with numbered keys was read as columns](dictionary-of-neighbours-is-read-as-columns.md)
 - [Names in `--columns` were looked up in a comment that was prose](given-names-are-looked-up-in-prose.md)

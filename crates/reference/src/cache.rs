@@ -1,7 +1,7 @@
 //! Answers kept in a folder, so that many outputs can be checked for the price of one reference run.
 //!
 //! An answer is a checksummed bundle. Its name is a hash of the program, the input's options and the
-//! contents of the input's files, so one that is out of date is never found.
+//! contents of the input's files, so one that is out of date is never found. The command gives each build a folder of its own.
 
 use lockstep_formats::Signedness;
 use lockstep_protocol::InputSpec;
@@ -29,7 +29,7 @@ pub(crate) fn get_or_compute(
     compute: impl FnOnce() -> Result<Answer, Error>,
 ) -> Result<Answer, Error> {
     let contents = contents::hash(input)?;
-    let question = (env!("CARGO_PKG_VERSION"), format!("{program:?}"), input, contents);
+    let question = (format!("{program:?}"), input, contents);
     let name = format!("answer-{:032x}", xxh3_128(&postcard::to_stdvec(&question).expect("plain data")));
     let folder = Store::open(cache_url)?;
     match read(&folder, &name) {

@@ -7,6 +7,7 @@
 //! A vertex that is in no edge takes a share of the rank, so a lift without it would be another graph. Such vertices
 //! go to a folder of their own, and a base that has any is refused without one.
 
+use std::collections::HashSet;
 use std::io::{self, Write};
 use std::ops::{ControlFlow, Range};
 use std::sync::OnceLock;
@@ -79,6 +80,8 @@ pub enum ExportError {
         "{0} has files that were written from another version of the base; empty it, and run every share again"
     )]
     OtherBase(String),
+    #[error("{0} is missing, although it was written; check the folder's disk, empty it, and run again")]
+    FileLost(String),
     #[error("the base has a negative id, and the files' ids are unsigned; number it from 0")]
     NegativeId,
     #[error("files in {0} would be read as part of the base; choose a folder outside it")]
@@ -222,7 +225,7 @@ struct Destination {
     folder: Store,
     marker: Marker,
     names: Vec<String>,
-    is_shared: bool,
+    share: Option<Share>,
 }
 
 impl Destination {
@@ -245,7 +248,7 @@ impl Destination {
             return Err(ExportError::FolderInBase(url.into()));
         }
         check_outside("the folder", url)?;
-        Ok(Destination { folder, marker, names, is_shared: share.is_some() })
+        Ok(Destination { folder, marker, names, share })
     }
 
     /// Has `write` write the files while the marker is in place.
@@ -253,15 +256,31 @@ impl Destination {
         &self,
         write: impl FnOnce(&Store, &[String]) -> Result<T, ExportError>,
     ) -> Result<T, ExportError> {
-        if !self.marker.create(&self.folder)? {
-            return Err(ExportError::FolderInUse(self.folder.url().into()));
-        }
-        let written = write(&self.folder, &self.names);
+        self.mark()?;
+        let written = write(&self.folder, &self.names).and_then(|it| self.check_written().map(|()| it));
         // After a failure that left no file, the folder can be used again with other options.
-        if !self.is_shared && (written.is_ok() || self.folder.list("").is_ok_and(|found| found.len() == 1)) {
+        if self.share.is_none()
+            && (written.is_ok() || self.folder.list("").is_ok_and(|found| found.len() == 1))
+        {
             self.folder.delete(MARKER)?;
         }
         written
+    }
+
+    fn mark(&self) -> Result<(), ExportError> {
+        let is_ours = self.marker.create(&self.folder)?;
+        if is_ours { Ok(()) } else { Err(ExportError::FolderInUse(self.folder.url().into())) }
+    }
+
+    /// The folder may have been emptied meanwhile, or its mount may have gone. The marker must then be there to warn readers.
+    fn check_written(&self) -> Result<(), ExportError> {
+        let found = HashSet::<String>::from_iter(self.folder.list("")?.into_iter().map(|object| object.path));
+        // The first share writes the only file of vertices.
+        let share = self.share.filter(|_| !self.marker.holds_vertices);
+        let own = &self.names[share.map_or(0..self.names.len(), |share| share.of(self.names.len()))];
+        let Some(lost) = own.iter().find(|name| !found.contains(*name)) else { return Ok(()) };
+        self.mark()?;
+        Err(ExportError::FileLost(format!("{}/{lost}", self.folder.url())))
     }
 }
 
@@ -298,4 +317,40 @@ fn copy_split(
     })?;
     written?;
     Ok(edges)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_loses_files_while_it_is_filled_is_refused_as_input() {
+        let recipe = Recipe::from_url("generated:chain?length=5").unwrap().unwrap();
+        for (share, lost) in [None, Share::new(0, 1)]
+            .into_iter()
+            .flat_map(|share| [&["part-00000.tsv"][..], &["part-00000.tsv", MARKER]].map(|it| (share, it)))
+        {
+            let site = tempfile::tempdir().unwrap();
+            let url = site.path().to_str().unwrap();
+            let marker = Marker {
+                recipe: recipe.to_string(),
+                base_checksum: None,
+                holds_vertices: false,
+                is_shuffled: false,
+                files: 2,
+                format: OutputFormat::Tsv,
+            };
+            let filled = Destination::open(&recipe, url, marker, share).unwrap().fill(|folder, names| {
+                names.iter().try_for_each(|name| folder.put(name, "5\t6\n".into()))?;
+                Ok(lost.iter().try_for_each(|name| folder.delete(name))?)
+            });
+            let listed = Listing::list(&InputSpec { edges: url.into(), ..InputSpec::default() });
+            for error in [filled.err().map(|it| it.to_string()), listed.err().map(|it| it.to_string())] {
+                assert!(
+                    error.is_some_and(|it| it.contains("part-00000.tsv is missing")),
+                    "{share:?} {lost:?}"
+                );
+            }
+        }
+    }
 }

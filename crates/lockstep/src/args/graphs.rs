@@ -118,7 +118,7 @@ pub struct VerifyArgs {
     /// The folder that the job wrote, in any format
     #[arg(long, value_name = "URL", value_parser = values::url)]
     pub output: String,
-    /// A folder in which to keep the reference's answers, for the next check on the same input
+    /// A folder in which to keep the reference's answers, for this build's next check on the same input
     // Give this if you check several jobs on one input. One share of 46 million ranks took 1.5 s with the
     // base's answer cached, and 34 s without (8 cores of a busy machine). It is off because it needs a
     // folder. See journal/verifying-in-shares.md.

@@ -8,7 +8,7 @@ use lockstep_reference::{ShareSummary, combine_shares, verify_by_conditions, ver
 use serde_json::json;
 
 use crate::args::{GenerateArgs, UsageError, VerifyArgs, VerifySharesArgs};
-use crate::display;
+use crate::{display, own_build};
 
 const VERTICES_PER_FILE: u64 = 1 << 18;
 
@@ -35,8 +35,10 @@ pub fn verify(args: VerifyArgs) -> Result<()> {
     }
     let reading = Listing::list(&input)?.reading();
     reading.sentences().iter().for_each(display::note);
+    // Another build may read the input otherwise, or compute another answer.
+    let cache = args.cache.map(|url| format!("{url}/{}", own_build::of_command()));
     if let Some(share) = args.share {
-        let summary = verify_share(&program, &input, &args.output, args.cache.as_deref(), share)?;
+        let summary = verify_share(&program, &input, &args.output, cache.as_deref(), share)?;
         display::note("this share matches the reference; give all summaries to `lockstep verify-shares`");
         return display::result(serde_json::to_value(summary)?);
     }
@@ -44,7 +46,7 @@ pub fn verify(args: VerifyArgs) -> Result<()> {
         (verify_by_conditions(&program, &input, &args.output)?, "meets the conditions of shortest paths")
     } else {
         (
-            lockstep_reference::verify(&program, &input, &args.output, args.cache.as_deref())?,
+            lockstep_reference::verify(&program, &input, &args.output, cache.as_deref())?,
             "matches the reference",
         )
     };

@@ -84,6 +84,19 @@ fn a_worker_of_another_build_gets_no_part_of_a_job_and_is_named_everywhere() {
 }
 
 #[test]
+fn verify_takes_no_answer_from_the_cache_that_another_build_has_computed() {
+    let site = site_with_edges();
+    site.lockstep("run wcc --input edges.tsv --output out --workers 1").succeeded();
+    let other = other_build(&site, Path::new(COMMAND), OTHER);
+    for (binary, answers) in [(Path::new(COMMAND), 1), (&other, 2), (Path::new(COMMAND), 2)] {
+        spawn(&site, binary, "verify wcc --input edges.tsv --output out --cache answers")
+            .finish()
+            .succeeded();
+        assert_eq!(shell(&site, "find answers -type f").finish().succeeded().stdout.lines().count(), answers);
+    }
+}
+
+#[test]
 fn a_job_stays_with_its_build_when_the_coordinator_and_then_all_workers_are_upgraded() {
     let site = site_with_edges();
     let new = other_build(&site, Path::new(COMMAND), OTHER);
