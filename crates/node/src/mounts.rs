@@ -29,6 +29,7 @@ struct Note {
     hosts: Vec<String>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Mounts {
     /// The places at which something is mounted now.
     present: Vec<PathBuf>,
@@ -77,13 +78,9 @@ impl Mounts {
         let is_new = matches!(store.head(&log::path(0)), Err(Error::NotFound(_)));
         let (url, real) = (store.url(), PathBuf::from(real_url(store.url())?));
         let by_note = || {
-            let path = self.note_of(url)?;
-            let note = match is_new {
-                true => read_note(&path),
-                // The machine that exports the store may share the home, and rightly has no mount there.
-                false => read_note_in_time(path.clone()).filter(|note| note.hosts.contains(&self.host)),
-            };
-            let point = note?.points.into_iter().find(|point| self.is_missing_above(point, &real))?;
+            let (mounts, url, real) = (self.clone(), url.to_owned(), real.clone());
+            let find = move || mounts.noted_and_missing(&url, &real, is_new);
+            let (point, path) = if is_new { find() } else { in_time(find) }?;
             Some((point, format!("delete {}", path.display())))
         };
         let by_table =
@@ -111,6 +108,22 @@ impl Mounts {
              mount it, or to write without it, take it out of /etc/fstab",
             point.display()
         )))
+    }
+
+    /// Gives a missing mount point, and the path of a note that has it for this store under any of its names.
+    fn noted_and_missing(&self, url: &str, real: &Path, is_new: bool) -> Option<(PathBuf, PathBuf)> {
+        let judge = |path: PathBuf| {
+            // The machine that exports the store may share the home, and rightly has no mount there.
+            let note = read_note(&path).filter(|note| is_new || note.hosts.contains(&self.host))?;
+            let point = note.points.into_iter().find(|point| self.is_missing_above(point, real))?;
+            real_url(&note.url).is_ok_and(|it| Path::new(&it) == real).then_some((point, path))
+        };
+        let own = self.note_of(url)?;
+        judge(own.clone()).or_else(|| {
+            let folder = own.parent()?;
+            let _call = calls::begin_if_folder(&folder.to_string_lossy().into());
+            fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()).find_map(judge)
+        })
     }
 
     fn listed_and_missing(&self, path: &Path) -> Option<&PathBuf> {
@@ -192,9 +205,9 @@ fn read_note(note: &Path) -> Option<Note> {
     })
 }
 
-fn read_note_in_time(note: PathBuf) -> Option<Note> {
+fn in_time<T: Send + 'static>(read: impl FnOnce() -> Option<T> + Send + 'static) -> Option<T> {
     let (sender, content) = mpsc::channel();
-    start_thread("note", move || _ = sender.send(read_note(&note))).ok()?;
+    start_thread("note", move || _ = sender.send(read())).ok()?;
     content.recv_timeout(NOTE_PATIENCE).ok()?
 }
 
@@ -259,6 +272,29 @@ mod tests {
 
         mounted.note(&other).unwrap();
         assert!(!note.exists());
+    }
+
+    #[test]
+    fn a_note_holds_for_every_name_of_its_store() {
+        let names = ["disk/store", "alias/store", "other-alias/store"];
+        for (first, second) in names.into_iter().flat_map(|first| names.map(|second| (first, second))) {
+            let site = tempfile::tempdir().unwrap();
+            let root = site.path().canonicalize().unwrap();
+            let (point, notes) = (root.join("disk"), root.join("notes"));
+            fs::create_dir(&point).unwrap();
+            for link in ["alias", "other-alias"] {
+                std::os::unix::fs::symlink(&point, root.join(link)).unwrap();
+            }
+            let open = |name| Store::open(root.join(name).to_str().unwrap()).unwrap();
+            let mounts = |present: String| Mounts::new(&present, "", Some(notes.clone()));
+            let (mounted, gone) = (mounts(table(&[&point])), mounts(table(&[])));
+            mounted.note(&open(first)).unwrap();
+            let remedy = format!("delete {}", mounted.note_of(open(first).url()).unwrap().display());
+            assert!(outage(gone.check(&open(second))).ends_with(&remedy));
+            open(second).put(&log::path(0), "old".into()).unwrap();
+            assert!(outage(gone.check(&open(second))).ends_with(&remedy));
+            mounted.check(&open(second)).and(gone.check(&open("alias/another"))).unwrap();
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use super::values;
 #[derive(Args)]
 pub struct StoreArg {
     /// The folder or bucket through which a cluster's processes find each other
-    #[arg(long = "store", value_name = "URL", value_parser = values::url)]
+    #[arg(long = "store", value_name = "URL", value_parser = values::store_url)]
     pub url: String,
 }
 

@@ -23,7 +23,7 @@ pub struct RunArgs<P: Choice> {
     // needs a place that outlives the command. Give it, with `--job-id`, for a job that is too long to start
     // over. journal/local-cluster.md covers the temporary folder. No entry covers this option, and only
     // its help text describes it.
-    #[arg(long, value_name = "URL", value_parser = values::url)]
+    #[arg(long, value_name = "URL", value_parser = values::store_url)]
     pub store: Option<String>,
     #[command(flatten)]
     pub job: JobArgs<P>,

@@ -21,7 +21,7 @@ pub struct PrepareArgs {
     #[arg(long = "for", value_name = "PROGRAM", default_value = "sssp")]
     program: String,
     /// Use the running cluster of this store, and wait for the job [default: a cluster of local processes]
-    #[arg(long, value_name = "URL", value_parser = values::url)]
+    #[arg(long, value_name = "URL", value_parser = values::store_url)]
     #[arg(conflicts_with_all = ["ResourceArgs", "PolicyArgs"])]
     pub store: Option<String>,
     /// How many workers share the job; later jobs may have more or fewer [default: all of the cluster's; if

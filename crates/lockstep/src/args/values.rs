@@ -1,6 +1,7 @@
 //! How single values are written on the command line.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -12,6 +13,22 @@ use lockstep_protocol::{Compress, Exchange, Ids, JobId, OutputFormat, Tls};
 /// Makes a relative path absolute, since the processes that use it have other working directories.
 pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
     lockstep_store::absolute_url(text)
+}
+
+/// A folder before `..` that does not exist may be a link on a mount that is missing. The path would then be another store's.
+pub fn store_url(text: &str) -> Result<String, lockstep_store::Error> {
+    let absolute = url(text)?;
+    let mut before_dots =
+        Path::new(text).ancestors().filter(|it| it.ends_with("..")).filter_map(Path::parent);
+    match before_dots
+        .find(|it| absolute.starts_with('/') && matches!(Path::new(".").join(it).try_exists(), Ok(false)))
+    {
+        Some(folder) => Err(lockstep_store::Error::Refused(format!(
+            "{} does not exist, so it is not known where the .. after it leads; mount it, or name the store without ..",
+            folder.display()
+        ))),
+        None => Ok(absolute),
+    }
 }
 
 /// A glob keeps its final slash, with which it matches only folders.

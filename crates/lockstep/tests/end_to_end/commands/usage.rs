@@ -37,6 +37,8 @@ fn wrong_usage_exits_with_2_and_names_the_mistake() {
         ("run wcc --input in", "--output"),
         ("wait nightly", "--store"),
         ("cluster --store store --workers 0", "--workers"),
+        ("status --store unmounted/link/../store", "does not exist"),
+        ("run wcc --input in --output out --store unmounted/link/../store", "does not exist"),
         ("worker --store store --memory lots", "512MiB"),
         ("worker --store store --threads 0", "--threads"),
         ("coordinator --store store --failure-timeout 5", "30s"),

@@ -1,0 +1,13 @@
+# A new store was founded in a bare mount point if its path was spelt otherwise
+
+**Harm:** lost data. **Status:** fixed. **Found by:** a tester of the fix.
+
+**How it showed.** Found during the fixes. A coordinator started while its store's mount was gone, founded a store and confirmed a submission, which was lost when the mount came back. The store had first been named through a link and then by its real path, or both times as `MOUNT/link/../store`.
+
+**Cause.** Only the note of the URL as given was read. And `..` after a link that had gone with its mount was resolved by the names alone, which gave another URL.
+
+**Fix.** Any note counts whose URL now leads to the same real path. `--store` is refused if it has `..` after a folder that does not exist, as the kernel would refuse that path.
+
+**Test.** `a_note_holds_for_every_name_of_its_store`, and two lines in `wrong_usage_exits_with_2_and_names_the_mistake`.
+
+**Cost.** A coordinator reads up to 256 notes when it starts. With such a `..` it exits instead of waiting for the mount.
