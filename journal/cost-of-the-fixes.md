@@ -51,7 +51,8 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - All of a worker's states are copied over one link, to one holder. A dead link is given up 0.1 s later, and later still on overloaded cores.
 - A dead worker whose port gives no answer is given up after 2.85 s instead of 2 s, and after up to 3.85 s among more than 500.
 - A worker that is left out and may have the only copies first [hands them on](bugs/worker-stuck-in-a-write-takes-the-only-copies.md), in an attempt of its own. Queued jobs get it later.
-- A worker with notice leaves when its job computes again, rather than when its move is logged.
+- A worker with notice leaves when its job computes again, rather than when its move is logged. If the job pauses, it leaves once that is logged and it has
+  [handed on](bugs/a-halt-sends-a-needed-leaver-away.md) what it alone has. Without a leader it leaves up to 2 s later than it did, or as much later as a standby needs.
 - A paused job that alone has a checkpoint to lose keeps its workers from an older one for 24 failure timeouts more.
 - A crash that points at the hardware is tried on one or two other machines before it fails a user's program.
 - A job whose staging is lost fails, and removes nothing, if its published parts have been touched too.

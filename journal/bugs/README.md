@@ -137,6 +137,10 @@ None.
 - [A paused job gave its workers up to an older one although they alone had its checkpoint](a-younger-job-yields-its-only-checkpoint.md)
 - [After a worker with many threads had left, the job paused for good on workers that had held all of it](a-large-worker-that-left-pauses-the-job-for-good.md)
 - [A worker that had been given notice left with the only copies of the checkpoint as soon as its move was logged](a-leaver-goes-before-its-move-has-resumed.md)
+- [A worker that had been given notice left with the only copies when its job had to pause](a-halt-sends-a-needed-leaver-away.md)
+- [A slow log sent away a worker that had notice, although the entry on its way needed it](a-slow-log-sends-a-needed-leaver-away.md)
+- [A standby that took over during a late move sent its leavers away with the only copies](a-new-leader-sends-the-leavers-away.md)
+- [Workers that had notice waited so long for a slow store that they had no time left to hand on to spares](donors-get-their-turn-too-late.md)
 - [A new leader let go of evicted workers that still held part of the newest checkpoint](a-new-leader-lets-the-reserves-go.md)
 - [A store that was read-only for all workers for a moment failed the job and deleted its checkpoints](a-passing-refusal-of-all-workers-fails-the-job.md)
 - [A job from the queue could take an evicted worker whose copies another job still needed](a-queued-job-takes-a-reserve.md)

@@ -10,8 +10,8 @@ of the one member that stays is killed just after the move is logged, and before
 **Cause.** A move counted on the states that the leavers had handed over at the stop, and nothing checked that those were still there when it took effect. A slow worker that
 leaves by a move stays in reserve until the members compute again. One that had notice was left out of the reserves, and exited at once.
 
-**Fix.** A worker that has notice is a reserve like any other. Since it would exit if it were halted, it is only held, until the members compute again, the job pauses or its
-20 s are up. It is seated as a donor if the move fails. If the members have computed on by the time that their move is logged, and
+**Fix.** A worker that has notice is a reserve like any other. It stays until the members compute again or its 20 s are up,
+and [at first only until the job paused](a-halt-sends-a-needed-leaver-away.md). It is seated as a donor if the move fails. If the members have computed on by the time that their move is logged, and
 lack part of their checkpoint without those who leave, that attempt is replaced by one with donors.
 Leavers that could not hand over in time, as when all members have notice and only spares are left, have a turn as donors too. They used to be left out.
 An executor that ends while an attempt is being logged shows as a breakdown in two attempts. That evicted its worker, which could pause the job and let the leaver go, so it now counts once.

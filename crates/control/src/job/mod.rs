@@ -650,6 +650,8 @@ impl Job {
             && !gives_way
             && self.vacancies.need_only_busy_workers(&self.io, &prospects, &self.meter);
         let has_all_in_store = prospects.has_all_in_store();
+        let needs_leavers = prospects.needs_leavers(&self.reserves);
+        let awaits_donors = needs_leavers && prospects.has_heirs();
         if let Staffing::FallBack(_) = staffing {
             self.meter.fall_back(attempt);
         }
@@ -706,12 +708,22 @@ impl Job {
                 // The members know best what they hold, so they are asked even if the store seems to have it all.
                 let is_due = is_asked || (is_willing && attempt.has_begun_salvage());
                 let must_save = is_due && self.keeps_workers && record.spec.checkpoint_every != Some(0);
-                let is_saving = if must_save && !has_lent {
+                // What workers with notice cannot hand to others may still reach the store, if that has not been tried in vain.
+                let saves_for_leavers = needs_leavers && !has_given_leavers_up;
+                let is_logged = record.paused_for().is_some();
+                let is_unsaved = if (must_save || saves_for_leavers) && is_logged && !has_lent {
                     self.salvager.step(&self.io, record, attempt, context)
                 } else {
                     self.salvager.rest();
-                    must_save
+                    true
                 };
+                // Until the pause is in the log, an entry that seats the leavers may be on its way.
+                let keeps_leavers = !is_logged || awaits_donors || (saves_for_leavers && is_unsaved);
+                if !keeps_leavers {
+                    attempt.dismiss_leavers(membership);
+                    self.reserves.dismiss_leavers();
+                }
+                let is_saving = must_save && is_unsaved;
                 if is_saving {
                     let why = "it saves its checkpoint, since another job needs its workers";
                     self.meter.show(JobState::Paused, Some(format!("{reason}; {need}; {why}")));

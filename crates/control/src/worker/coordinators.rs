@@ -91,6 +91,15 @@ impl Coordinators {
         self.lately_heard_leader().is_some()
     }
 
+    /// Whether a coordinator that is not this worker's leader has lately answered, and so may take over.
+    pub fn has_standby(&self) -> bool {
+        self.contacts.values().any(|contact| {
+            self.leader.is_none_or(|leader| leader.coordinator != contact.coordinator)
+                && contact.has_answered
+                && !self.io.has_reached(contact.heard_at + self.failure_timeout)
+        })
+    }
+
     fn lately_heard_leader(&self) -> Option<Leader> {
         self.leader.filter(|leader| {
             !self.io.has_reached(self.contacts[&leader.coordinator].heard_at + self.failure_timeout / 2)

@@ -7,8 +7,8 @@
 //! A paused job may lend the worker to a checkup. Its executor is then parked beside the checkup's, with all that it holds.
 //!
 //! A worker that is given notice starts no executor. The one that it has may still be named in another attempt, and hands
-//! over from there. The worker exits as soon as its job has let it go or can gain nothing from it, and within [`GRACE`]
-//! whatever happens.
+//! over from there, even if it has been halted. The worker exits as soon as its job has let it go or can gain nothing from it,
+//! and within [`GRACE`] whatever happens.
 
 mod contact;
 mod coordinators;
@@ -31,6 +31,9 @@ use crate::{ConnectionId, GRACE, Machine, Tick};
 
 /// What is left of [`GRACE`] for stopping the executor and the process, on a machine that may be busy.
 const TIME_TO_EXIT: Duration = Duration::from_secs(2);
+
+/// A worker that has notice and loses its leader looks for another coordinator for this long.
+const SEARCH_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -89,6 +92,8 @@ pub struct Worker {
     post: Option<Post>,
     parked: Option<Post>,
     directed_at: Tick,
+    /// When it last had a leader, or a standby that may become one.
+    in_touch_at: Tick,
     /// In real time.
     noticed_at: Option<Tick>,
     outbox: Outbox,
@@ -115,6 +120,7 @@ impl Worker {
             post: None,
             parked: None,
             directed_at: io.now(),
+            in_touch_at: io.now(),
             noticed_at: None,
             outbox: Outbox::new(),
             io,
@@ -161,7 +167,8 @@ impl Worker {
             post.leave(&mut self.outbox);
             self.coordinators.report_soon();
         }
-        let may_begin = self.noticed_at.is_none() || self.post.as_ref().is_some_and(|post| !post.is_over());
+        let may_begin =
+            self.noticed_at.is_none() || self.post.as_ref().is_some_and(|post| !post.has_failed());
         if let Some(assignment) = directive.assignment.filter(|_| may_begin) {
             let post = self.post.get_or_insert_with(|| Post::new(&self.io, &assignment.setup));
             post.begin(assignment, &self.resources, &mut self.outbox);
@@ -185,6 +192,9 @@ impl Worker {
                 self.coordinators.report_soon();
             }
         }
+        if self.coordinators.has_leader() || self.coordinators.has_standby() {
+            self.in_touch_at = self.io.now();
+        }
         if let Some(why) = self.reason_to_leave() {
             return self.leave(why);
         }
@@ -195,10 +205,11 @@ impl Worker {
     /// program's, and if not, the next attempt will meet it again.
     fn reason_to_leave(&self) -> Option<&'static str> {
         let since_notice = self.io.clock().real - self.noticed_at?;
+        let is_alone = self.io.has_reached(self.in_touch_at + SEARCH_TIME);
         match &self.post {
             None => Some("no job needs it"),
-            Some(post) if post.is_over() => Some("its attempt is over"),
-            Some(_) if !self.coordinators.has_leader() => Some("it has no coordinator to hand over to"),
+            Some(post) if post.has_failed() => Some("its attempt is over"),
+            Some(post) if is_alone && !post.is_donating() => Some("it has no coordinator to hand over to"),
             Some(_) => (since_notice + TIME_TO_EXIT >= GRACE).then_some("its time is up"),
         }
     }

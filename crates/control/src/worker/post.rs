@@ -25,6 +25,7 @@ pub(super) struct Post {
     io: Io,
     job: JobId,
     work: Work,
+    is_donor: bool,
     /// Whether `work` should be reported now.
     has_news: bool,
     last_news_at: Tick,
@@ -52,6 +53,7 @@ impl Post {
             io: io.clone(),
             job: setup.id.clone(),
             work,
+            is_donor: false,
             has_news: false,
             last_news_at: io.now(),
             next_accusation_at: io.now(),
@@ -98,9 +100,21 @@ impl Post {
         self.work.progress.attempt < next.plan.attempt
     }
 
-    /// Whether this executor will get no further. One that has only lost a peer may go on in the next attempt.
-    pub fn is_over(&self) -> bool {
-        self.work.halted || !matches!(self.work.progress.trouble, None | Some(Trouble::Unreachable(_)))
+    /// Whether this executor will get no further. One that is halted, or has only lost a peer, may go on in the next attempt.
+    pub fn has_failed(&self) -> bool {
+        match self.work.progress.trouble {
+            None | Some(Trouble::Unreachable(_)) => false,
+            // It still has its states, and the halt shows that the leader has dealt with the attempt.
+            Some(Trouble::Refused(_) | Trouble::Overflow(_) | Trouble::OutOfMemory(_)) => {
+                !self.work.halted || self.executor.is_none()
+            }
+            Some(_) => true,
+        }
+    }
+
+    /// Whether this is a donor whose attempt goes on. Its transfers need no coordinator.
+    pub fn is_donating(&self) -> bool {
+        self.is_donor && !self.work.halted && self.work.progress.trouble.is_none()
     }
 
     pub fn leave(self, outbox: &mut Outbox) {
@@ -120,7 +134,7 @@ impl Post {
         let own = Share { input_bytes_read, peak_memory_bytes, ..Share::default() };
         let progress = Progress { attempt: plan.attempt, own, ..Progress::default() };
         self.work = Work { job: setup.key, progress, ..Work::default() };
-        (self.attempt_began, self.orders) = (self.io.clock().real, None);
+        (self.attempt_began, self.orders, self.is_donor) = (self.io.clock().real, None, plan.is_donor(rank));
         self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
             true => Duration::ZERO,
             false => report_gap(plan.members),

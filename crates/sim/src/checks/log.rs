@@ -105,7 +105,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             ensure!(job.start.replace(start).is_none(), "the job starts twice");
         }
         JobEvent::Attempt { roster, .. } => {
-            check_roster(job, &plan.spec, &roster)?;
+            check_roster(world, job, &plan.spec, &roster)?;
             check_succession(world, job, &roster)?;
             wide::check_attempt(world, job, &roster)?;
             if owner_seats(&roster).len() < roster.seats.len() {
@@ -115,7 +115,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.attempts.push(AttemptFacts::next(world, job, roster, None));
         }
         JobEvent::Move { roster, superstep, .. } => {
-            check_roster(job, &plan.spec, &roster)?;
+            check_roster(world, job, &plan.spec, &roster)?;
             wide::check_attempt(world, job, &roster)?;
             let attempt = AttemptFacts::next(world, job, roster, Some(superstep));
             moves::check_move(world, job, &attempt)?;
@@ -208,13 +208,16 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     Ok(())
 }
 
-fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
+fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
     let start = job.start.as_ref().ok_or("an attempt comes before the start")?;
     let members = owner_seats(roster).len() as u32;
     let owners = BTreeSet::from_iter(roster.owners.iter());
     ensure!(owners.len() as u32 == members, "a member that is no donor owns no partition");
     let workers = spec.workers.unwrap_or(start.workers);
-    let least = spec.min_workers.unwrap_or(workers.div_ceil(2));
+    // An attempt with donors runs no superstep, so a job that must pause may have one for workers that have notice.
+    let may_be_short =
+        (members as usize) < roster.seats.len() && world.times_seen(Seen::WorkerGivenNotice) > 0;
+    let least = if may_be_short { 1 } else { spec.min_workers.unwrap_or(workers.div_ceil(2)) };
     // A job that has not said how many workers it wants may take more for their memory.
     let is_tight = roster.seats.iter().any(|seat| seat.worker.memory_bytes < AMPLE_MEMORY_BYTES);
     let workers = if spec.workers.is_none() && is_tight { start.partitions } else { workers };

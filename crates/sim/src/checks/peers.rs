@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, CheckpointId, JobKey, JobStatus, PartitionId, Phase, Progress, Rank};
+use lockstep_protocol::{
+    Attempt, CheckpointId, Incarnation, JobKey, JobStatus, PartitionId, Phase, Progress, Rank,
+};
 use lockstep_recovery::Item;
 
 use super::{AttemptFacts, Checks, JobFacts, Verdict, judge, moves};
@@ -20,6 +22,20 @@ pub(super) struct Participant {
     pub process: u32,
     pub host: Host,
     pub holdings: Rc<Holdings>,
+}
+
+impl Checks {
+    /// Whether a job has paused since it last seated the worker, and has not computed without it.
+    pub fn is_in_pause(&self, worker: Incarnation) -> bool {
+        self.jobs.borrow().values().any(|job| {
+            let is_seated =
+                |it: &AttemptFacts| it.roster.seats.iter().any(|it| it.worker.incarnation == worker);
+            job.attempts.iter().rposition(is_seated).is_some_and(|last| {
+                job.attempts[last..].iter().any(|it| it.has_paused)
+                    && !job.attempts[last + 1..].iter().any(|it| it.has_run)
+            })
+        })
+    }
 }
 
 /// For faults that aim at copies.

@@ -22,8 +22,6 @@ struct Driver {
     notice: Rc<Notice>,
     /// This is known once the worker has greeted a coordinator.
     incarnation: Option<Incarnation>,
-    /// By the last orders to its executor. A worker that has notice cannot wait for the end of a pause.
-    is_halted: bool,
     listener: Rc<Listener<PeerMessage, PeerMessage>>,
     /// Those whose greeting has yet to come.
     callers: Vec<PeerSocket>,
@@ -51,7 +49,6 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
         answers: Answers::default(),
         notice: node.notice.borrow().clone(),
         incarnation: None,
-        is_halted: false,
         listener,
         callers: Vec::new(),
         coordinators: BTreeMap::new(),
@@ -121,20 +118,16 @@ impl Driver {
                     .conclude(Err(format!("{} starts an executor after its notice", process.name))),
                 Action::StartExecutor(id) => self.start_executor(id),
                 Action::Leave => {
-                    let could_stay = is_sound
-                        && self.machine.is_following()
-                        && !self.is_halted
-                        && !self.notice.is_running_out(&process);
-                    match self.incarnation.filter(|_| could_stay) {
+                    let could_stay =
+                        is_sound && self.machine.is_following() && !self.notice.is_running_out(&process);
+                    // A worker that has notice cannot wait for the end of a pause.
+                    match self.incarnation.filter(|&it| could_stay && !process.world.checks.is_in_pause(it)) {
                         Some(worker) => process.world.checks.reach.dismiss(worker),
                         None => process.world.checks.reach.strike(&process),
                     }
                     return process.kill();
                 }
                 Action::Instruct(id, instruction) => {
-                    if let ToExecutor::Orders(orders) = &instruction {
-                        self.is_halted = orders.halt;
-                    }
                     if self.notice.is_taken()
                         && matches!(instruction, ToExecutor::Orders(Orders { checkpoint_due: true, .. }))
                     {

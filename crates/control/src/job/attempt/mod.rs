@@ -41,6 +41,8 @@ pub(crate) struct LiveAttempt {
     heard: Vec<Option<Heard>>,
     orders: Orders,
     stop: Option<StopOrder>,
+    /// The members that have notice and are needed no more. They get no duty, and so exit.
+    dismissed: FxHashSet<Incarnation>,
     /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
     rejected: Option<(Rank, String)>,
     /// The paths of files that members have saved and the store no longer has.
@@ -121,6 +123,7 @@ impl LiveAttempt {
                 ..Orders::default()
             },
             stop: None,
+            dismissed: FxHashSet::default(),
             rejected: None,
             lost_files: FxHashSet::default(),
             counted_on: FxHashSet::default(),
@@ -200,7 +203,7 @@ impl LiveAttempt {
     }
 
     pub fn duty(&self, worker: Incarnation, permit_for: impl Fn(Transfer) -> Option<Permit>) -> Option<Duty> {
-        let rank = *self.ranks.get(&worker)?;
+        let rank = *self.ranks.get(&worker).filter(|_| !self.dismissed.contains(&worker))?;
         let transfer = self.work(rank).map_or(0, |work| work.transfer);
         let permit = permit_for(self.transfer(rank, transfer));
         let stop = self.stop.as_ref().map(|it| Stop { id: it.id, is_leaving: it.leavers.contains(&rank) });
@@ -280,6 +283,10 @@ impl LiveAttempt {
     pub(super) fn halt(&mut self) {
         self.orders.halt = true;
     }
+
+    pub(super) fn dismiss_leavers(&mut self, membership: &Membership) {
+        self.dismissed = self.leavers(membership).map(|rank| self.worker(rank).incarnation).collect();
+    }
 }
 
 /// Questions that the job's other parts ask.
@@ -308,6 +315,10 @@ impl LiveAttempt {
 
     pub(super) fn is_halted(&self) -> bool {
         self.orders.halt
+    }
+
+    pub(super) fn is_dismissed(&self, rank: Rank) -> bool {
+        self.dismissed.contains(&self.worker(rank).incarnation)
     }
 
     pub(super) fn known_since(&self) -> Tick {

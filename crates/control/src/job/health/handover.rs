@@ -6,6 +6,9 @@
 //! before the notice or, past the last superstep, until their parts are written. What is computed meanwhile is lost if
 //! that fails. So it waits for a checkpoint only if it expects to gain, and for no longer than a rollback at the notice
 //! would have set it back.
+//!
+//! If they alone have part of the checkpoint on the peers and other workers could take that, the wait also leaves them
+//! time to hand it on as donors.
 
 use std::time::Duration;
 
@@ -15,12 +18,18 @@ use super::Departure;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::pace::Pace;
-use crate::job::staffing::Prospects;
+use crate::job::staffing::{Prospects, Reserves};
 use crate::ledger::JobRecord;
 use crate::periods::SIGNAL_SPREAD;
 
 /// Leaves enough of [`crate::GRACE`] to log the next attempt.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
+
+/// Leaves donors about as long as the store has had, even if their leader has notice too.
+const LONGEST_WAIT_BEFORE_DONORS: Duration = Duration::from_secs(7);
+
+/// A job that can go on with spares gains little from the store, and gives it this long beyond the next barrier.
+const BRIEF_WAIT: Duration = Duration::from_secs(1);
 
 /// Of one attempt. The first notice sets the time for any that follow.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -43,6 +52,10 @@ impl Handover {
     pub fn step(&mut self, io: &Io, prospects: &Prospects, pace: &Pace, status: &JobStatus) {
         let Prospects { record, attempt, context, .. } = *prospects;
         let leavers = Vec::from_iter(attempt.leavers(context.membership));
+        // A pause may last, so those that are given notice later in it have their own time.
+        if leavers.is_empty() && attempt.is_halted() {
+            *self = Handover::NobodyLeaves;
+        }
         if *self == Handover::NobodyLeaves
             && let Some(&first) = leavers.first()
         {
@@ -76,6 +89,7 @@ impl Handover {
             Some(progress) if progress.phase >= Phase::Halted => LONGEST_WAIT,
             Some(progress) if !is_by_move => {
                 patience_to_save(record, progress, status, supersteps, superstep_time)
+                    .min(longest_wait_for_store(prospects, &leavers, superstep_time))
             }
             // Donors need no barrier.
             _ if is_under_way && (attempt.has_donors() || superstep_time <= LONGEST_WAIT) => LONGEST_WAIT,
@@ -112,6 +126,16 @@ impl Handover {
 fn mean_superstep(progress: &Progress) -> Option<Duration> {
     let timing = &progress.own.timing;
     timing.superstep_micros.checked_div(timing.supersteps).map(Duration::from_micros)
+}
+
+fn longest_wait_for_store(prospects: &Prospects, leavers: &[Rank], superstep_time: Duration) -> Duration {
+    if !prospects.needs_leavers(&Reserves::default()) || !prospects.has_heirs() {
+        LONGEST_WAIT
+    } else if prospects.can_spare(leavers) {
+        LONGEST_WAIT_BEFORE_DONORS.min(superstep_time + BRIEF_WAIT)
+    } else {
+        LONGEST_WAIT_BEFORE_DONORS
+    }
 }
 
 /// From a notice that came with `supersteps` behind.

@@ -2,6 +2,7 @@
 //!
 //! They get the last ranks of one attempt, and no partitions. That attempt only brings the states to their new owners, for which a
 //! donor needs nothing but its executor and its links. So it does not matter what else has made it unfit, or how often.
+//! Since it runs no superstep, a job that must pause can have one too, with however few owners, before workers with notice go.
 //!
 //! Invariant: a worker is a donor again only because some other member has had a fault, so donors cannot hold a job up for good.
 
@@ -47,7 +48,8 @@ pub(super) fn seat(
             Standing::Present | Standing::Quiet => true,
             // One that could not hand over in time still has a turn as a donor.
             Standing::Leaving => {
-                !((are_leavers_given_up && attempt.is_donor(rank)) || has_failed || attempt.is_halted())
+                let is_exiting = attempt.is_dismissed(rank) || (has_failed && !attempt.is_halted());
+                !(is_exiting || (are_leavers_given_up && attempt.is_donor(rank)))
             }
             Standing::Expected | Standing::Lost => false,
         };

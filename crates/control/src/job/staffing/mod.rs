@@ -120,6 +120,40 @@ impl<'a> Prospects<'a> {
         newest.unwrap_or(0) <= self.record.newest_checkpoint().map_or(0, |id| id.superstep)
     }
 
+    /// Whether workers that have notice may have the only copies of part of a checkpoint that the store lacks.
+    pub fn needs_leavers(&self, reserves: &Reserves) -> bool {
+        let Prospects { record, attempt, context, .. } = *self;
+        let leavers = Vec::from_iter(attempt.leavers(context.membership));
+        let is_gone = |rank| {
+            leavers.contains(&rank)
+                || attempt.is_lost(rank, context.membership)
+                || attempt.has_broken_down(rank)
+        };
+        let has_any = reserves.has_leavers()
+            || leavers.iter().any(|&rank| !(attempt.is_donor(rank) && attempt.has_gathered()));
+        let is_at_risk = || attempt.risks_checkpoint_without(record, is_gone) && !self.has_all_in_store();
+        has_any && !record.seats().is_empty() && (attempt.may_need_leavers() || is_at_risk())
+    }
+
+    /// Whether any worker could take their states over, although the job may not be able to go on.
+    pub fn has_heirs(&self) -> bool {
+        self.heirs().is_some()
+    }
+
+    /// Gives a team that is only to keep the states, so that it need not have the size or the memory to compute.
+    /// It takes spares from other jobs only if no member stays.
+    fn heirs(&self) -> Option<Team<'a>> {
+        let start = Start { min_workers: 1, ..self.record.started().clone() };
+        let old_ranks = team::old_ranks(self.record, self.attempt, self.context, false);
+        let is_eligible = |worker: &WorkerInfo| self.bars.on(worker).is_none();
+        let team = |spares, footprint| {
+            team::assemble((&start, false), footprint, &old_ranks, spares, is_eligible).ok()
+        };
+        let team_with =
+            |spares: &[_]| team(spares.to_vec(), self.footprint).or_else(|| team(spares.to_vec(), None));
+        team_with(&[]).or_else(|| team_with(&self.context.free))
+    }
+
     /// Gives the context as it would be if other jobs gave their workers up. An older job that is stranded never does.
     fn context_without_other_jobs(&self) -> Context<'a> {
         let membership = self.context.membership;

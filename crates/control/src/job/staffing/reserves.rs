@@ -3,7 +3,7 @@
 //! A worker may be evicted for another's fault, or given up and still be alive. If the next attempt then loses a member too,
 //! the two may have had the only copies of some partitions. So such a worker is only halted until the members compute again.
 //! It would end its executor if another job took it, so for a bounded time none may, except an older one that is paused.
-//! One that has notice would exit if it were halted, so it is only held, and stays while its time lasts and the job is not paused.
+//! One that has notice stays while its time lasts, unless the job is paused and has no use for it.
 //! Reserves are logged with each attempt, so a new leader keeps them.
 //!
 //! Invariant: a reserve's executor is trusted only beside a member of every attempt that it has missed. That member knows
@@ -23,10 +23,8 @@ use crate::ledger::{AttemptRecord, JobRecord, Reserve, Roster, Seat};
 pub(crate) struct Reserves {
     /// Each comes with its witnesses.
     all: BTreeMap<Incarnation, (Reserve, BTreeSet<Incarnation>)>,
-    /// Those that have notice, and are asked to stay.
+    /// Those that have notice.
     leavers: BTreeSet<Incarnation>,
-    /// Those that are not halted, since a worker with notice then exits: the leavers, and any that may prove to be one.
-    held: BTreeSet<Incarnation>,
 }
 
 impl Reserves {
@@ -45,14 +43,17 @@ impl Reserves {
         if is_copied || record.seats().is_empty() {
             self.all.clear();
         }
-        let those = |is_meant: fn(Standing) -> bool| {
-            let stays = |it: &&WorkerInfo| is_meant(membership.standing(it)) && record.paused_for().is_none();
-            self.workers().filter(stays).map(|it| it.incarnation).collect()
-        };
-        (self.leavers, self.held) = (
-            those(|it| it == Standing::Leaving),
-            those(|it| matches!(it, Standing::Leaving | Standing::Expected)),
-        );
+        let leavers = self.workers().filter(|it| membership.standing(it) == Standing::Leaving);
+        self.leavers = leavers.map(|it| it.incarnation).collect();
+    }
+
+    pub fn has_leavers(&self) -> bool {
+        !self.leavers.is_empty()
+    }
+
+    pub fn dismiss_leavers(&mut self) {
+        let leavers = std::mem::take(&mut self.leavers);
+        self.all.retain(|worker, _| !leavers.contains(worker));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -65,8 +66,7 @@ impl Reserves {
 
     pub fn duty(&self, worker: Incarnation, job: JobKey) -> Option<Duty> {
         let attempt = self.all.get(&worker)?.0.last_attempt;
-        let hold = self.held.contains(&worker);
-        Some(Duty { job, orders: Orders { attempt, halt: !hold, hold, ..Orders::default() }, transfer: 0 })
+        Some(Duty { job, orders: Orders { attempt, halt: true, ..Orders::default() }, transfer: 0 })
     }
 
     /// Gives the seats of the reserves that are free or leaving, and can be trusted beside these members.

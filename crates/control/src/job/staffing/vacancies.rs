@@ -17,7 +17,7 @@ use crate::io::{Io, Task};
 use crate::job::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::status::Meter;
-use crate::ledger::Roster;
+use crate::ledger::{Roster, Seat};
 
 /// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
 const TRICKLE_GAP: Duration = Duration::from_secs(2);
@@ -78,6 +78,9 @@ impl Vacancies {
                 None => {
                     self.paused_since.get_or_insert(io.now());
                     self.lacks_holders_since = None;
+                    if let Some(roster) = self.last_hand_over(io, prospects, reserves, has_given_leavers_up) {
+                        return Staffing::Ready(roster);
+                    }
                     if let Some(roster) = self.start_afresh(io, prospects, meter, pace) {
                         return Staffing::FallBack(roster);
                     }
@@ -126,6 +129,28 @@ impl Vacancies {
     pub fn need_only_busy_workers(&self, io: &Io, prospects: &Prospects, meter: &Meter) -> bool {
         let prospects = Prospects { context: &prospects.context_without_other_jobs(), ..*prospects };
         best_team(io, &prospects, |_| true).is_ok() || self.fall_back(io, &prospects, meter).is_some()
+    }
+
+    /// Gives the roster of an attempt in which workers that have notice are donors, for a job that must pause all the same.
+    /// The members would give up a checkpoint that they lack part of, so there is none while a silent worker may have that part.
+    fn last_hand_over(
+        &mut self,
+        io: &Io,
+        prospects: &Prospects,
+        reserves: &Reserves,
+        has_given_leavers_up: bool,
+    ) -> Option<Roster> {
+        let team = prospects.needs_leavers(reserves).then(|| prospects.heirs())??;
+        let mut roster = prospects.roster(&team);
+        reserves.recall(&mut roster, prospects);
+        donors::seat(&mut roster, prospects, reserves, has_given_leavers_up);
+        roster.reserves = reserves.beside(&roster.seats, prospects);
+        let is_leaving =
+            |seat: &Seat| prospects.context.membership.standing(&seat.worker) == Standing::Leaving;
+        let is_of_use = roster.seats[team.len()..].iter().any(is_leaving)
+            && !(may_lack_holders(prospects, &roster)
+                && self.silent_holder(io, prospects, reserves).is_some());
+        is_of_use.then_some(roster)
     }
 
     fn note_fit(&mut self, attempt: &LiveAttempt) {
@@ -196,16 +221,22 @@ impl Vacancies {
         roster: &Roster,
         stake: Duration,
     ) -> Option<String> {
-        let Prospects { record, attempt, context, .. } = *prospects;
-        let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
-        let is_left_out = |rank| !seated.contains(&attempt.worker(rank).incarnation);
-        if !attempt.may_need_leavers()
-            && !attempt
-                .risks_checkpoint_without(record, |rank| is_left_out(rank) || attempt.has_broken_down(rank))
-        {
+        if !may_lack_holders(prospects, roster) {
             self.lacks_holders_since = None;
             return None;
         }
+        let (silent, context) = (self.silent_holder(io, prospects, reserves), prospects.context);
+        let (since, timeout) =
+            (*self.lacks_holders_since.get_or_insert(io.now()), context.config.failure_timeout);
+        // A standby may reach the holders, and needs a few timeouts to find that out and take over.
+        let stake = if context.membership.has_named_standbys() { Duration::MAX } else { stake };
+        let patience = stake.clamp(timeout * LEAST_HOLDER_TIMEOUTS, timeout * MOST_HOLDER_TIMEOUTS);
+        silent.filter(|_| !io.has_reached(since + patience))
+    }
+
+    /// Names a member or a reserve that is out of touch, and is not known to be dead.
+    fn silent_holder(&mut self, io: &Io, prospects: &Prospects, reserves: &Reserves) -> Option<String> {
+        let Prospects { record, context, .. } = *prospects;
         // A worker that has been succeeded by another of its name is dead.
         let present = BTreeSet::from_iter(context.membership.joined().map(|worker| &worker.name));
         let holders = record.seats().iter().map(|seat| &seat.worker).chain(reserves.workers());
@@ -219,13 +250,15 @@ impl Vacancies {
                     self.probes.entry(worker.incarnation).or_insert_with(probe).poll().is_none()
                 }),
         );
-        let (since, timeout) =
-            (*self.lacks_holders_since.get_or_insert(io.now()), context.config.failure_timeout);
-        // A standby may reach the holders, and needs a few timeouts to find that out and take over.
-        let stake = if context.membership.has_named_standbys() { Duration::MAX } else { stake };
-        let patience = stake.clamp(timeout * LEAST_HOLDER_TIMEOUTS, timeout * MOST_HOLDER_TIMEOUTS);
-        silent.first().filter(|_| !io.has_reached(since + patience)).map(|worker| worker.name.clone())
+        silent.first().map(|worker| worker.name.clone())
     }
+}
+
+/// Whether the members of the roster may lack part of the checkpoint on the peers.
+fn may_lack_holders(Prospects { record, attempt, .. }: &Prospects, roster: &Roster) -> bool {
+    let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
+    let is_gone = |rank| !seated.contains(&attempt.worker(rank).incarnation) || attempt.has_broken_down(rank);
+    attempt.may_need_leavers() || attempt.risks_checkpoint_without(record, is_gone)
 }
 
 /// Evicted workers are taken only if they have served their time and there is no team without them, or if they lacked room in

@@ -1,0 +1,185 @@
+//! A worker that has notice does not go with the only copies of a checkpoint, even if its attempt is halted.
+
+use lockstep_control::{GRACE, coordinator};
+use lockstep_protocol::JobState::{Paused, Running};
+use lockstep_protocol::{JobSpec, Phase, Trouble};
+
+use crate::world::*;
+
+/// The job has computed for 50 seconds, and has its checkpoint on the peers alone. Each member holds for the one before it.
+fn unsaved(workers: usize, members: u32, min_workers: u32) -> World {
+    let mut world =
+        World::running(workers, JobSpec { min_workers: Some(min_workers), ..spec("out", members) });
+    for executor in world.executors.values_mut() {
+        let timing = &mut executor.progress.own.timing;
+        (timing.supersteps, timing.superstep_micros) = (50, 50_000_000);
+    }
+    world.checkpoint_on_peers(50);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world
+}
+
+#[track_caller]
+fn assert_donates(world: &mut World, worker: usize) {
+    assert!(!world.workers[worker].is_dead, "w{worker} has gone with the only copies");
+    let (plan, donor) = (world.plan(), world.executor(worker));
+    assert!(donor.progress.attempt == plan.attempt && plan.is_donor(donor.rank), "w{worker} is no donor");
+}
+
+/// The owners get the states, and the job pauses without computing.
+#[track_caller]
+fn assert_pauses_after_hand_over(world: &mut World, leavers: &[usize]) {
+    leavers.iter().for_each(|&worker| assert_donates(world, worker));
+    let attempt = world.plan().attempt;
+    world.never_resumes = false;
+    world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
+    world.run(MOMENT);
+    assert!(leavers.iter().all(|&worker| world.workers[worker].is_dead));
+    world.run(TIMEOUT);
+    assert_eq!((world.status().state, world.plan().attempt), (Paused, attempt));
+}
+
+#[test]
+fn a_leaver_hands_on_after_a_loss_although_the_job_must_pause() {
+    for (min_workers, kill) in [(2, World::kill_worker as fn(&mut World, usize)), (3, World::kill_executor)] {
+        let mut world = unsaved(3, 3, min_workers);
+        world.give_notice(1);
+        kill(&mut world, 0);
+        world.run(MOMENT);
+        assert_pauses_after_hand_over(&mut world, &[1]);
+    }
+}
+
+#[test]
+fn a_worker_whose_notice_comes_in_a_pause_hands_on_only_if_it_alone_has_some_states() {
+    let mut world = unsaved(5, 5, 5);
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.give_notice(3);
+    world.run(MOMENT);
+    assert!(world.workers[3].is_dead);
+    world.assert_job(Paused, 1, "");
+    world.run(4 * TIMEOUT);
+    world.give_notice(1);
+    world.run(MOMENT);
+    assert_pauses_after_hand_over(&mut world, &[1]);
+}
+
+#[test]
+fn a_worker_that_storage_has_refused_hands_on_when_its_notice_comes_in_a_pause() {
+    let mut world = unsaved(3, 3, 3);
+    world.complain(1, Trouble::Refused("the store is read-only".into()));
+    world.kill_worker(0);
+    world.run(SECOND);
+    world.assert_job(Paused, 1, "");
+    world.give_notice(1);
+    world.run(MOMENT);
+    assert_donates(&mut world, 1);
+}
+
+#[test]
+fn a_leaver_in_reserve_hands_on_if_a_loss_pauses_the_job_before_its_move_has_resumed() {
+    let mut world = unsaved(3, 3, 2);
+    world.give_notice(1);
+    world.run(SECOND);
+    assert_eq!(world.status().moves, 1);
+    world.kill_worker(0);
+    world.run(SECOND);
+    assert_pauses_after_hand_over(&mut world, &[1]);
+}
+
+#[test]
+fn a_paused_job_does_not_give_up_what_silent_members_have_for_the_sake_of_a_leaver() {
+    let mut world = unsaved(5, 5, 5);
+    world.cut_pairs.extend([(0, 0), (0, 1)]);
+    world.run(4 * TIMEOUT);
+    world.give_notice(3);
+    world.run(GRACE);
+    assert!(world.workers[3].is_dead);
+    world.assert_job(Paused, 1, "");
+}
+
+#[test]
+fn the_last_members_of_a_paused_job_save_its_checkpoint_before_they_leave() {
+    let mut world = unsaved(2, 2, 2);
+    world.hold(1, 50, &[0, 1]);
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.give_notice(1);
+    world.run(SECOND);
+    assert!(world.workers[1].is_dead);
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
+}
+
+#[test]
+fn a_leaver_stays_while_the_attempt_that_needs_it_is_slow_to_be_logged() {
+    for is_lost in [true, false] {
+        let mut world = unsaved(4, 2, 2);
+        let executor = world.executor(0).id;
+        world.hanging_prefix = Some("log/");
+        world.give_notice(0);
+        if is_lost {
+            world.kill_worker(1)
+        } else {
+            world.give_notice(1)
+        }
+        world.run(8 * SECOND);
+        assert!(!world.workers[0].is_dead, "the leaver has gone with the only copies");
+        world.answer_late();
+        world.run(MOMENT);
+        let leaver = world.executor(0);
+        assert_eq!((leaver.id, leaver.progress.attempt.0), (executor, 2));
+    }
+}
+
+#[test]
+fn the_wait_for_the_store_leaves_donors_their_time() {
+    let mut world = unsaved(4, 2, 2);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(2 * SECOND + MOMENT);
+    (0..2).for_each(|worker| assert_donates(&mut world, worker));
+
+    // A job that must pause gives the store longer.
+    let mut world = unsaved(3, 3, 3);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(7 * SECOND - MOMENT);
+    world.assert_job(Running, 1, "");
+    world.run(2 * MOMENT);
+    assert_pauses_after_hand_over(&mut world, &[0, 1]);
+}
+
+#[test]
+fn donors_use_all_of_their_time_although_their_leader_has_left() {
+    let mut world = unsaved(4, 2, 2);
+    world.coordinators[0].inbox.push_back(coordinator::Event::Notice);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(17 * SECOND);
+    assert!(world.coordinators[0].is_dead);
+    (0..2).for_each(|worker| assert_donates(&mut world, worker));
+    world.run(GRACE - 18 * SECOND);
+    assert!(world.workers[0].is_dead && world.workers[1].is_dead);
+}
+
+#[test]
+fn a_leaver_that_finds_no_other_coordinator_goes_soon() {
+    let mut world = unsaved(3, 3, 3);
+    world.give_notice(1);
+    world.run(MOMENT);
+    world.kill_coordinator(0);
+    world.run(2 * SECOND + MOMENT);
+    assert!(world.workers[1].is_dead);
+}
+
+#[test]
+fn the_leavers_of_a_late_move_hand_on_under_the_standby_that_takes_over() {
+    let mut world = unsaved(3, 3, 1);
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    (1..3).for_each(|worker| world.give_notice(worker));
+    world.run(SECOND);
+    assert_eq!((world.status().moves, world.executor(0).progress.phase), (1, Phase::Loading));
+    world.kill_coordinator(0);
+    world.executor(0).progress.wants_donors = true;
+    world.run(2 * TIMEOUT);
+    (1..3).for_each(|worker| assert_donates(&mut world, worker));
+}
