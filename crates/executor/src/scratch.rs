@@ -61,6 +61,7 @@ pub struct Warden {
     assignment: Weak<Assignment>,
     folder: PathBuf,
     spools: SpoolMap,
+    spills_as_a_rule: bool,
 }
 
 impl Warden {
@@ -72,7 +73,7 @@ impl Warden {
         spools: SpoolMap,
         spills_as_a_rule: bool,
     ) -> Result<Warden> {
-        let warden = Warden { assignment: Arc::downgrade(assignment), folder, spools };
+        let warden = Warden { assignment: Arc::downgrade(assignment), folder, spools, spills_as_a_rule };
         let (watcher, assignment) = (warden.clone(), assignment.clone());
         let watch = move || {
             while !assignment.mesh.interrupt().wait(2 * POLL_GAP)
@@ -124,6 +125,10 @@ impl MakeRoom for Warden {
             } else if assignment.mesh.interrupt().wait(POLL_GAP) {
                 return Err(Error::Interrupted);
             }
+        }
+        // A job that seldom spills has little reason to fill a disk, so it waits for room instead of failing.
+        if !self.spills_as_a_rule {
+            return Ok(());
         }
         // The members of one machine usually share a disk.
         let machines = &assignment.plan.machines;

@@ -49,6 +49,8 @@ pub struct Progress {
     pub waiting_for: Option<String>,
     /// Set while saving the graph or a snapshot is retried. The member computes on.
     pub cannot_save: Option<String>,
+    /// Whether it could not find a file of the saved graph. It goes on, and builds those partitions from the input.
+    pub misses_graph_file: bool,
     /// Set while a call to a folder has not returned for several failure timeouts.
     pub unanswered: Option<String>,
     /// For how long the store has not answered even a small read, while this member had work with storage.

@@ -30,7 +30,13 @@ pub fn read_graph(
         return Ok(Found::new());
     }
     transfer(assignment, store, budget, |pace| {
-        let open = |file| Opened::new(store, file, pace).map_err(failure::of_saved);
+        let note_if_missing = |error: &lockstep_store::Error| {
+            if let lockstep_store::Error::NotFound(_) = error {
+                assignment.announce(|progress| progress.misses_graph_file = true);
+            }
+        };
+        let open =
+            |file| Opened::new(store, file, pace).inspect_err(note_if_missing).map_err(failure::of_saved);
         let opened = parallel_map(files, |(), file| unless_damaged(open(file)))?;
         let opened: Vec<Opened> = opened.into_iter().flatten().collect();
         if survey.is_none() {

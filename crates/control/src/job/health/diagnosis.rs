@@ -6,10 +6,9 @@
 //! has been listed again or the store searched for a file, and no cause is retried for ever unless the job advances in between.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 use std::time::Duration;
 
-use lockstep_protocol::Trouble;
+use lockstep_protocol::{Phase, Trouble, Work};
 use lockstep_store::Error;
 
 use super::backoff::Backoff;
@@ -92,13 +91,19 @@ impl Diagnosis {
     ) -> Health {
         let computed = meter.tally().status.seconds.compute;
         self.note_progress(record, attempt, computed);
-        if let Some((rank, Trouble::Fatal(reason))) =
-            attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
-        {
-            return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
-        }
-        if let Some(reason) = self.confirm_unreadable_input(io, &context.config.store_url, record, attempt) {
-            return Health::Hopeless(reason);
+        let search = self.search_for_missing_files(io, attempt, context, meter);
+        // The input may be needed only because a member is mistaken about the saved graph.
+        if search.as_ref().is_ok_and(Vec::is_empty) {
+            if let Some((rank, Trouble::Fatal(reason))) =
+                attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
+            {
+                return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
+            }
+            if let Some(reason) =
+                self.confirm_unreadable_input(io, &context.config.store_url, record, attempt)
+            {
+                return Health::Hopeless(reason);
+            }
         }
         if let Some(verdict) = &self.verdict {
             return verdict.clone();
@@ -118,9 +123,9 @@ impl Diagnosis {
                 Some(Ok(())) => {}
             }
         }
-        let mistaken = match self.search_for_missing_files(io, attempt, context, meter) {
-            ControlFlow::Continue(mistaken) => mistaken,
-            ControlFlow::Break(health) => return health,
+        let mistaken = match search {
+            Ok(mistaken) => mistaken,
+            Err(health) => return health,
         };
         let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
         let mut evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
@@ -239,51 +244,62 @@ impl Diagnosis {
     }
 
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
-    /// those members if the files are there.
+    /// those members if the files are there, or else the attempt's health if the search settles that.
     fn search_for_missing_files(
         &mut self,
         io: &Io,
         attempt: &LiveAttempt,
         context: &Context,
         meter: &mut Meter,
-    ) -> ControlFlow<Health, Vec<Eviction>> {
-        let complaints = Vec::from_iter(attempt.troubles().filter_map(|(rank, trouble)| match trouble {
-            Trouble::CheckpointMissing(why) => Some((rank, None, why)),
-            Trouble::CodeMissing { path, why } => Some((rank, Some(path), why)),
-            _ => None,
+    ) -> Result<Vec<Eviction>, Health> {
+        let complaints = Vec::from_iter(attempt.reports().filter_map(|(rank, Work { progress, .. })| {
+            match &progress.trouble {
+                Some(Trouble::CheckpointMissing(_)) => Some((rank, Missed::Checkpoint)),
+                Some(Trouble::CodeMissing { path, why }) => Some((rank, Missed::Code { path, why })),
+                _ => (progress.misses_graph_file && progress.phase == Phase::Loading)
+                    .then_some((rank, Missed::Graph)),
+            }
         }));
         if complaints.is_empty() {
-            return ControlFlow::Continue(Vec::new());
+            return Ok(Vec::new());
         }
-        let files = || attempt.plan().restore.iter().flat_map(|it| &it.files).map(|file| &file.path);
+        let checkpoint = || attempt.plan().restore.iter().flat_map(|it| &it.files).map(|file| &file.path);
+        let graph = || attempt.plan().graph.iter().map(|file| &file.path);
         let search = self.search.get_or_insert_with(|| {
-            let paths = complaints.iter().find_map(|&(_, code, _)| code).into_iter().chain(files());
-            let (url, paths) = (context.config.store_url.clone(), paths.cloned().collect());
-            Task::start(io, |io| checkpoints::look(io, url, paths))
+            let code = complaints.iter().find_map(|(_, missed)| match missed {
+                Missed::Code { path, .. } => Some(*path),
+                _ => None,
+            });
+            let paths = checkpoint().chain(graph()).chain(code).cloned().collect();
+            Task::start(io, |io| checkpoints::look(io, context.config.store_url.clone(), paths))
         });
         let obstacle = search.obstacle();
         let Some(findings) = search.poll() else {
             meter.obstruct(obstacle);
-            return ControlFlow::Break(Health::Failing(
-                "a worker cannot find a file in the store".to_owned(),
-            ));
+            return Err(Health::Failing("a worker cannot find a file in the store".to_owned()));
         };
         let gone =
             BTreeSet::from_iter(findings.iter().filter(|(_, is_there)| !is_there).map(|(path, _)| path));
-        self.lacks_checkpoint_files = files().any(|path| gone.contains(path));
+        let is_checkpoint_gone = checkpoint().any(|path| gone.contains(path));
+        let is_graph_gone = graph().any(|path| gone.contains(path));
         let mut mistaken = Vec::new();
-        for (rank, code, why) in complaints {
-            if code.is_some_and(|path| gone.contains(path)) {
-                return ControlFlow::Break(Health::Hopeless(format!(
-                    "{why} (on worker {})",
-                    attempt.name(rank)
-                )));
-            } else if code.is_some() || !self.lacks_checkpoint_files {
-                let what = if code.is_some() { "the program's code" } else { "the checkpoint" };
-                mistaken.push((rank, format!("is unfit: it cannot find {what}, which is in the store")));
-            }
+        for (rank, missed) in complaints {
+            let what = match missed {
+                Missed::Code { path, why } if gone.contains(path) => {
+                    return Err(Health::Hopeless(format!("{why} (on worker {})", attempt.name(rank))));
+                }
+                Missed::Checkpoint if is_checkpoint_gone => {
+                    self.lacks_checkpoint_files = true;
+                    continue;
+                }
+                Missed::Graph if is_graph_gone => continue,
+                Missed::Code { .. } => "the program's code",
+                Missed::Checkpoint => "the checkpoint",
+                Missed::Graph => "the saved graph",
+            };
+            mistaken.push((rank, format!("is unfit: it cannot find {what}, which is in the store")));
         }
-        ControlFlow::Continue(mistaken)
+        Ok(mistaken)
     }
 
     fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt, computed: f64) {
@@ -332,6 +348,13 @@ impl Diagnosis {
         };
         since + patience
     }
+}
+
+/// What a member cannot find in the store.
+enum Missed<'a> {
+    Checkpoint,
+    Graph,
+    Code { path: &'a String, why: &'a String },
 }
 
 fn explain_failure(kind: Kind, (rank, what): &Eviction, attempts: u32, attempt: &LiveAttempt) -> String {

@@ -81,3 +81,25 @@ fn a_worker_that_alone_cannot_find_the_checkpoint_does_not_get_it_discarded() {
     let resumed = cluster.await_status(&job, |status| status.state == JobState::Running);
     assert!(resumed.checkpoint_superstep >= before.checkpoint_superstep, "{resumed:?}");
 }
+
+#[test]
+fn a_worker_that_alone_cannot_find_the_saved_graph_does_not_fail_a_job_whose_input_is_gone() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::random(100, 300).tsv());
+    let mut cluster = Cluster::start(&site, 1);
+    let job = cluster.submit(
+        "checksum --input edges.tsv --output out --iterations 1000000000 --checkpoint-every 10 --workers 1",
+    );
+    cluster.await_status(&job, |status| status.checkpoint_superstep.is_some());
+    back_up(&site);
+    fs::remove_dir_all(site.path(&format!("copy/jobs/{job}/graph"))).unwrap();
+    fs::remove_file(site.path("edges.tsv")).unwrap();
+    add_stale_worker(&mut cluster);
+
+    cluster.workers["w0"].signal_group(Signal::KILL);
+    cluster.await_status(&job, |status| {
+        status.reason.as_ref().is_some_and(|it| it.contains("it cannot find the saved graph"))
+    });
+    cluster.add_worker("w0", "--threads 1");
+    cluster.await_status(&job, |status| status.state == JobState::Running);
+}
