@@ -125,6 +125,7 @@ None.
 
 ## Starting over
 
+- [After a brief outage of the store, a salvage counted as stuck although it uploaded steadily](a-salvage-counts-as-stuck-after-an-outage.md)
 - [One kill and restart failed a job whose messages fitted the scratch disks of its whole team](a-short-team-bars-the-workers-of-the-whole-one.md)
 - [One worker that could not find the checkpoints had both discarded, or failed the job for want of its code](one-worker-discards-sound-checkpoints.md)
 - [A move that was logged late lost the checkpoint under a new leader, and cost a rollback when nothing was missing](a-late-move-is-misjudged.md)

@@ -299,6 +299,14 @@ impl<D: Data> Member<D> {
         pause
     }
 
+    /// The current try has written `bytes` so far. A long one thus stops showing an outage that is over.
+    pub fn handle_headway(&mut self, now: Duration, attempt: Attempt, retry: &mut Retry, bytes: u64) {
+        if retry.advance(now, bytes) {
+            self.show_outage(attempt, retry, None);
+            retry.hide();
+        }
+    }
+
     pub fn end_retry(&mut self, attempt: Attempt, retry: Retry) {
         self.storage_calls -= 1;
         self.show_outage(attempt, &retry, None);

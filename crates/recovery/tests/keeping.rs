@@ -548,6 +548,30 @@ fn a_checkpoint_that_the_store_refuses_gives_way_to_the_newest_unless_a_member_i
 }
 
 #[test]
+fn a_try_that_writes_steadily_shows_no_outage_unless_many_have_come_as_far_and_failed() {
+    let mut team = Team::with_a_stuck_upload(true);
+    let (attempt, mut now, member) = (team.plan.attempt, team.now, &mut team.members[0]);
+    let mut retry = member.begin_retry(now, Need::Background);
+    // A try writes a byte in each second, and then fails. This gives whether it showed an outage just before that.
+    let mut fails_after = |seconds: u64| {
+        for bytes in 0..=seconds {
+            now += Duration::from_secs(1);
+            member.handle_headway(now, attempt, &mut retry, bytes);
+        }
+        let is_shown = member.progress().cannot_save.is_some();
+        member.handle_outage(now, attempt, &mut retry, "full");
+        assert!(member.progress().cannot_save.is_some());
+        is_shown
+    };
+    fails_after(100);
+    assert!((0..50).all(|_| fails_after(1)));
+    assert!(!fails_after(10));
+    assert!((0..20).any(|_| fails_after(100)));
+    assert!(fails_after(100));
+    assert!(!fails_after(101));
+}
+
+#[test]
 fn without_spare_memory_or_scratch_a_move_takes_no_third_snapshot() {
     let mut team = Team::with_a_stuck_upload(false);
     team.has_scratch = false;

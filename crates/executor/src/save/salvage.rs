@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lockstep_engine::{Error, Result};
 use lockstep_protocol::{Attempt, Resources, SavedFile};
-use lockstep_recovery::{Item, Next, SalvageUpload};
+use lockstep_recovery::{Item, Next, Retry, SalvageUpload};
 use lockstep_store::Pace;
 
 use super::write::{snapshot_headers, write_bundle};
@@ -37,7 +37,7 @@ impl Salvage<'_> {
         let Salvage { line, attempt, .. } = *self;
         let mut retry = line.drive(|member, now| member.begin_retry(now, Need::Background));
         while !self.has_dropped_damage(upload) {
-            let why = match self.with_permit(|pace| self.write(upload, pace)) {
+            let why = match self.with_permit(|pace| self.write(upload, pace, &mut retry)) {
                 Ok(file) => {
                     line.drive(|member, _| member.handle_salvaged(attempt, upload.id, file));
                     break;
@@ -68,6 +68,7 @@ impl Salvage<'_> {
         &self,
         SalvageUpload { path, states, .. }: &SalvageUpload<Data>,
         pace: Pace,
+        retry: &mut Retry,
     ) -> Result<SavedFile> {
         let survey = self.line.state.lock().survey.clone();
         let survey = survey.ok_or_else(|| Error::Unavailable("its loading has yet to stop".into()))?;
@@ -77,8 +78,16 @@ impl Salvage<'_> {
             true => Ok(()),
             false => Err(Error::Interrupted),
         };
+        let mut written = 0;
+        let mut note_headway = |bytes: usize| {
+            written += bytes as u64;
+            self.line.drive(|member, now| member.handle_headway(now, self.attempt, retry, written));
+        };
+        note_headway(0);
         let bytes = write_bundle(&store, path, pace, &headers, &partitions, check, |nth, append| {
-            replicas::read_state(&states[nth].1, states[nth].0, append)
+            replicas::read_state(&states[nth].1, states[nth].0, &mut |piece: &[u8]| {
+                append(piece).map(|()| note_headway(piece.len()))
+            })
         })?;
         Ok(SavedFile { path: path.clone(), partitions, bytes })
     }
