@@ -10,6 +10,7 @@ None.
 
 ## Lost data
 
+- [A remount of the output's disk during the publication failed a committed job](remount-fails-a-committed-job.md)
 - [A new store was founded in a bare mount point if its path was spelt otherwise](store-founded-anew-under-another-name.md)
 - [A command that was given a copy of the store acted on the live cluster](command-on-a-copy-reaches-the-live-cluster.md)
 - [A staged part that was altered but kept its size was published, and the job was done](altered-part-is-published.md)

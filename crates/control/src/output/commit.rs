@@ -41,6 +41,9 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(15 * 60);
 /// How long it waits for a copy that has failed, and for an upload that is gone.
 const LOSS_PATIENCE: Duration = Duration::from_secs(20);
 
+/// How many looks in a row must agree before a job acts on what it misses on a disk.
+const LOOKS: usize = 4;
+
 /// The claim keeps other jobs out, but not other programs, and somebody may have removed it.
 pub(crate) async fn check_still_free(io: Io, tenure: Tenure) -> Result<(), Error> {
     claim::check_still_held(&io, &tenure.output, tenure.key).await?;
@@ -258,6 +261,17 @@ pub(crate) async fn publish(
     commit: &Commit,
     escape: Escape,
 ) -> Result<Vec<Object>, Setback> {
+    let misses_a_file =
+        |it: &Result<_, _>| matches!(it, Err(Setback::Loss(Error::NotFound(_)) | Setback::NoMarker(_)));
+    confirm(&tenure.output, misses_a_file, || try_to_publish(io, tenure, commit, escape.clone())).await
+}
+
+async fn try_to_publish(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    escape: Escape,
+) -> Result<Vec<Object>, Setback> {
     let (publication, output) = (Publication::new(io, tenure, commit, escape), &tenure.output);
     let (first, others) = publication.parts.split_at(publication.parts.len().min(1));
     for parts in [first, others] {
@@ -360,7 +374,12 @@ impl<'a> Publication<'a> {
 
     /// Gives this job's files that are in the folder. Fails if the folder holds what would spoil our answer.
     async fn survey(&self) -> Result<BTreeMap<String, Object>, Setback> {
-        let mut others = self.list(&self.output.name).await?;
+        let lacks_parts = |found: &BTreeMap<String, Object>| {
+            found.contains_key(&self.marker.to) && self.parts.iter().any(|it| !found.contains_key(&it.to))
+        };
+        let list = || self.list(&self.output.name);
+        let mut others =
+            confirm(self.output, |it: &Result<_, _>| it.as_ref().is_ok_and(lacks_parts), list).await?;
         let own = self.parts.iter().chain([&self.marker]).filter_map(|copy| others.remove_entry(&copy.to));
         let own = BTreeMap::from_iter(own);
         let has_marker = own.contains_key(&self.marker.to);
@@ -547,6 +566,25 @@ pub(crate) fn incomplete(output: &Output, cause: &Error) -> Error {
         "{cause}, so the output is incomplete unless it has {SUCCESS}; if not, empty {} and run again",
         output.url
     ))
+}
+
+/// Repeats a step on a disk whose outcome rests on something's absence, and gives the first that does not, or the last.
+///
+/// A look that misses a file and another that finds its disk prove nothing together, since the disk may have been mounted
+/// between them. Each repetition would take one more such outage, at just that point.
+pub(super) async fn confirm<T, F: Future<Output = T>>(
+    output: &Output,
+    rests_on_absence: impl Fn(&T) -> bool,
+    mut step: impl FnMut() -> F,
+) -> T {
+    let mut looks_left = if output.url.starts_with('/') { LOOKS } else { 1 };
+    loop {
+        let outcome = step().await;
+        looks_left -= 1;
+        if looks_left == 0 || !rests_on_absence(&outcome) {
+            return outcome;
+        }
+    }
 }
 
 /// Tries a step of a job that has its answer until it succeeds, or has been refused for too long.

@@ -7,6 +7,7 @@
 //! names, and that is deleted before the job goes on. So a sleeper removes nothing that is published later. The log also
 //! names the files that have been proven to be the commit's, by their sources or their origins, and no other is removed.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Part, abridged};
@@ -15,7 +16,7 @@ use lockstep_store::{Error, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::claim::Tenure;
-use super::commit::{MOST_COPIES_AT_ONCE, incomplete, intrusion, is_copy_of, outlast};
+use super::commit::{MOST_COPIES_AT_ONCE, confirm, incomplete, intrusion, is_copy_of, outlast};
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
 use crate::io::{Io, Pending};
@@ -129,11 +130,16 @@ async fn check_own(
                 part,
             ));
         }
-        for (mut first_try, from, file, part) in checks {
+        for (first_try, from, file, part) in checks {
+            let first_try = Cell::new(first_try);
             let is_own = || {
                 let publication = first_try.take().unwrap_or_else(|| store.publish(&from, file.path.clone()));
                 async {
-                    match (publication.await, part) {
+                    let outcome = publication.await;
+                    if matches!(outcome, Err(Error::NotFound(_))) && output.url.starts_with('/') {
+                        check_in_sight(io, tenure).await?;
+                    }
+                    match (outcome, part) {
                         (Ok(_), _) | (Err(Error::Corrupt(_)), None) => Ok(true),
                         (Err(Error::AlreadyExists(_)), _) | (Err(Error::NotFound(_)), None) => Ok(false),
                         // A copy that has failed is empty.
@@ -145,13 +151,22 @@ async fn check_own(
                     }
                 }
             };
-            if !outlast(io, output, is_own).await? {
+            if !confirm(output, |it| *it == Ok(false), || outlast(io, output, &is_own)).await? {
                 let loss = loss.filter(|_| part.is_none());
                 return Err(loss.map_or_else(|| intrusion(output, &file.path), |it| incomplete(output, it)));
             }
         }
     }
     Ok(())
+}
+
+/// Gives an outage if nothing shows that the output's disk is there.
+async fn check_in_sight(io: &Io, tenure: &Tenure) -> Result<(), Error> {
+    let output = &tenure.output;
+    let has_trace = !output.companions(io).await?.is_empty()
+        || tenure.is_in_sight(io).await?
+        || !output.visible_files(io).await?.is_empty();
+    if has_trace { Ok(()) } else { Err(output.out_of_sight(tenure.key)) }
 }
 
 /// Gives the folder of a new eraser. Like a marker, it has a name of its own in each try.
@@ -174,7 +189,7 @@ pub(crate) async fn carry_out(
     retraction: &Retraction,
 ) -> Result<bool, Error> {
     let (output, staging) = (&tenure.output, io.store(&tenure.output.staging_url(tenure.key)));
-    in_staging(io, tenure, || async {
+    let step = || async {
         staging.delete(&commit.marker).await?;
         let sources = commit.parts.iter().filter_map(|part| Some(part.path.split_once('/')?.0));
         each(BTreeSet::from_iter(sources), |source| staging.delete_folder(source)).await?;
@@ -186,8 +201,9 @@ pub(crate) async fn carry_out(
         }
         staging.delete_folder(&retraction.eraser).await?;
         Ok(Ok(output.visible_files(io).await?.is_empty()))
-    })
-    .await
+    };
+    // In a bare mount point every deletion succeeds, and the output looks empty.
+    confirm(output, |is_empty| *is_empty == Ok(true), || in_staging(io, tenure, &step)).await
 }
 
 /// Removes the files from the output, unless one of them has not been found to be the commit's.
@@ -228,8 +244,8 @@ where
             if files.iter().any(|file| file.path == SUCCESS) {
                 return Ok(Err(intrusion(output, &format!("{}/{SUCCESS}", output.name))));
             }
-            if files.is_empty() && output.companions(io).await?.is_empty() && !tenure.is_in_sight(io).await? {
-                return Err(tenure.output.out_of_sight(tenure.key));
+            if files.is_empty() {
+                check_in_sight(io, tenure).await?;
             }
             match tenure.renew(io).await {
                 // A job that has claimed the folder meanwhile gives it up only if it finds our parts there.
@@ -240,7 +256,7 @@ where
         output.make_staging(io, tenure.key).await?;
         step().await
     };
-    outlast(io, output, try_once).await?
+    outlast(io, output, || confirm(output, |it| matches!(it, Ok(Err(_))), &try_once)).await?
 }
 
 fn by_name(commit: &Commit) -> BTreeMap<&str, &Part> {

@@ -1372,6 +1372,40 @@ fn a_committed_job_outlasts_a_mount_that_vanishes() {
     world.assert_job(Done, 1, "");
 }
 
+/// Each of these lets so many operations pass, and then has one or two short outages.
+fn remounts(starts: std::ops::Range<usize>) -> impl Iterator<Item = Vec<bool>> {
+    let shapes = ["x", "xxxx", "xxx.x", "xxxx.x", "xxxx..x"];
+    starts.flat_map(move |start| {
+        shapes
+            .map(|shape| std::iter::repeat_n(false, start).chain(shape.chars().map(|it| it == 'x')).collect())
+    })
+}
+
+#[test]
+fn a_committed_job_is_published_whenever_its_disk_is_remounted() {
+    for remounts in remounts(0..10) {
+        let mut world = committed();
+        (world.storage.meddler, world.storage.remounts) = (None, remounts.clone().into());
+        world.run(10 * SECOND);
+        let status = world.status();
+        assert_eq!((status.state, status.attempt.0), (Done, 1), "{remounts:?}: {:?}", status.reason);
+        assert_eq!(world.storage.under("/data/out").len(), WHOLE_OUTPUT.len());
+    }
+}
+
+#[test]
+fn a_commit_that_has_lost_a_part_is_taken_back_whenever_its_disk_is_remounted() {
+    for remounts in remounts(0..70).step_by(2) {
+        let mut world = committed();
+        world.storage.objects.remove(&staged(&world, "part-00001"));
+        (world.storage.meddler, world.storage.remounts) = (None, remounts.clone().into());
+        world.run(5 * SECOND);
+        world.storage.remounts.clear();
+        assert_eq!(world.storage.under("/data/out"), [""; 0], "{remounts:?}: {:?}", world.status().reason);
+        assert_written_again(&mut world);
+    }
+}
+
 #[test]
 fn an_output_that_takes_no_links_or_no_deletions_is_refused_before_the_job_starts() {
     let mut world = World::with_workers(1);

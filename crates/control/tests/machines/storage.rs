@@ -1,6 +1,6 @@
 //! Every store of a test's world, as one map from URLs to contents.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
@@ -37,6 +37,8 @@ pub struct Storage {
     labels: BTreeMap<String, String>,
     /// The outputs' disk has gone, if the test also takes its objects away.
     pub is_unmounted: bool,
+    /// For each of the next operations on `/data`, whether it finds a bare mount point there.
+    pub remounts: VecDeque<bool>,
     /// Staged parts whose upload somebody has aborted, so that only their records are left.
     pub aborted_uploads: BTreeSet<String>,
     /// The incomplete uploads, which outlive their records: the URL that each will fill, by that of its staged part.
@@ -67,6 +69,20 @@ impl Storage {
     }
 
     pub fn perform(&mut self, operation: Operation) -> Outcome {
+        let is_on_the_mount = matches!(
+            &operation,
+            Operation::Store { url, .. } | Operation::ProbeFolder { url, .. } | Operation::MakeStaging { url, .. }
+                if url.starts_with("/data")
+        );
+        if is_on_the_mount && self.remounts.pop_front() == Some(true) {
+            return match operation {
+                Operation::MakeStaging { .. }
+                | Operation::Store { call: StoreCall::Put(_) | StoreCall::PutLabelled(_), .. } => {
+                    Err(Error::Unavailable("no such directory".into()))
+                }
+                operation => Storage { is_unmounted: true, ..Storage::default() }.perform(operation),
+            };
+        }
         match operation {
             Operation::Store { url, .. } if self.is_down || self.down_url == Some(&url) => {
                 Err(Error::Unavailable("the store is down".into()))

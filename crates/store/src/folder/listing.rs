@@ -5,11 +5,12 @@
 //! caller to refuse. What is deleted during the walk is left out, but not what is only out of sight
 //! for a moment, as during a remount.
 
-use std::fs::{self, DirEntry, Metadata};
+use std::fs::{self, DirEntry, File, Metadata};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use rustix::fs::{AtFlags, OFlags, statat};
 use rustix::io::Errno;
 
 use super::upload::UNFINISHED_PREFIX;
@@ -109,20 +110,28 @@ impl Walk<'_, '_> {
         Ok(Some(missed))
     }
 
-    /// Whether these paths are absent although their directory is in sight, both before and after the look.
-    fn are_deleted(&mut self, paths: &[String], folder: &str, known_as: Identity) -> Result<bool> {
+    /// Whether these paths are absent although their directory is in sight. It looks through the open directory, since a
+    /// mount may go and come back between any two looks by name.
+    fn are_deleted(&self, paths: &[String], folder: &str, known_as: Identity) -> Result<bool> {
         if paths.is_empty() {
             return Ok(true);
         }
-        if self.identify(folder)? != Some(known_as) {
-            return Ok(false);
-        }
-        for path in paths {
-            if self.look_at(path)?.is_some() {
-                return Ok(false);
+        let directory = join(self.root, folder);
+        let look = || {
+            let opened =
+                File::options().read(true).custom_flags(OFlags::DIRECTORY.bits() as i32).open(&directory)?;
+            for name in paths.iter().filter_map(|path| path.rsplit('/').next()) {
+                match statat(&opened, name, AtFlags::SYMLINK_NOFOLLOW) {
+                    Err(Errno::NOENT) => {}
+                    found => return Ok(found.map(|_| false)?),
+                }
             }
+            Ok(identity(&opened.metadata()?) == known_as)
+        };
+        match look() {
+            Err(error) if is_absence(&error) => Ok(false),
+            outcome => outcome.map_err(|error| io_error("list", Path::new(&directory), error)),
         }
-        Ok(self.identify(folder)? == Some(known_as))
     }
 }
 
@@ -201,6 +210,21 @@ mod tests {
                 [0, FILES.len()].contains(&count),
                 "{count} files, if away for {length} looks from {start}"
             );
+        }
+    }
+
+    #[test]
+    fn a_folder_that_is_out_of_sight_again_and_again_is_listed_whole_or_not_at_all() {
+        for outages in (0..1u64 << 6).flat_map(|pattern| (0..10).map(move |start| pattern << start)) {
+            let count = count_files(|root, look| {
+                let (away, is_away) = (root.with_file_name("away"), look < 64 && outages >> look & 1 == 1);
+                match (is_away, away.exists()) {
+                    (true, false) => fs::rename(root, away).unwrap(),
+                    (false, true) => fs::rename(away, root).unwrap(),
+                    _ => {}
+                }
+            });
+            assert!([0, FILES.len()].contains(&count), "{count} files, if away for the looks {outages:b}");
         }
     }
 
