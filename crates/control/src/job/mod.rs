@@ -536,6 +536,10 @@ impl Job {
         // Members do not wait long for a move, so one that cannot be logged would show the job as paused while it computes on.
         let may_move = may_change && !attempt.has_donors() && log_obstacle.is_none();
         let moved = self.step_moves(record, may_move, context);
+        // A job that needs a new team may count on its newcomers itself, so it takes them only once it has looked for one.
+        if !matches!(health, Health::Over(_)) {
+            self.take_newcomers(context);
+        }
         let attempt = self.attempt.as_mut().expect("the caller has checked");
 
         let is_retracted = record.attempt.as_ref().is_some_and(|logged| logged.is_retracted);
@@ -561,7 +565,10 @@ impl Job {
                 context.ahead.get_or_insert_with(|| self.id.clone());
                 self.meter.show_recovery(record, attempt, reason);
             }
-            Health::Over(reason) => events.extend(self.replace_attempt(record, reason, context)),
+            Health::Over(reason) => {
+                events.extend(self.replace_attempt(record, reason, context));
+                self.take_newcomers(context);
+            }
             _ => {
                 self.meter.show_progress(record, attempt);
                 events.extend(moved);
@@ -581,12 +588,18 @@ impl Job {
         events
     }
 
+    /// Keeps the workers of a move that is on its way to the log from other jobs.
+    fn take_newcomers(&self, context: &mut Context) {
+        if let Some((roster, _)) = &self.move_on_its_way {
+            context.take_workers(roster);
+        }
+    }
+
     /// Gives the move to log, once the members have stopped for it.
     fn step_moves(&mut self, record: &JobRecord, may_move: bool, context: &mut Context) -> Option<JobEvent> {
         // A move that is on its way cannot be taken back. Any change of the order would send the members into a superstep,
         // which the move would then undo.
-        if let Some((roster, _)) = &self.move_on_its_way {
-            context.take_workers(roster);
+        if self.move_on_its_way.is_some() {
             return None;
         }
         let attempt = self.attempt.as_mut().expect("the caller has checked");

@@ -133,6 +133,24 @@ fn a_leaver_stays_while_the_attempt_that_needs_it_is_slow_to_be_logged() {
 }
 
 #[test]
+fn a_job_that_loses_a_member_while_its_move_is_being_logged_still_counts_on_the_spare() {
+    let mut world = unsaved(3, 2, 1);
+    let executor = world.executor(0).id;
+    world.hanging_prefix = Some("log/");
+    world.give_notice(0);
+    world.run(MOMENT);
+    assert!(world.executor(0).progress.stopped.is_some() && world.status().moves == 0);
+    world.kill_worker(1);
+    world.run(MOMENT);
+    let status = world.status();
+    assert!(status.state != Paused && !world.executor(0).orders.halt, "{:?}", status.reason);
+    world.answer_late();
+    world.run(MOMENT);
+    assert_eq!(world.executor(0).id, executor);
+    assert!(world.member_names().contains(&"w2".into()));
+}
+
+#[test]
 fn the_wait_for_the_store_leaves_donors_their_time() {
     let mut world = unsaved(4, 2, 2);
     (0..2).for_each(|worker| world.give_notice(worker));
