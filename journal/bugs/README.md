@@ -129,6 +129,7 @@ None.
 - [A move that was being logged hid the spare from its own job, so that one loss paused it](a-move-hides-the-spare-from-its-own-job.md)
 - [After a brief outage of the store, a salvage counted as stuck although it uploaded steadily](a-salvage-counts-as-stuck-after-an-outage.md)
 - [One kill and restart failed a job whose messages fitted the scratch disks of its whole team](a-short-team-bars-the-workers-of-the-whole-one.md)
+- [One flipped bit in a survivor's own snapshot stopped a salvage, although every state was sound somewhere](a-spoilt-snapshot-stops-a-salvage.md)
 - [One worker that could not find the checkpoints had both discarded, or failed the job for want of its code](one-worker-discards-sound-checkpoints.md)
 - [A move that was logged late lost the checkpoint under a new leader, and cost a rollback when nothing was missing](a-late-move-is-misjudged.md)
 - [A worker that was evicted in the first superstep was let go with copies that the members had made meanwhile](a-worker-evicted-in-the-first-superstep-is-no-reserve.md)

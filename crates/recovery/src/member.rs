@@ -242,8 +242,9 @@ impl<D: Data> Member<D> {
         self.release_permit(attempt, bytes);
     }
 
-    /// Drops copies that have turned out to be damaged.
+    /// Drops copies that have turned out to be damaged, and any snapshot that is [spoilt](Data::is_spoilt).
     pub fn handle_damage(&mut self, damaged: &[Item]) {
+        self.kept.release_spoilt_snapshots();
         self.kept.replicas.release_damaged(damaged);
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, AttemptPlan, CheckpointId, InputSpec, JobId, JobKey, JobSetup, JobSpec, Orders, PartitionId,
-    Position, ProgramSpec, Rank, Trouble,
+    Position, ProgramSpec, Rank, Salvage, Trouble,
 };
 use lockstep_recovery::inventory::Numbering;
 use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, State, Task};
@@ -177,6 +177,28 @@ fn a_member_whose_own_snapshot_is_spoilt_takes_its_states_from_their_holder() {
         panic!("the checkpoint is lost")
     };
     assert!(matches!(restore.in_memory[..], [(PartitionId(0), State::Copy(()))]));
+}
+
+#[test]
+fn a_member_whose_own_snapshot_is_spoilt_still_salvages_its_copies() {
+    let mut pair = Pair::new();
+    pair.begin(1);
+    for rank in 0..2 {
+        pair.tell(rank, Event::Restored(Position::default()));
+        let position = Position { superstep: 1, ..Position::default() };
+        pair.tell(rank, Event::Stepped { position, is_unanimous: true });
+    }
+    pair.run_until(|task| matches!(task, Task::Superstep));
+    let (member, attempt) = (&mut pair.0[0], Attempt(1));
+    let salvage = Some(Salvage::Save(CheckpointId { attempt, superstep: 1 }));
+    member.handle_orders(Orders { attempt, halt: true, salvage, ..Orders::default() });
+    assert!(matches!(member.poll_salvage(attempt), Next::Run(upload) if upload.states.len() == 2));
+
+    SPOILT.set(Some(PartitionId(0)));
+    member.handle_damage(&[]);
+    let Next::Run(upload) = member.poll_salvage(attempt) else { panic!("it saves nothing") };
+    assert!(matches!(upload.states[..], [(PartitionId(1), State::Copy(()))]));
+    assert_eq!(member.take_report().holdings.unwrap().parts[0].partitions, [PartitionId(1)]);
 }
 
 #[test]

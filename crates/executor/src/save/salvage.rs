@@ -60,8 +60,13 @@ impl Salvage<'_> {
         let damaged = states.iter().filter(|(_, state)| matches!(state, State::Copy(it) if !it.is_sound()));
         let damaged = Vec::from_iter(damaged.map(|&(partition, _)| Item::State(*id, partition)));
         damaged.iter().copied().for_each(replicas::warn_of_damage);
+        let is_spoilt =
+            states.iter().any(|(_, state)| matches!(state, State::Snapshot(it) if it.is_spoilt()));
+        if is_spoilt {
+            tracing::warn!("this worker's own part of the checkpoint is damaged, and will not be saved");
+        }
         self.line.drive(|member, _| member.handle_damage(&damaged));
-        !damaged.is_empty()
+        is_spoilt || !damaged.is_empty()
     }
 
     fn write(
