@@ -133,6 +133,8 @@ None.
 - [One worker that could not find the checkpoints had both discarded, or failed the job for want of its code](one-worker-discards-sound-checkpoints.md)
 - [A move that was logged late lost the checkpoint under a new leader, and cost a rollback when nothing was missing](a-late-move-is-misjudged.md)
 - [A worker that was evicted in the first superstep was let go with copies that the members had made meanwhile](a-worker-evicted-in-the-first-superstep-is-no-reserve.md)
+- [A worker that was evicted while the job loaded was let go with copies that the members had made meanwhile](a-worker-evicted-while-loading-is-no-reserve.md)
+- [An older paused job took a worker that alone had part of a younger job's checkpoint](an-older-job-takes-a-needed-reserve.md)
 - [After a second loss the coordinator took the checkpoint on the peers for lost, and so lost it](a-cautious-guess-gave-the-checkpoint-up.md)
 - [A job that had lost its workers and its saved graph could renumber otherwise, and start over](a-checkpoint-did-not-say-how-it-was-renumbered.md)
 - [A rebuild that failed and was then done another way counted towards failing the job](a-failed-rebuild-counted-as-a-breakdown.md)

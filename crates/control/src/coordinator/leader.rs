@@ -201,17 +201,20 @@ impl Leader {
         let mut entries = Vec::new();
         let mut keepers = BTreeMap::new();
         for (nth, job) in self.jobs.iter().enumerate() {
-            let reserves = job.kept_reserves(&ledger.jobs[job.id()], config.failure_timeout);
-            keepers.extend(reserves.into_iter().map(|worker| (worker, nth)));
+            let record = &ledger.jobs[job.id()];
+            let keeper =
+                (nth, record.paused_for().is_some(), job.has_long_kept_reserves(config.failure_timeout));
+            keepers.extend(job.kept_reserves(record).into_iter().map(|worker| (worker, keeper)));
         }
         for (nth, job) in self.jobs.iter_mut().enumerate() {
             if cancelled.contains(job.id()) {
                 job.cancel();
             }
             let record = &ledger.jobs[job.id()];
-            // A checkup only borrows a reserve. An older job that is paused would otherwise make its keeper yield every member.
-            let may_take =
-                |keeper| keeper == nth || job.is_checkup() || (keeper > nth && record.paused_for().is_some());
+            // A checkup only borrows a reserve. An older job gets those of a paused one by making it yield, which saves its checkpoint.
+            let may_take = |(keeper, is_paused, is_overdue): (usize, bool, bool)| {
+                keeper == nth || job.is_checkup() || (is_overdue && !(is_paused && keeper > nth))
+            };
             let is_withheld =
                 |it: &mut &WorkerInfo| keepers.get(&it.incarnation).is_some_and(|&keeper| !may_take(keeper));
             let withheld = Vec::from_iter(context.free.extract_if(.., is_withheld));

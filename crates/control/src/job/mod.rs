@@ -67,7 +67,7 @@ const STRANDED_TIMEOUTS: u32 = 24;
 /// A job that has stalled leaves the workers that it has let go to the queue for this long.
 const QUEUES_TURN_TIMEOUTS: u32 = 2;
 
-/// Other jobs are kept from a job's reserves for this long at most, beyond the time that it took to load.
+/// Other jobs are kept from a job's reserves for this long, beyond the time that it took to load.
 const RESERVE_TIMEOUTS: u32 = 12;
 
 /// What jobs share in one step. Each job in turn takes from it.
@@ -253,19 +253,21 @@ impl Job {
         self.reserves.duty(worker, self.key).filter(|_| self.keeps_workers)
     }
 
-    /// Gives the reserves that other jobs must leave alone for now, even if this one has yet to follow the attempt that logs them.
-    pub fn kept_reserves(&self, record: &JobRecord, failure_timeout: Duration) -> Vec<Incarnation> {
+    /// Gives the reserves that other jobs must leave alone, even if this one has yet to follow the attempt that logs them.
+    pub fn kept_reserves(&self, record: &JobRecord) -> Vec<Incarnation> {
         let Some(logged) = record.attempt.as_ref().filter(|it| !it.reserves.is_empty()) else {
             return Vec::new();
         };
         let is_new = self.attempt.as_ref().is_none_or(|it| it.plan().attempt != logged.plan.attempt);
-        let patience =
-            RESERVE_TIMEOUTS * failure_timeout + Duration::from_secs_f64(self.meter.counters().seconds.load);
         let are_kept = record.stage == Stage::Active
             && !record.seats().is_empty()
-            && (is_new || !self.reserves.is_empty())
-            && !self.io.has_reached(self.had_no_reserves_at + patience);
+            && (is_new || !self.reserves.is_empty());
         logged.reserves.iter().filter(|_| are_kept).map(|(it, _)| it.seat.worker.incarnation).collect()
+    }
+
+    pub fn has_long_kept_reserves(&self, failure_timeout: Duration) -> bool {
+        let loading = Duration::from_secs_f64(self.meter.counters().seconds.load);
+        self.io.has_reached(self.had_no_reserves_at + RESERVE_TIMEOUTS * failure_timeout + loading)
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {
@@ -505,6 +507,10 @@ impl Job {
         attempt.lose_files(lost_files);
         self.meter.observe(record, attempt, context.membership);
         self.reserves.release_if_needless(record, attempt, context.membership);
+        // No member has computed while this attempt was being logged, so those that have notice need not wait for its agreement.
+        if !self.meter.has_loaded() && !attempt.is_inherited() {
+            self.reserves.dismiss_leavers();
+        }
         if self.reserves.is_empty() {
             self.had_no_reserves_at = self.io.now();
         }
@@ -566,7 +572,11 @@ impl Job {
                 self.meter.show_recovery(record, attempt, reason);
             }
             Health::Over(reason) => {
-                events.extend(self.replace_attempt(record, reason, context));
+                let next = self.replace_attempt(record, reason.clone(), context);
+                let begins_paused =
+                    |it| self.reserves.are_called_in(it, record) && staffing::begins_paused(it, record);
+                let pauses = matches!(&next, Some(JobEvent::Attempt { roster, .. }) if begins_paused(roster));
+                events.extend(next.into_iter().chain(pauses.then_some(JobEvent::Paused(reason))));
                 self.take_newcomers(context);
             }
             _ => {
@@ -665,6 +675,10 @@ impl Job {
         let has_all_in_store = prospects.has_all_in_store();
         let needs_leavers = prospects.needs_leavers(&self.reserves);
         let awaits_donors = needs_leavers && prospects.has_heirs();
+        let with_reserves = (context.older_needs_workers && !has_lent && !self.reserves.is_empty())
+            .then(|| prospects.hand_over(&self.reserves, has_given_leavers_up))
+            .flatten()
+            .filter(|roster| self.reserves.are_called_in(roster, record));
         if let Staffing::FallBack(_) = staffing {
             self.meter.fall_back(attempt);
         }
@@ -721,6 +735,12 @@ impl Job {
                 // The members know best what they hold, so they are asked even if the store seems to have it all.
                 let is_due = is_asked || (is_willing && attempt.has_begun_salvage());
                 let must_save = is_due && self.keeps_workers && record.spec.checkpoint_every != Some(0);
+                // Only members can save, so the reserves get seats first. Silent holders can be waited for no longer.
+                if let Some(roster) = with_reserves.filter(|_| must_save && !refuses) {
+                    context.take_workers(&roster);
+                    context.ahead.get_or_insert_with(|| self.id.clone());
+                    return Some(JobEvent::Attempt { roster, reason: Some(reason) });
+                }
                 // What workers with notice cannot hand to others may still reach the store, if that has not been tried in vain.
                 let saves_for_leavers = needs_leavers && !has_given_leavers_up;
                 let is_logged = record.paused_for().is_some();

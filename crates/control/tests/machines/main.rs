@@ -17,6 +17,7 @@ mod outages;
 mod output;
 mod queue;
 mod recovery;
+mod reserves;
 mod restores;
 mod resubmission;
 mod retention;

@@ -65,6 +65,9 @@ fn a_slow_link_is_found_while_loading_and_without_the_machines_own_reports() {
     job.world.run(MOMENT);
     job.world.executor(3).is_frozen = true;
     assert!(job.run(4).is_some());
+    assert_eq!(job.world.member_names(), ["w0", "w1", "w2", "w7", "w4", "w5", "w6"]);
+    // It is in reserve until the members compute.
+    job.is_loading = false;
     job.run(1);
     assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
 }

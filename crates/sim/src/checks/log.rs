@@ -71,12 +71,13 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
         Entry::Job { id, events, tally } => {
             let index = world.scenario.jobs.iter().position(|job| job.cluster == cluster && job.id == id);
             let job = index.and_then(|index| jobs.get_mut(&index)).ok_or("an entry names no job")?;
+            let pauses = matches!(events.last(), Some(JobEvent::Paused(_)));
             for event in events {
                 let is_end = event == JobEvent::Ended;
                 if job.is_active() {
                     job.memories_in_sight = memories_in_sight.to_vec();
                 }
-                apply_event(world, job, event).map_err(|complaint| format!("{id}: {complaint}"))?;
+                apply_event(world, job, event, pauses).map_err(|complaint| format!("{id}: {complaint}"))?;
                 if is_end {
                     job.end = Some((tally.status.state, world.now()));
                     ending::job_ended(world, job, &tally.status).map_err(|it| format!("{id}: {it}"))?;
@@ -87,7 +88,8 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
     Ok(())
 }
 
-fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
+/// The job `pauses` if the entry that has this event ends with that.
+fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool) -> Verdict {
     let plan = &world.scenario.jobs[job.index];
     ensure!(job.end.is_none(), "{event:?} is logged after the job's end");
     let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published(_) | JobEvent::Ended);
@@ -105,7 +107,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             ensure!(job.start.replace(start).is_none(), "the job starts twice");
         }
         JobEvent::Attempt { roster, .. } => {
-            check_roster(world, job, &plan.spec, &roster)?;
+            check_roster(world, job, &plan.spec, &roster, pauses)?;
             check_succession(world, job, &roster)?;
             wide::check_attempt(world, job, &roster)?;
             if owner_seats(&roster).len() < roster.seats.len() {
@@ -115,7 +117,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.attempts.push(AttemptFacts::next(world, job, roster, None));
         }
         JobEvent::Move { roster, superstep, .. } => {
-            check_roster(world, job, &plan.spec, &roster)?;
+            check_roster(world, job, &plan.spec, &roster, false)?;
             wide::check_attempt(world, job, &roster)?;
             let attempt = AttemptFacts::next(world, job, roster, Some(superstep));
             moves::check_move(world, job, &attempt)?;
@@ -208,15 +210,19 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     Ok(())
 }
 
-fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
+fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster, pauses: bool) -> Verdict {
     let start = job.start.as_ref().ok_or("an attempt comes before the start")?;
     let members = owner_seats(roster).len() as u32;
     let owners = BTreeSet::from_iter(roster.owners.iter());
     ensure!(owners.len() as u32 == members, "a member that is no donor owns no partition");
     let workers = spec.workers.unwrap_or(start.workers);
     // An attempt with donors runs no superstep, so a job that must pause may have one for workers that have notice.
-    let may_be_short =
-        (members as usize) < roster.seats.len() && world.times_seen(Seen::WorkerGivenNotice) > 0;
+    // It may also have one for its reserves, or else one that is paused from its start.
+    let has_donors = (members as usize) < roster.seats.len();
+    let mut reserves = job.attempts.last().into_iter().flat_map(|attempt| &attempt.roster.reserves);
+    let seats_a_reserve = reserves.any(|reserve| roster.seats.contains(&reserve.seat));
+    let may_be_short = (has_donors && world.times_seen(Seen::WorkerGivenNotice) > 0)
+        || (seats_a_reserve && (has_donors || pauses));
     let least = if may_be_short { 1 } else { spec.min_workers.unwrap_or(workers.div_ceil(2)) };
     // A job that has not said how many workers it wants may take more for their memory.
     let is_tight = roster.seats.iter().any(|seat| seat.worker.memory_bytes < AMPLE_MEMORY_BYTES);

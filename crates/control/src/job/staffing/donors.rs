@@ -8,11 +8,15 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_protocol::{Rank, Trouble};
+use lockstep_protocol::{Rank, Trouble, count_owners};
 
 use super::{Prospects, Reserves};
 use crate::coordinator::membership::Standing;
 use crate::ledger::{Roster, Seat};
+
+pub(super) fn of(roster: &Roster) -> &[Seat] {
+    &roster.seats[count_owners(&roster.owners)..]
+}
 
 /// Adds the members and the reserves that have no seat in the `roster`, if it may lose the checkpoint without them.
 pub(super) fn seat(

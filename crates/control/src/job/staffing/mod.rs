@@ -46,6 +46,11 @@ pub(super) fn first_roster(start: &Start, free: &[&WorkerInfo]) -> Roster {
     team::roster(start, &team, seat)
 }
 
+/// Whether the members are too few to compute, and no donor keeps them from it. Such an attempt only gives reserves their seats.
+pub(super) fn begins_paused(roster: &Roster, record: &JobRecord) -> bool {
+    donors::of(roster).is_empty() && roster.seats.len() < record.started().min_workers as usize
+}
+
 /// All that bears on who could be in the attempt after this one.
 pub(super) struct Prospects<'a> {
     pub record: &'a JobRecord,
@@ -138,6 +143,14 @@ impl<'a> Prospects<'a> {
     /// Whether any worker could take their states over, although the job may not be able to go on.
     pub fn has_heirs(&self) -> bool {
         self.heirs().is_some()
+    }
+
+    /// Gives the roster of an attempt in which those workers get the states from donors.
+    pub fn hand_over(&self, reserves: &Reserves, has_given_leavers_up: bool) -> Option<Roster> {
+        let mut roster = self.roster(&self.heirs()?);
+        reserves.recall(&mut roster, self);
+        donors::seat(&mut roster, self, reserves, has_given_leavers_up);
+        Some(Roster { reserves: reserves.beside(&roster.seats, self), ..roster })
     }
 
     /// Gives a team that is only to keep the states, so that it need not have the size or the memory to compute.

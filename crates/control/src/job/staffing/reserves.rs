@@ -2,7 +2,7 @@
 //!
 //! A worker may be evicted for another's fault, or given up and still be alive. If the next attempt then loses a member too,
 //! the two may have had the only copies of some partitions. So such a worker is only halted until the members compute again.
-//! It would end its executor if another job took it, so for a bounded time none may, except an older one that is paused.
+//! It would end its executor if another job took it, so for a bounded time none may. A paused job gives it a seat before then.
 //! One that has notice stays while its time lasts, unless the job is paused and has no use for it.
 //! Reserves are logged with each attempt, so a new leader keeps them.
 //!
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Duty, Incarnation, JobKey, Orders, WorkerInfo};
 
-use super::Prospects;
+use super::{Prospects, begins_paused, donors};
 use crate::coordinator::membership::{Membership, Standing};
 use crate::job::LiveAttempt;
 use crate::ledger::{AttemptRecord, JobRecord, Reserve, Roster, Seat};
@@ -40,7 +40,8 @@ impl Reserves {
         membership: &Membership,
     ) {
         let is_copied = attempt.peer_checkpoint().is_some() || attempt.furthest().is_some();
-        if is_copied || record.seats().is_empty() {
+        let has_nothing_yet = !record.tally.loaded && attempt.resumed_superstep() == Some(0);
+        if is_copied || has_nothing_yet || record.seats().is_empty() {
             self.all.clear();
         }
         let leavers = self.workers().filter(|it| membership.standing(it) == Standing::Leaving);
@@ -62,6 +63,14 @@ impl Reserves {
 
     pub fn workers(&self) -> impl Iterator<Item = &WorkerInfo> {
         self.all.values().map(|(reserve, _)| &reserve.seat.worker)
+    }
+
+    /// Whether the roster seats any of them with its executor, in an attempt that will run no superstep.
+    pub fn are_called_in(&self, roster: &Roster, record: &JobRecord) -> bool {
+        let is_reserve =
+            |seat: &Seat| self.all.get(&seat.worker.incarnation).is_some_and(|it| it.0.seat == *seat);
+        roster.seats.iter().any(is_reserve)
+            && (!donors::of(roster).is_empty() || begins_paused(roster, record))
     }
 
     pub fn duty(&self, worker: Incarnation, job: JobKey) -> Option<Duty> {
@@ -100,8 +109,10 @@ impl Reserves {
     /// Gives the reserves of a next attempt that has these seats.
     pub fn beside(&self, seats: &[Seat], prospects: &Prospects) -> Vec<Reserve> {
         let Prospects { record, attempt, context, .. } = *prospects;
-        // Members that have no checkpoint yet compute on while the attempt is being logged, and may have one by then.
-        let are_needed = attempt.risks_checkpoint_without(record, |_| true);
+        // Members that have no checkpoint yet load and compute on while the attempt is being logged, and may have one by then.
+        let has_stopped = attempt.is_halted() || attempt.ran_out_of_memory();
+        let may_get_one = record.spec.checkpoint_every != Some(0) && !has_stopped;
+        let are_needed = may_get_one || attempt.risks_checkpoint_without(record, |_| true);
         let last_attempt = attempt.plan().attempt;
         let members = record.seats().iter().filter(|_| are_needed);
         let members = members.map(|it| Reserve { seat: prospects.next_seat(&it.worker), last_attempt });

@@ -132,6 +132,7 @@ impl Vacancies {
     }
 
     /// Gives the roster of an attempt in which workers that have notice are donors, for a job that must pause all the same.
+    /// Its reserves get seats in the same way if another job lacks workers, since that would take them sooner or later.
     /// The members would give up a checkpoint that they lack part of, so there is none while a silent worker may have that part.
     fn last_hand_over(
         &mut self,
@@ -140,14 +141,14 @@ impl Vacancies {
         reserves: &Reserves,
         has_given_leavers_up: bool,
     ) -> Option<Roster> {
-        let team = prospects.needs_leavers(reserves).then(|| prospects.heirs())??;
-        let mut roster = prospects.roster(&team);
-        reserves.recall(&mut roster, prospects);
-        donors::seat(&mut roster, prospects, reserves, has_given_leavers_up);
-        roster.reserves = reserves.beside(&roster.seats, prospects);
+        let needs_leavers = prospects.needs_leavers(reserves);
+        let are_reserves_wanted = prospects.context.several_wait && !reserves.is_empty();
+        let hand_over = || prospects.hand_over(reserves, has_given_leavers_up);
+        let roster = (needs_leavers || are_reserves_wanted).then(hand_over)??;
         let is_leaving =
             |seat: &Seat| prospects.context.membership.standing(&seat.worker) == Standing::Leaving;
-        let is_of_use = roster.seats[team.len()..].iter().any(is_leaving)
+        let is_of_use = ((needs_leavers && donors::of(&roster).iter().any(is_leaving))
+            || (are_reserves_wanted && reserves.are_called_in(&roster, prospects.record)))
             && !(may_lack_holders(prospects, &roster)
                 && self.silent_holder(io, prospects, reserves).is_some());
         is_of_use.then_some(roster)
