@@ -3,12 +3,13 @@
 //! A backup has both too. So a leader is known to be this store's only once its beacon has changed here, or it has said
 //! that the beacon here is its latest. A backup may be refreshed, so neither counts once an old beacon has stayed here.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Operation, StoreCall};
 use lockstep_control::log;
-use lockstep_protocol::Beacon;
+use lockstep_protocol::{Beacon, CoordinatorId};
 use lockstep_store::{Error, Object, Store, start_thread};
 
 use crate::connection::Keyring;
@@ -21,12 +22,11 @@ const LONGEST_LAG: Duration = Duration::from_secs(3);
 
 /// What is known of whether the leader writes to this store.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Standing {
+enum Standing {
     Unknown,
     /// It has said at this time that the beacon here is not its latest.
     Disowned(Instant),
     Confirmed,
-    Refuted,
 }
 
 pub(super) struct Finder {
@@ -35,6 +35,8 @@ pub(super) struct Finder {
     /// The beacon of the highest term that was there at the last look.
     leader: Option<Beacon>,
     standing: Standing,
+    /// The leaders whose old beacons have stayed here.
+    refuted: BTreeSet<CoordinatorId>,
     /// Whether a coordinator has ever used the store. It is `None` until the store has answered.
     is_used: Option<bool>,
     lookup: Option<Receiver<Result<Sighting, Error>>>,
@@ -52,6 +54,7 @@ impl Finder {
             store,
             leader: None,
             standing: Standing::Unknown,
+            refuted: BTreeSet::new(),
             is_used: None,
             lookup: None,
         }
@@ -69,8 +72,10 @@ impl Finder {
         self.leader.as_ref()
     }
 
-    pub fn standing(&self) -> Standing {
-        self.standing
+    /// Whether the leader is known to write to this store.
+    pub fn is_confirmed(&self) -> bool {
+        self.standing == Standing::Confirmed
+            && self.leader.as_ref().is_some_and(|it| !self.refuted.contains(&it.coordinator))
     }
 
     /// Takes in the leader's word on the beat of its beacon here.
@@ -92,7 +97,7 @@ impl Finder {
         let lookup = self.lookup.take().map_or_else(|| self.start_lookup(), Ok)?;
         match lookup.recv_timeout(patience) {
             Ok(found) => found.map(|Sighting { leader, has_log }| {
-                self.standing = self.standing_beside(leader.as_ref());
+                self.compare(leader.as_ref());
                 (self.leader, self.is_used) = (leader, self.is_used.max(Some(has_log)));
             }),
             Err(error) => {
@@ -102,13 +107,18 @@ impl Finder {
         }
     }
 
-    fn standing_beside(&self, found: Option<&Beacon>) -> Standing {
-        let beacons = self.leader.as_ref().zip(found).filter(|(old, new)| old.coordinator == new.coordinator);
-        match (beacons.map(|(old, new)| old.beat != new.beat), self.standing) {
-            (None, _) => Standing::Unknown,
-            (Some(true), Standing::Unknown | Standing::Disowned(_)) => Standing::Confirmed,
-            (Some(false), Standing::Disowned(since)) if since.elapsed() > LONGEST_LAG => Standing::Refuted,
-            (Some(_), standing) => standing,
+    /// Draws what follows from the beacon that a look has found after the last one.
+    fn compare(&mut self, found: Option<&Beacon>) {
+        match self.leader.as_ref().zip(found) {
+            Some((old, new)) if old.coordinator == new.coordinator => {
+                if old.beat != new.beat {
+                    self.standing = Standing::Confirmed;
+                } else if matches!(self.standing, Standing::Disowned(since) if since.elapsed() > LONGEST_LAG)
+                {
+                    self.refuted.insert(old.coordinator);
+                }
+            }
+            _ => self.standing = Standing::Unknown,
         }
     }
 

@@ -18,7 +18,7 @@ use lockstep_protocol::{
 use lockstep_security::{Introduction, Stream};
 use lockstep_store::{Bytes, Store, cluster, code};
 
-use self::finder::{Finder, Standing};
+use self::finder::Finder;
 use self::log_check::LogCheck;
 use crate::event_loop::spawn;
 use crate::{Error, connection, host, http};
@@ -234,11 +234,11 @@ impl Client {
                 let reply_patience =
                     (began.elapsed() / 2).clamp(FIRST_REPLY_PATIENCE, LONGEST_REPLY_PATIENCE);
                 let beat = Request::Beat(leader.beat);
-                let asked = if self.finder.standing() == Standing::Confirmed { &request } else { &beat };
+                let asked = if self.finder.is_confirmed() { &request } else { &beat };
                 match self.exchange(&leader, asked, reply_patience) {
                     Ok(Reply::Beat { is_current }) => {
                         self.finder.heed(is_current);
-                        if self.finder.standing() == Standing::Confirmed {
+                        if self.finder.is_confirmed() {
                             continue;
                         }
                         trouble = format!(

@@ -37,8 +37,10 @@ fn a_command_that_is_given_a_copy_of_the_store_does_not_reach_the_live_cluster()
     let submit =
         site.spawn("submit wcc --input generated:web?scale=8 --output out --job-id drill --store copy");
     submit.await_log("this may be a copy of its store");
-    // It makes no difference that the backup is refreshed some seconds later.
+    // It makes no difference that the backup is deleted and made anew some seconds later.
     (0..6).for_each(|_| await_beat());
+    fs::remove_file(site.path(&format!("copy/coordinators/{name}"))).unwrap();
+    (0..2).for_each(|_| await_beat());
     site.store("copy").put(&format!("coordinators/{name}"), beacon().into()).unwrap();
     let _own = site.spawn("coordinator --store copy --failure-timeout 1s");
     submit.finish().succeeded();
