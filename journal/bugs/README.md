@@ -225,6 +225,7 @@ None.
 
 ## Hangs
 
+- [One slow read of the beacon made a command give its own leader up](slow-read-makes-a-client-give-its-leader-up.md)
 - [One loss paused a renumbered job for good, on as many workers with as much memory as it had run on](one-loss-pauses-a-renumbered-job-for-good.md)
 - [A program with a combiner never gave its spools up to a spill](combining-program-keeps-its-spools-from-a-spill.md)
 - [A job waited for ever for room that only its own spools took](spools-fill-the-disk-of-the-store-or-the-output.md)

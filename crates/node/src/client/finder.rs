@@ -1,7 +1,7 @@
 //! Finds the leader by the beacons in the store, and the secret to call it with, without ever waiting long for the store.
 //!
 //! A backup has both too. So a leader is known to be this store's only once its beacon has changed here, or it has said
-//! that the beacon here is its latest. A backup may be refreshed, so neither counts once an old beacon has stayed here.
+//! that the beacon here is its latest. A backup may be refreshed, so neither is enough for a change once an old beacon has stayed here.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Operation, StoreCall};
 use lockstep_control::log;
-use lockstep_protocol::{Beacon, CoordinatorId};
+use lockstep_protocol::{Beacon, CoordinatorId, Request};
 use lockstep_store::{Error, Object, Store, start_thread};
 
 use crate::connection::Keyring;
@@ -45,6 +45,8 @@ pub(super) struct Finder {
 struct Sighting {
     leader: Option<Beacon>,
     has_log: bool,
+    /// The store may have been read at any time from then on.
+    began: Instant,
 }
 
 impl Finder {
@@ -72,10 +74,12 @@ impl Finder {
         self.leader.as_ref()
     }
 
-    /// Whether the leader is known to write to this store.
-    pub fn is_confirmed(&self) -> bool {
+    /// Whether the leader is known to write to this store. A mount that caches looks just like a backup that is refreshed,
+    /// so an old beacon that has stayed here counts only against a request that changes something.
+    pub fn is_confirmed_for(&self, request: &Request) -> bool {
+        let is_refuted = self.leader.as_ref().is_some_and(|it| self.refuted.contains(&it.coordinator));
         self.standing == Standing::Confirmed
-            && self.leader.as_ref().is_some_and(|it| !self.refuted.contains(&it.coordinator))
+            && !(is_refuted && matches!(request, Request::Submit(..) | Request::Cancel(_)))
     }
 
     /// Takes in the leader's word on the beat of its beacon here.
@@ -96,8 +100,8 @@ impl Finder {
     pub fn look(&mut self, patience: Duration) -> Result<(), Error> {
         let lookup = self.lookup.take().map_or_else(|| self.start_lookup(), Ok)?;
         match lookup.recv_timeout(patience) {
-            Ok(found) => found.map(|Sighting { leader, has_log }| {
-                self.compare(leader.as_ref());
+            Ok(found) => found.map(|Sighting { leader, has_log, began }| {
+                self.compare(leader.as_ref(), began);
                 (self.leader, self.is_used) = (leader, self.is_used.max(Some(has_log)));
             }),
             Err(error) => {
@@ -108,13 +112,12 @@ impl Finder {
     }
 
     /// Draws what follows from the beacon that a look has found after the last one.
-    fn compare(&mut self, found: Option<&Beacon>) {
+    fn compare(&mut self, found: Option<&Beacon>, began: Instant) {
         match self.leader.as_ref().zip(found) {
             Some((old, new)) if old.coordinator == new.coordinator => {
                 if old.beat != new.beat {
                     self.standing = Standing::Confirmed;
-                } else if matches!(self.standing, Standing::Disowned(since) if since.elapsed() > LONGEST_LAG)
-                {
+                } else if matches!(self.standing, Standing::Disowned(since) if began > since + LONGEST_LAG) {
                     self.refuted.insert(old.coordinator);
                 }
             }
@@ -133,14 +136,15 @@ impl Finder {
 
 /// A coordinator makes the secret before its beacon, so only a store that has a leader is asked for it.
 fn leader_and_secret(store: &Store, keyring: &Keyring) -> Result<Sighting, Error> {
+    let began = Instant::now();
     let Some(leader) = newest_leader(store)? else {
         return match store.head(&log::path(0)) {
-            Err(Error::NotFound(_)) => Ok(Sighting { leader: None, has_log: false }),
-            found => found.map(|_| Sighting { leader: None, has_log: true }),
+            Err(Error::NotFound(_)) => Ok(Sighting { leader: None, has_log: false, began }),
+            found => found.map(|_| Sighting { leader: None, has_log: true, began }),
         };
     };
     match keyring.load() {
-        Ok(_) | Err(Error::NotFound(_)) => Ok(Sighting { leader: Some(leader), has_log: true }),
+        Ok(_) | Err(Error::NotFound(_)) => Ok(Sighting { leader: Some(leader), has_log: true, began }),
         Err(Error::Corrupt(reason)) => Err(Error::Refused(reason)),
         Err(error) => Err(error),
     }
@@ -163,4 +167,38 @@ fn newest_leader(store: &Store) -> Result<Option<Beacon>, Error> {
         }
     }
     Ok(beacons.into_iter().filter(|beacon| beacon.term.is_some()).max_by_key(|beacon| beacon.term))
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_protocol::{JobId, Term};
+
+    use super::*;
+
+    #[test]
+    fn an_old_beacon_counts_only_against_changes_and_only_if_its_read_began_late() {
+        let beacon = Beacon {
+            coordinator: CoordinatorId(1),
+            address: String::new(),
+            term: Some(Term(1)),
+            beat: 1,
+            workers: 0,
+            log_length: 1,
+            lacks_workers: false,
+            stuck_on: None,
+            runs_others: false,
+            has_left: false,
+            version: 0,
+            url: String::new(),
+        };
+        let (folder, disowned) = (tempfile::tempdir().unwrap(), Instant::now() - 2 * LONGEST_LAG);
+        for (began, may_cancel) in [(disowned, true), (Instant::now(), false)] {
+            let mut finder = Finder::new(Store::open(folder.path().to_str().unwrap()).unwrap());
+            (finder.leader, finder.standing) = (Some(beacon.clone()), Standing::Disowned(disowned));
+            finder.compare(Some(&beacon), began);
+            finder.heed(true);
+            assert_eq!(finder.is_confirmed_for(&Request::Cancel(JobId("job".into()))), may_cancel);
+            assert!(finder.is_confirmed_for(&Request::Cluster));
+        }
+    }
 }

@@ -234,11 +234,11 @@ impl Client {
                 let reply_patience =
                     (began.elapsed() / 2).clamp(FIRST_REPLY_PATIENCE, LONGEST_REPLY_PATIENCE);
                 let beat = Request::Beat(leader.beat);
-                let asked = if self.finder.is_confirmed() { &request } else { &beat };
+                let asked = if self.finder.is_confirmed_for(&request) { &request } else { &beat };
                 match self.exchange(&leader, asked, reply_patience) {
                     Ok(Reply::Beat { is_current }) => {
                         self.finder.heed(is_current);
-                        if self.finder.is_confirmed() {
+                        if self.finder.is_confirmed_for(&request) {
                             continue;
                         }
                         trouble = format!(
