@@ -10,9 +10,11 @@ as the store was back, when the file was back too.
 
 **Fix.** If both may be on one disk, a file that seems unreadable is looked at again after the store has answered. So is an input whose first
 listing fails while the store is down. That alone was not enough: the members' complaints counted as a general refusal, which fails a job without a checkpoint.
-So they are excused once, if the coordinator's look meets an outage or if they would fail the job. An input on a mount of its own still counts as deleted while that is away, since nothing in the log identifies its disk.
+So they are excused once, if the coordinator's look meets an outage or if they would fail the job. That fix failed too, as a tester of the fix showed: a second outage during the load failed the job, since only a superstep renewed the excuse.
+Now the coordinator also asks the store when a member complains, and an outage that it sees there always excuses the members. An outage that is over before the coordinator looks is still excused only once.
+An input on a mount of its own still counts as deleted while that is away, since nothing in the log identifies its disk.
 
-**Test.** `an_input_that_vanishes_and_returns_with_the_store_fails_no_job` and
+**Test.** `an_input_that_vanishes_and_returns_with_the_store_fails_no_job`, `an_input_that_vanishes_with_the_store_again_and_again_fails_no_job` and
 `an_input_that_all_members_miss_but_the_coordinator_finds_gets_one_more_try`.
 
 **Cost.** An input file that is missing from a disk is looked at twice before its job fails. A job whose input only its workers

@@ -223,6 +223,12 @@ pub(super) async fn is_unreadable(io: Io, store_url: String, url: String, has_ch
     fails().await
 }
 
+/// Whether the store is down now, and may have taken this input file with it.
+pub(super) async fn shares_an_outage(io: Io, store_url: String, url: String) -> bool {
+    may_share_a_mount(&store_url, &url)
+        && matches!(io.store(&store_url).head(&log::path(0)).await, Err(Error::Unavailable(_)))
+}
+
 /// The files of a mount that has vanished seem to be deleted, and only the store can tell. So such an input deserves a
 /// second look once the store answers.
 fn may_share_a_mount(store_url: &str, input_url: &str) -> bool {

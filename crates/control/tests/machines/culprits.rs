@@ -452,6 +452,24 @@ fn an_input_that_vanishes_and_returns_with_the_store_fails_no_job() {
 }
 
 #[test]
+fn an_input_that_vanishes_with_the_store_again_and_again_fails_no_job() {
+    let mut world = World::running(2, spec("out", 2));
+    for attempt in 2..8 {
+        world.storage.objects.remove("/edges/0");
+        world.storage.down_url = Some("/store");
+        for worker in 0..2 {
+            let trouble = Trouble::Unreadable { url: "/edges/0".into(), why: "it has vanished".into() };
+            world.complain(worker, trouble);
+        }
+        world.run(3 * SECOND);
+        world.storage.objects.insert("/edges/0".into(), "1 2".into());
+        world.storage.down_url = None;
+        world.run(2 * TIMEOUT);
+        world.assert_job(Running, attempt, "");
+    }
+}
+
+#[test]
 fn an_input_that_all_members_miss_but_the_coordinator_finds_gets_one_more_try() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.objects.insert("/edges/0".into(), "1 2".into());

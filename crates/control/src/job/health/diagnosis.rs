@@ -66,6 +66,8 @@ pub(super) struct Diagnosis {
     computed_at_refusal: f64,
     /// A worker's complaint about an input file in this attempt, and the coordinator's own try of that file.
     second_opinion: Option<(String, Task<bool>)>,
+    /// It runs beside that try, and gives whether the file may have vanished with the store's mount.
+    shared_outage: Option<Task<bool>>,
     /// It runs once a member of this attempt has found the list of input files damaged.
     relisting: Option<Task<Result<(), Error>>>,
     /// It runs once a member of this attempt has missed a file in the store.
@@ -77,7 +79,7 @@ pub(super) struct Diagnosis {
 impl Diagnosis {
     pub fn begin_attempt(&mut self) {
         (self.failing_since, self.losses, self.verdict, self.second_opinion) = Default::default();
-        (self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
+        (self.shared_outage, self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
     }
 
     pub fn examine(
@@ -167,9 +169,11 @@ impl Diagnosis {
             self.links.count(&evidence.links, attempt);
         }
 
-        // An input that members miss in an outage of the coordinator's storage tells against none of them, the first time.
+        // An input that members miss in an outage of the coordinator's storage tells against none of them. That holds every
+        // time if the store is down, since no attempt begins before it is back, and otherwise the first time.
+        let is_shared_outage = self.shared_outage.as_mut().and_then(Task::poll) == Some(&true);
         let is_outage = self.second_opinion.as_ref().is_some_and(|(_, trial)| trial.obstacle().is_some());
-        if is_outage && !std::mem::replace(&mut self.has_excused_input, true) {
+        if is_shared_outage || (is_outage && !std::mem::replace(&mut self.has_excused_input, true)) {
             evidence.refusals.clear();
         }
         if !evidence.refusals.is_empty() {
@@ -233,6 +237,8 @@ impl Diagnosis {
         let has_checkpoint = record.newest_checkpoint().is_some();
         let try_file = |(rank, trouble): (_, &Trouble)| {
             let Trouble::Unreadable { url, why } = trouble else { return None };
+            let look = |io| input::shares_an_outage(io, store_url.to_owned(), url.clone());
+            self.shared_outage = Some(Task::start(io, look));
             let trial = Task::start(io, |io| {
                 input::is_unreadable(io, store_url.to_owned(), url.clone(), has_checkpoint)
             });
