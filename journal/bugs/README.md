@@ -287,6 +287,8 @@ None.
 - [On S3, an incomplete upload of the output folder's own marker made the coordinator panic](upload-of-a-folders-marker-stops-the-coordinator.md)
 - [`wait` on a mistyped store never ended, and printed nothing](wait-hangs-silently-on-a-wrong-store.md)
 - [`wait` never ended if the store kept refusing it, or if the coordinator's look at the output hung](wait-outlasts-what-it-cannot-mend.md)
+- [A store that had been served from a container waited for a mount on the host](store-served-in-a-container-waits-on-the-host.md)
+- [`run` waited for ever if its output lay under a line of `/etc/fstab` without its disk](run-waits-for-an-outputs-missing-disk.md)
 - [Without credentials for a bucket, `run` and `wait` never ended and did not say what was missing](waits-for-ever-without-credentials.md)
 - [Workers never followed a coordinator again once their store had been restored or emptied](workers-ignore-a-restored-or-new-store.md)
 - [Workers that returned for a paused job went to the jobs queued behind it](younger-jobs-starve-a-paused-job.md)
@@ -353,6 +355,7 @@ None.
 - [A submission left a stray entry in a bucket that had been emptied under its leader, and no coordinator would use it](submission-spoils-an-emptied-bucket.md)
 - [A member that only waited for a core was accused of silence](tests-of-relays-starve.md)
 - [`doctor` cannot check the workers of a paused job](the-doctor-cannot-check-a-paused-jobs-workers.md)
+- [With a standby, an inherited job's failure waited far longer than 15 minutes](standby-prolongs-the-wait-of-a-failure.md)
 - [A connection that closed at the leader's end alone cost a sound worker and a rollback](unheard-close-costs-a-sound-worker.md)
 - [Members that were cut off from the leader could leave an upload behind after their job had ended](upload-left-by-a-cut-off-worker.md)
 - [On Azure, one worker whose clock was over 15 minutes off failed the job](wrong-clock-fails-a-job-on-azure.md)

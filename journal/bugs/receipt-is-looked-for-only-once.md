@@ -16,4 +16,4 @@ fail, and the failure waits for it. So a job whose input has been deleted since 
 `a_restored_job_is_done_again_although_its_receipt_is_refused_for_a_moment`.
 
 **Cost.** An inherited job that is to fail while its output's storage is down or unmounted shows as paused and keeps its workers for up to
-15 minutes, instead of 10 s. It can be cancelled meanwhile. If the storage refuses, the failure comes about 10 s later.
+15 minutes, instead of 10 s. At first [a standby prolonged that](standby-prolongs-the-wait-of-a-failure.md). It can be cancelled meanwhile. If the storage refuses, the failure comes about 10 s later.

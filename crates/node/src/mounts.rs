@@ -4,9 +4,10 @@
 //! leaves a *note* in its user's home of the mount point under its store, and `/etc/fstab` may name it too.
 
 use std::cmp::Reverse;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs};
 
 use lockstep_control::log;
@@ -26,7 +27,25 @@ struct Note {
     /// The store's own mount comes first.
     points: Vec<PathBuf>,
     url: String,
-    hosts: Vec<String>,
+    hosts: Vec<Host>,
+}
+
+/// A machine that has written a note. It is stored as its name and its folders, with a slash before each of those.
+struct Host {
+    name: String,
+    /// The identities that the store's folder and those above it on its mount had there, innermost first.
+    folders: Vec<String>,
+}
+
+impl Note {
+    /// Whether a folder on the way from `point` to the store is the very one that was on the mount. A container may have
+    /// a folder as a mount of its own that is a plain folder outside, or only a part of a mount.
+    fn is_in_sight(&self, point: &Path, real: &Path) -> bool {
+        let mut folders = real.ancestors().take_while(|it| it.starts_with(point)).map(identify).enumerate();
+        folders.any(|(depth, found)| {
+            found.is_some_and(|found| self.hosts.iter().any(|host| host.folders.get(depth) == Some(&found)))
+        })
+    }
 }
 
 #[derive(Clone)]
@@ -114,8 +133,10 @@ impl Mounts {
     fn noted_and_missing(&self, url: &str, real: &Path, is_new: bool) -> Option<(PathBuf, PathBuf)> {
         let judge = |path: PathBuf| {
             // The machine that exports the store may share the home, and rightly has no mount there.
-            let note = read_note(&path).filter(|note| is_new || note.hosts.contains(&self.host))?;
-            let point = note.points.into_iter().find(|point| self.is_missing_above(point, real))?;
+            let note =
+                read_note(&path).filter(|note| is_new || note.hosts.iter().any(|it| it.name == self.host))?;
+            let is_missing = |it: &&PathBuf| self.is_missing_above(it, real) && !note.is_in_sight(it, real);
+            let point = note.points.iter().find(is_missing)?.clone();
             real_url(&note.url).is_ok_and(|it| Path::new(&it) == real).then_some((point, path))
         };
         let own = self.note_of(url)?;
@@ -172,9 +193,12 @@ impl Mounts {
         let points = Vec::from_iter([point.to_str()?].into_iter().chain(others));
         let mut hosts =
             read_note(&note).filter(|it| it.points[0] == *point).map_or(Vec::new(), |it| it.hosts);
-        hosts.retain(|host| *host != self.host);
-        hosts.insert(0, self.host.clone());
+        hosts.retain(|host| host.name != self.host);
+        let folders = real.ancestors().take_while(|it| it.starts_with(point));
+        let folders = folders.map(|it| identify(it).unwrap_or_default()).collect();
+        hosts.insert(0, Host { name: self.host.clone(), folders });
         hosts.truncate(MOST_HOSTS);
+        let hosts = Vec::from_iter(hosts.iter().map(|it| format!("{}/{}", it.name, it.folders.join("/"))));
         let content = format!("{}\n{}\0{}", points.join("\0"), store.url(), hosts.join("\0"));
         Store::open(folder.to_str()?).ok()?.put(note.file_name()?.to_str()?, content.into()).ok()
     }
@@ -193,16 +217,33 @@ pub fn check_mounted(store: &Store) -> Result<()> {
     Mounts::of_this_machine().check(store)
 }
 
+/// Gives an outage if a job's output belongs on a mount that this machine lists and lacks.
+pub fn check_output_mounted(url: &str) -> Result<()> {
+    Mounts::of_this_machine().check_output(&real_url(url)?)
+}
+
 fn read_note(note: &Path) -> Option<Note> {
     let _call = calls::begin_if_folder(&note.to_string_lossy().into());
     let content = fs::read_to_string(note).ok()?;
     let (points, rest) = content.split_once('\n')?;
     let mut rest = rest.split('\0').map(str::to_owned);
+    let host = |text: String| {
+        let (name, folders) = text.split_once('/').unwrap_or((&text, ""));
+        Host { name: name.to_owned(), folders: folders.split('/').map(str::to_owned).collect() }
+    };
     Some(Note {
         points: points.split('\0').map(Into::into).collect(),
         url: rest.next()?,
-        hosts: rest.collect(),
+        hosts: rest.map(host).collect(),
     })
+}
+
+/// The device is part of a folder's identity here, since a snapshot of a file system keeps inodes and times of birth.
+fn identify(folder: &Path) -> Option<String> {
+    let _call = calls::begin_if_folder(&folder.to_string_lossy().into());
+    let found = fs::metadata(folder).ok()?;
+    let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Some(format!("{}:{}@{}", found.dev(), found.ino(), born.unwrap_or_default().as_nanos()))
 }
 
 fn in_time<T: Send + 'static>(read: impl FnOnce() -> Option<T> + Send + 'static) -> Option<T> {
@@ -254,6 +295,33 @@ mod tests {
         why
     }
 
+    /// Puts another folder in a mount's place, as its loss does.
+    fn uncover(point: &Path) {
+        fs::rename(point, point.with_extension("unmounted")).unwrap();
+        fs::create_dir(point).unwrap();
+    }
+
+    #[test]
+    fn a_folder_that_a_container_had_as_a_mount_of_its_own_is_not_missing_outside() {
+        let site = tempfile::tempdir().unwrap();
+        let (outer, notes) = (site.path().canonicalize().unwrap().join("disk"), site.path().join("notes"));
+        let project = outer.join("project");
+        let store = Store::open(project.join("store").to_str().unwrap()).unwrap();
+        let mounts = |present: &[&Path]| Mounts::new(&table(present), "", Some(notes.clone()));
+        let (container, host, bare) = (mounts(&[&project]), mounts(&[&outer]), mounts(&[]));
+        for (first, second) in [(&container, &bare), (&container, &host), (&host, &container)] {
+            store.put(&log::path(0), "first".into()).unwrap();
+            first.note(&store).unwrap();
+            second.check(&store).unwrap();
+            fs::remove_dir_all(store.url()).unwrap();
+            second.check(&store).unwrap();
+        }
+        // The folder above is still the same, but it was not on the store's mount.
+        container.note(&store).unwrap();
+        uncover(&project);
+        outage(host.check(&store));
+    }
+
     #[test]
     fn a_store_that_lay_on_a_mount_is_not_founded_anew_while_that_is_gone() {
         let site = tempfile::tempdir().unwrap();
@@ -289,6 +357,7 @@ mod tests {
             let mounts = |present: String| Mounts::new(&present, "", Some(notes.clone()));
             let (mounted, gone) = (mounts(table(&[&point])), mounts(table(&[])));
             mounted.note(&open(first)).unwrap();
+            uncover(&point);
             let remedy = format!("delete {}", mounted.note_of(open(first).url()).unwrap().display());
             assert!(outage(gone.check(&open(second))).ends_with(&remedy));
             open(second).put(&log::path(0), "old".into()).unwrap();
@@ -311,6 +380,9 @@ mod tests {
         for host in ["one", "two"] {
             on(host, &mounted).note(&store).unwrap();
         }
+        uncover(&point);
+        let store = Store::open(store.url()).unwrap();
+        store.put(&log::path(0), "first".into()).unwrap();
         let note = on("one", &gone).note_of(store.url()).unwrap();
         for host in ["one", "two"] {
             assert!(outage(on(host, &gone).check(&store)).ends_with(&format!("delete {}", note.display())));

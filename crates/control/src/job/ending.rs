@@ -185,8 +185,12 @@ impl Recognition {
                 *events = vec![JobEvent::Published(*files)];
             }
             None if since.is_some_and(|since| !io.has_reached(since + patience)) => {
+                // A standby that took over because of this wait would begin it anew.
+                if let Some(JobEvent::Stopping { reason: Some(reason), .. }) = events.last() {
+                    let explain = |obstacle| format!("{obstacle}; unless it is done, it will fail: {reason}");
+                    meter.show_obstacle(self.search.obstacle().map(explain));
+                }
                 events.clear();
-                meter.obstruct(self.search.obstacle());
             }
             _ => {}
         }

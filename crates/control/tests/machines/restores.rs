@@ -261,6 +261,21 @@ fn a_restored_job_that_would_fail_waits_for_the_disk_that_may_have_its_receipt()
 }
 
 #[test]
+fn a_standby_does_not_prolong_the_wait_of_a_failure_for_the_outputs_disk() {
+    let mut world = restored_after_the_end(true);
+    mount_late(&mut world, |world| {
+        world.add_coordinator();
+        world.storage.input_has_changed = true;
+        world.finish();
+        world.run(14 * 60 * SECOND);
+        let waiting = world.status();
+        world.run(2 * 60 * SECOND);
+        assert_eq!((waiting.state, world.status().state), (Paused, Failed));
+        assert!(waiting.reason.unwrap().contains("the input changed"));
+    });
+}
+
+#[test]
 fn a_restored_job_is_done_again_although_its_receipt_is_refused_for_a_moment() {
     let mut world = restored_after_the_end(false);
     world.storage.meddler =

@@ -94,6 +94,8 @@ impl Runner {
         let mut latest = lockstep_node::describe(&submission.spec, JobStatus::default());
         let sender = self.sender.clone();
         self.in_background(move |client| {
+            // A lasting cluster lets a job wait for its output's disk, but here somebody waits for the command.
+            lockstep_node::check_output_mounted(&submission.spec.output)?;
             let job = job::submit_to_follow(client, submission)?.id;
             let last = client.wait(&job, |status, link| {
                 let mut events =

@@ -351,7 +351,8 @@ impl Meter {
         self.is_held_up_here
     }
 
-    fn show_obstacle(&mut self, obstacle: Option<String>) {
+    /// For what is no reason for another coordinator to take over. It lasts for this step.
+    pub fn show_obstacle(&mut self, obstacle: Option<String>) {
         self.obstacle = obstacle.or(self.obstacle.take());
     }
 

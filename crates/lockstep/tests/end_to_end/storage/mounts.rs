@@ -63,3 +63,14 @@ fn a_run_keeps_its_temporary_store_in_a_mount_point_whose_disk_is_missing() {
     unshare.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_lockstep")]);
     Process::spawn(unshare).finish().succeeded();
 }
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_run_refuses_an_output_in_a_mount_point_whose_disk_is_missing() {
+    let site = Site::new();
+    let script = "mkdir disk && mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/disk auto nofail 0 2 > /etc/fstab && \
+                  exec $0 run wcc --input generated:web?scale=8 --output disk/out --workers 1";
+    let mut unshare = site.program("unshare");
+    unshare.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_lockstep")]);
+    Process::spawn(unshare).finish().exited_with(1, &["nothing is mounted there", "/etc/fstab"]);
+}
