@@ -10,8 +10,9 @@ went back from superstep 1,500 to 0. The same worker failed a user's program at 
 **Fix.** A member now reports a missing file apart from a corrupt one, and the leader looks for it. If the file is there, the member is unfit and the job goes on without it.
 
 At first that left out the saved graph, and a tester of the fix showed that such a worker still failed a job whose input was gone. A member that misses a graph file now says so while it
-rebuilds, and the leader looks for that too before it fails the job.
+rebuilds, and the leader looks for that too before it fails the job. The next tester showed that another member's complaint about the input could still come first, and that such
+complaints added up over the attempts. The leader now waits 0.1 s for the other reports, and does not count what a needless rebuild has met.
 
-**Test.** `a_worker_that_alone_cannot_find_the_checkpoint_does_not_get_it_discarded`, `a_worker_that_alone_cannot_find_the_saved_graph_does_not_fail_a_job_whose_input_is_gone` and `a_worker_that_alone_cannot_find_the_programs_code_does_not_fail_the_job`.
+**Test.** `a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job` (machines), `a_worker_that_alone_cannot_find_the_checkpoint_does_not_get_it_discarded`, `a_worker_that_alone_cannot_find_the_saved_graph_does_not_fail_a_job_whose_input_is_gone` and `a_worker_that_alone_cannot_find_the_programs_code_does_not_fail_the_job`.
 
 **Cost.** A file that is really missing costs one more listing. The protocol has two more kinds of trouble, and a member's progress one more field.

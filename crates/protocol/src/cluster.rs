@@ -139,6 +139,7 @@ impl Work {
             || old.holdings != new.holdings
             || old.stopped != new.stopped
             || (old.resumed_superstep, old.wants_donors) != (new.resumed_superstep, new.wants_donors)
+            || old.misses_graph_file != new.misses_graph_file
             || old.trouble != new.trouble
     }
 

@@ -1,7 +1,9 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
+use std::time::Duration;
+
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{JobSpec, JobState, Reply, Request, Trouble};
+use lockstep_protocol::{JobSpec, JobState, Phase, Reply, Request, Trouble};
 use lockstep_store::Object;
 
 use crate::world::*;
@@ -124,6 +126,31 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
         world.complain(1, Trouble::CheckpointDamaged("bad checksum".into()));
     }
     assert_eq!(world.status().supersteps_redone, 5);
+}
+
+#[test]
+fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
+    let changed = Trouble::Fatal("the input has changed".into());
+    let refused = Trouble::Refused("the input may not be read".into());
+    for trouble in [changed, refused] {
+        let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        world.checkpoint(4);
+        world.kill_executor(0);
+        for _ in 0..12 {
+            let ended = world.status().attempt;
+            while world.status().attempt == ended {
+                assert!(!world.status().state.has_ended(), "{:?}", world.status());
+                world.run(SECOND);
+            }
+            world.run(MOMENT);
+            (0..2).for_each(|worker| world.executor(worker).progress.phase = Phase::Loading);
+            world.complain(0, trouble.clone());
+            world.run(Duration::from_millis(50));
+            world.executor(1).progress.misses_graph_file = true;
+        }
+        world.run(MOMENT);
+        world.assert_job(JobState::Paused, 13, "cannot find the saved graph");
+    }
 }
 
 #[test]

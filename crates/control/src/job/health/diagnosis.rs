@@ -96,6 +96,9 @@ impl Diagnosis {
         let search = self.search_for_missing_files(io, attempt, context, meter);
         // The input may be needed only because a member is mistaken about the saved graph.
         if search.as_ref().is_ok_and(Vec::is_empty) {
+            if self.may_yet_hear_of_a_mistake(io, record, attempt) {
+                return Health::Failing("a worker cannot load its part of the graph".to_owned());
+            }
             if let Some((rank, Trouble::Fatal(reason))) =
                 attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
             {
@@ -135,6 +138,10 @@ impl Diagnosis {
             .first()
             .map(|(rank, what)| format!("worker {} {what}", attempt.name(*rank)))
             .or(evidence.own_trouble);
+        if !mistaken.is_empty() {
+            // What the members have met in the input on that account tells against none of them, nor against the job.
+            (evidence.refusals, evidence.breakdowns, evidence.failed_rebuilds) = Default::default();
+        }
         evidence.unfit.extend(mistaken);
         evidence.anyone_in_doubt |= silences.has_suspects();
         let Some(reason) = evidence.symptom(attempt) else {
@@ -247,6 +254,19 @@ impl Diagnosis {
         self.second_opinion = self.second_opinion.take().or_else(|| attempt.troubles().find_map(try_file));
         let (complaint, trial) = self.second_opinion.as_mut()?;
         trial.poll()?.then(|| complaint.clone())
+    }
+
+    /// The report of a member that misses a graph file may be overtaken by that of another, which the rebuild has failed.
+    fn may_yet_hear_of_a_mistake(&mut self, io: &Io, record: &JobRecord, attempt: &LiveAttempt) -> bool {
+        let has_failed_to_load = |(_, Work { progress, .. }): (_, &Work)| {
+            progress.phase == Phase::Loading
+                && matches!(progress.trouble, Some(Trouble::Fatal(_) | Trouble::Unreadable { .. }))
+        };
+        self.verdict.is_none()
+            && record.paused_for().is_none()
+            && !attempt.plan().graph.is_empty()
+            && attempt.reports().any(has_failed_to_load)
+            && !io.has_reached(*self.failing_since.get_or_insert(io.now()) + LONG_SETTLE)
     }
 
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
