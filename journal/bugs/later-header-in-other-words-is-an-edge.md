@@ -8,6 +8,8 @@
 
 **Fix.** A line that names a source, a target and nothing but well-known columns is refused. It could be an edge in a graph of words, so `--no-header` or columns by position admit it. A header whose names are not well known cannot be told from an edge.
 
+The first fix failed, as a tester of the fix found, for `source,target,year` below `src,dst,year`, and for names after punctuation, as in `_from,_to` and `# from<TAB>to`. The names of the file's own header now count too, and punctuation around a name is passed over.
+
 **Test.** `the_header_of_a_file_that_was_joined_on_is_no_edge_whatever_its_words`.
 
 **Cost.** A graph of words that has the edge `from,to` needs `--columns 1,2`. Each row of string ids takes a few more comparisons, which was not timed.

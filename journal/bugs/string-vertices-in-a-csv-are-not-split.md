@@ -7,9 +7,13 @@
 
 **Cause.** A list of string vertices in a `.csv` was always split at commas, whatever its first line had. Only three spellings of the name counted as `.csv`.
 
-**Fix.** A tab decides as it does for edges, also after a space in the first cell. A semicolon in every row could be a delimiter or part of the ids, so
+**Fix.** A tab decides as it does for edges, also after a space in the first cell. A semicolon in most rows could be a delimiter or part of the ids, so
 it is refused unless the first id is quoted or there is a header. The name may be in any case, and have any ending of gzip or zstd.
 
-**Test.** `string_vertices_in_a_csv_are_split_at_its_delimiter_or_refused`.
+The first fix failed, as a tester of the fix found. One row without a semicolon, such as a footer, turned the refusal off, and the rows were then split at
+commas even if they had tabs. Now the majority decides, and then the first tab or comma. Below a first row of one cell, an unquoted tab is refused in any row.
 
-**Cost.** A `.csv` whose first thousand ids all hold a semicolon needs quotes or a header.
+**Test.** `string_vertices_in_a_csv_are_split_at_its_delimiter_or_refused`.
+`one_odd_row_does_not_leave_the_string_vertices_of_a_csv_unsplit` covers what the first fix missed.
+
+**Cost.** A `.csv` whose first id and most of the next thousand hold a semicolon needs quotes or a header.

@@ -55,7 +55,11 @@ pub(crate) fn is_well_known(name: &str) -> bool {
 /// Rules out most ids as names of a source or a target, quickly enough to be asked of every row.
 pub(crate) fn may_name_an_end(cell: &[u8]) -> bool {
     const LONGEST_BYTES: usize = 24;
-    let cell = cell.trim_ascii();
+    let is_kept = |byte: &u8| !byte.is_ascii_punctuation() && !byte.is_ascii_whitespace();
+    let (Some(first), Some(last)) = (cell.iter().position(is_kept), cell.iter().rposition(is_kept)) else {
+        return false;
+    };
+    let cell = &cell[first..=last];
     let starts_with =
         |word: &&str| cell.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word.as_bytes()));
     cell.len() <= LONGEST_BYTES

@@ -137,6 +137,8 @@ pub(super) struct Grammar {
     has_given_positions: bool,
     /// Whether a row of string ids that has only well-known names is an error.
     pub(super) refuses_late_headers: bool,
+    /// Whether a tab in an unquoted string id is an error, as nothing has shown that it is not the delimiter.
+    pub(super) refuses_tabs: bool,
     is_undirected: bool,
     /// Whether text after the ids is an error, as it is most likely the rest of an id that holds the delimiter.
     refuses_further_text: bool,
@@ -182,6 +184,7 @@ impl Grammar {
             has_strings,
             has_given_positions: request.positions().is_some(),
             refuses_late_headers: request.positions().is_none() && request.header != Some(false),
+            refuses_tabs: !is_named && first_width == 1,
             is_undirected: request.is_undirected,
             refuses_further_text,
         }

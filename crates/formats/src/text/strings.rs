@@ -32,8 +32,9 @@ impl Grammar {
             return Err(Problem::RepeatedHeader(excerpt(line)));
         }
         if self.refuses_late_headers
-            && [source, target].iter().all(|id| id.is_some_and(|id| names::may_name_an_end(id.text)))
-            && is_a_header(&self.dialect.names(line)?)
+            && let (Some(source), Some(target)) = (source, target)
+            && self.may_be_names(source.text, target.text)
+            && self.is_a_header(&self.dialect.names(line)?)
         {
             return Err(Problem::LateHeader(excerpt(line)));
         }
@@ -44,20 +45,36 @@ impl Grammar {
             "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
                 Err(Problem::LateComment(excerpt(line)))
             }
+            id if self.refuses_tabs && !is_quoted && id.contains('\t') => {
+                Err(Problem::UnclearDelimiter(excerpt(line)))
+            }
             id if is_quoted && id.contains('"') => Ok(number_of(&id.replace("\"\"", "\""))),
             id => Ok(number_of(id)),
         };
         rows.push(source.map_or(Ok(0), id)?, target.map_or(Ok(0), id)?, self.weight(weight)?);
         Ok(())
     }
-}
 
-/// Whether the cells name a source, a target, and nothing but other well-known columns.
-fn is_a_header(cells: &[String]) -> bool {
-    let is_a_name =
-        |it: &String| names::is_well_known(it) || names::is_edge_label(it) || names::is_row_label(it);
-    [names::is_source, names::is_target].iter().all(|is_end| cells.iter().any(|it| is_end(it)))
-        && cells.iter().all(is_a_name)
+    /// Rules out most rows as headers by their ids, quickly enough to be asked of every row.
+    fn may_be_names(&self, source: &[u8], target: &[u8]) -> bool {
+        match [source, target].map(names::may_name_an_end) {
+            [true, false] => self.is_own_name(target),
+            [false, true] => self.is_own_name(source),
+            [both, _] => both,
+        }
+    }
+
+    /// Whether the cells name a source, a target, and nothing but well-known columns and this file's own.
+    fn is_a_header(&self, cells: &[String]) -> bool {
+        let is_known =
+            |it: &str| names::is_well_known(it) || names::is_edge_label(it) || names::is_row_label(it);
+        [names::is_source, names::is_target].iter().all(|is_end| cells.iter().any(|it| is_end(it)))
+            && cells.iter().all(|it| is_known(it) || self.is_own_name(it.as_bytes()))
+    }
+
+    fn is_own_name(&self, cell: &[u8]) -> bool {
+        self.header.as_ref().is_some_and(|header| is_among(cell, header))
+    }
 }
 
 /// Whether `field` is one of a header's names, which a comment may hold. Case counts if there is only one, since

@@ -343,21 +343,27 @@ impl FirstLine<'_> {
         }
     }
 
+    /// Counts this line, and the whole lines below it that are neither blank nor like a comment.
+    fn most_rows_have(&self, byte: u8) -> bool {
+        let below = self.below.split_inclusive(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
+        let below = below
+            .filter(|row| row.ends_with(b"\n") && !row.trim_ascii().is_empty() && !row.starts_with(b"# "));
+        let rows = Vec::from_iter(below.chain([self.line]));
+        2 * rows.iter().filter(|row| row.contains(&byte)).count() > rows.len()
+    }
+
     /// A string id may hold any delimiter, so a row that has several kinds does not show which is the file's.
     fn delimiter_of_string_row(&self, likeliest: u8) -> Result<u8, Problem> {
         if self.request.table == Table::Vertices {
             let has_one_column = self.request.positions().is_none_or(|positions| positions == [0]);
-            // In a list of one column, a semicolon may be part of an id. A delimiter is in every row.
-            let mut rows = self.below.split_inclusive(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
-            let lacks_semicolon =
-                |row: &[u8]| row.ends_with(b"\n") && !row.trim_ascii().is_empty() && !row.contains(&b';');
+            let tab_or_comma = possible_delimiters(self.line).into_iter().find(|byte| b"\t,".contains(byte));
             return match likeliest {
                 _ if !has_one_column => Ok(likeliest),
                 _ if !self.is_named_csv() => Ok(b'\t'),
-                b'\t' if possible_delimiters(self.line).contains(&b'\t') => Ok(b'\t'),
                 b';' if self.line.starts_with(b"\"") => Ok(b';'),
-                b';' if !rows.any(lacks_semicolon) => Err(Problem::UnclearDelimiter(excerpt(self.line))),
-                _ => Ok(b','),
+                // In a list of one column, a semicolon may be part of an id.
+                b';' if self.most_rows_have(b';') => Err(Problem::UnclearDelimiter(excerpt(self.line))),
+                _ => Ok(tab_or_comma.unwrap_or(b',')),
             };
         }
         let mut others = possible_delimiters(self.line.trim_ascii());

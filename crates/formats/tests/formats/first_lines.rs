@@ -253,3 +253,16 @@ fn string_vertices_in_a_csv_are_split_at_its_delimiter_or_refused() {
         assert_eq!(strings("v.csv", text, Some("1")).unwrap(), ids);
     }
 }
+
+#[test]
+fn one_odd_row_does_not_leave_the_string_vertices_of_a_csv_unsplit() {
+    for text in ["/a;session=1\t7\n/b\t7\n", "/a;session=1\t0,5\n/b\t0,5\n", "/a;session=1,7\n/b,7\n"] {
+        assert_eq!(strings("v.csv", text, Some("1")).unwrap(), ["/a;session=1", "/b"], "{text}");
+    }
+    let late_tab = format!("{}lyon\t7\n", "paris\n".repeat(5000));
+    for text in ["lyon;7\n# the end\n", "lyon;7\nparis;8\nnice\n", "nice\nlyon\t7\n", &late_tab] {
+        assert_bad_input(strings("v.csv", text, Some("1")), &["several delimiters"]);
+    }
+    assert_eq!(strings("v.csv", "a\n\"b\tc\"\n", Some("1")).unwrap(), ["a", "b\tc"]);
+    assert_eq!(strings("v.csv", "a,1\nb\tc,2\n", Some("1")).unwrap(), ["a", "b\tc"]);
+}

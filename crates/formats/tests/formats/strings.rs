@@ -54,8 +54,14 @@ fn the_header_of_a_file_that_was_joined_on_is_no_edge_whatever_its_words() {
         "src,dst\na,b\n\"ToNodeId\",\"FromNodeId\"\n",
         "v1,v2\nv2,v1\nsrc,dst\n",
         ",src,dst\n0,a,b\n,from,to\n",
+        "src,dst\na,b\n_source,<target>\n",
+        "src\tdst\na\tb\n% from\tto\n",
     ] {
         assert_bad_input(edges(folder.write("edges", text)), &["line 3", "joined", "--columns"]);
+    }
+    for text in ["src,dst,day\na,b,1\nfrom,to,Day\n", "src,dst,day\na,b,1\nday,from,to\n"] {
+        let input = with_columns(folder.write("edges", text), &["src", "dst"]);
+        assert_bad_input(edges(input), &["line 3", "joined"]);
     }
     let words = folder.write("words", "src,dst\nto,town\nto,to\nfrom,to\n");
     assert_eq!(edges(with_columns(words.clone(), &["1", "2"])).unwrap().len(), 3);
