@@ -16,5 +16,5 @@ checksum of the base's content. Versions were rejected for that, since each mach
 **Test.** `the_files_have_the_weights_of_their_base_wherever_those_begin`, `a_negative_id_of_a_base_is_not_written_as_a_large_one` and
 `shares_go_together_only_if_their_bases_have_the_same_content`.
 
-**Cost.** Each run or share reads the base once more for the checksum, and once more if it has no weights. The marker has a new field, so
+**Cost.** Each run or share reads the base once more for the checksum, and once more for its weights. The marker has a new field, so
 shares of a base cannot be mixed between this release and an older one.

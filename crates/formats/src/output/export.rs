@@ -10,7 +10,6 @@
 use std::collections::HashSet;
 use std::io::{self, Write};
 use std::ops::{ControlFlow, Range};
-use std::sync::OnceLock;
 
 use lockstep_generate::{Base, Recipe};
 use lockstep_program::Signedness;
@@ -150,32 +149,28 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64
 }
 
 /// Whether any edge of a base in files has a weight. Only a program that uses weights fails for a column that holds
-/// something else, so such a column is left out.
+/// something else in any row, so all rows are read, and such a column is left out.
 fn has_weights(listing: &Listing, input: &InputSpec) -> Result<bool, crate::Error> {
     if !matches!(listing.edges, Edges::Files(_)) {
         return Ok(false);
     }
     let base = Listing { lift: None, ..listing.clone() };
-    let (reader, unreadable) = (Reader::new(&base, input, Weights::Any)?, OnceLock::new());
+    let reader = Reader::new(&base, input, Weights::Any)?;
     let search = |split: &Split| {
         let mut is_found = false;
-        let read = reader.read(split, &mut |batch| {
+        reader.read(split, &mut |batch| {
             is_found |= matches!(batch, Batch::Edges { weights, .. } if !weights.is_empty());
-            if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        });
-        match read {
-            _ if is_found => return Some(Ok(true)),
-            Err(crate::Error::BadInput(why)) => drop(unreadable.set(why)),
-            Err(error) => return Some(Err(error)),
-            Ok(()) => {}
-        }
-        None
+            ControlFlow::Continue(())
+        })?;
+        Ok(is_found)
     };
-    let found = base.splits(SPLITS_TO_SEARCH).par_iter().find_map_any(search);
-    if let (None, Some(why)) = (&found, unreadable.get()) {
-        tracing::warn!("the files will have no weights, since the base cannot be read with any: {why}");
+    match base.splits(SPLITS_TO_SEARCH).par_iter().map(search).try_reduce(|| false, |a, b| Ok(a || b)) {
+        Err(crate::Error::BadInput(why)) => {
+            tracing::warn!("the files will have no weights, since the base cannot be read with any: {why}");
+            Ok(false)
+        }
+        outcome => outcome,
     }
-    found.unwrap_or(Ok(false))
 }
 
 fn write_edges(

@@ -211,6 +211,21 @@ fn the_files_have_the_weights_of_their_base_wherever_those_begin() {
 }
 
 #[test]
+fn a_base_with_one_weight_that_is_no_number_is_written_without_weights() {
+    let folder = Folder::new();
+    for odd in ["NaN", "unknown"] {
+        folder.write(&format!("{odd}/a.tsv"), "0\t1\t5\n");
+        folder.write(&format!("{odd}/b.tsv"), format!("{}0\t1\t{odd}\n", "0\t1\t5\n".repeat(20_000)));
+        let base = generated(&format!("files?scale=2&base={}", folder.input(odd).edges));
+        let written = folder.input(&format!("without-{odd}"));
+        for share in [Share::new(0, 2), Share::new(1, 2)] {
+            export(&recipe(&base), &written.edges, Files { share, ..files(2, OutputFormat::Tsv) }).unwrap();
+        }
+        assert!(edges(&written) == [(0, 1, 1.0); 20_002]);
+    }
+}
+
+#[test]
 fn a_negative_id_of_a_base_is_not_written_as_a_large_one() {
     let folder = Folder::new();
     let base = folder.write("base.tsv", "1\t2\n-1\t1\n").edges;
