@@ -124,7 +124,8 @@ def column(values: Any) -> pa.Array | pa.ChunkedArray:
         return pa.array(values, pa.uint64())
     if not pa.types.is_duration(array.type):
         return array
-    is_typed = isinstance(values, numpy.ndarray) and values.dtype != object
+    is_from_arrow = hasattr(values, "__arrow_array__") or hasattr(values, "__arrow_c_array__")
+    is_typed = is_from_arrow or (isinstance(values, numpy.ndarray) and values.dtype != object)
     # Arrow makes a null of NumPy's NaT.
     return _with_nan_for_null(array if is_typed else _durations(values, array.type))
 
@@ -135,7 +136,7 @@ def _durations(values: Any, inferred: pa.DataType) -> pa.Array:
     for value in values:
         if isinstance(value, timedelta):
             units.add(getattr(value, "unit", "us"))
-        elif isinstance(value, numpy.timedelta64):
+        elif isinstance(value, numpy.timedelta64 | pa.DurationScalar):
             units.add(inferred.unit)
         elif isinstance(value, Number) and value == value:
             raise ValueError(f"a column has both durations and numbers, such as {value!r}; give one kind")

@@ -102,6 +102,18 @@ def test_durations_of_several_units_are_counted_in_the_finest(cluster):
     assert cluster.sssp(ENDS | {"weight": weights}, 1).to_dict() == {1: 0, 2: 3200, 3: 200}
 
 
+@pytest.mark.parametrize("unit", ["ns", "s"])
+def test_a_list_of_arrow_durations_is_counted_in_their_unit(unit, cluster):
+    array = pa.array([900, 200, 300], pa.duration(unit))
+
+    class OtherLibrarysArray:
+        __arrow_c_array__ = array.__arrow_c_array__
+
+    rows = list(zip(*ENDS.values(), array, strict=True))
+    for edges in rows, ENDS | {"weight": list(array)}, ENDS | {"weight": OtherLibrarysArray()}:
+        assert cluster.sssp(edges, 1).to_dict() == {1: 0, 2: 500, 3: 200}
+
+
 @pytest.mark.parametrize("number", [2, 2.5])
 def test_a_number_among_durations_is_refused(number, cluster):
     with pytest.raises(lockstep.UsageError, match="both durations and numbers"):
