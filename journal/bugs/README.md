@@ -311,6 +311,7 @@ None.
 - [The claim of a job that a restore had forgotten was refused with advice that could not work](claim-of-a-forgotten-job-gives-useless-advice.md)
 - [One weight that was no number stopped `generate --base`](one-bad-weight-stops-generate.md)
 - [A list of Arrow's durations was refused](listed-arrow-durations-are-refused.md)
+- [A store named by a `file://` URL with `..` was refused](file-url-with-dots-is-refused-as-a-store.md)
 - [A backup of a busy store could have a hole in its log](backup-of-a-busy-store-has-a-hole.md)
 - [Python said that no job was started if its id began with a dash](job-id-with-a-dash-is-taken-for-an-option.md)
 - [A job showed as paused for a move that waited for the store, although its members computed on](a-move-that-awaits-saved-files-shows-a-pause.md)

@@ -18,8 +18,8 @@ pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
 /// A folder before `..` that does not exist may be a link on a mount that is missing. The path would then be another store's.
 pub fn store_url(text: &str) -> Result<String, lockstep_store::Error> {
     let absolute = url(text)?;
-    let mut before_dots =
-        Path::new(text).ancestors().filter(|it| it.ends_with("..")).filter_map(Path::parent);
+    let path = Path::new(text.strip_prefix("file://").unwrap_or(text));
+    let mut before_dots = path.ancestors().filter(|it| it.ends_with("..")).filter_map(Path::parent);
     match before_dots
         .find(|it| absolute.starts_with('/') && matches!(Path::new(".").join(it).try_exists(), Ok(false)))
     {
@@ -130,4 +130,20 @@ pub fn one_of<T: Copy + Send + Sync + 'static, const N: usize>(
 ) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new(choices.map(|(name, _)| name))
         .map(move |chosen| choices.iter().find(|(name, _)| *name == chosen).expect("a listed name").1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_may_have_dots_after_a_folder_that_exists_with_or_without_a_scheme() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap().display().to_string();
+        std::fs::create_dir(format!("{root}/bin")).unwrap();
+        for scheme in ["", "file://"] {
+            assert_eq!(store_url(&format!("{scheme}{root}/bin/../store")).unwrap(), format!("{root}/store"));
+            store_url(&format!("{scheme}{root}/gone/../store")).unwrap_err();
+        }
+    }
 }
