@@ -137,7 +137,14 @@ impl Mounts {
                 read_note(&path).filter(|note| is_new || note.hosts.iter().any(|it| it.name == self.host))?;
             let is_missing = |it: &&PathBuf| self.is_missing_above(it, real) && !note.is_in_sight(it, real);
             let point = note.points.iter().find(is_missing)?.clone();
-            real_url(&note.url).is_ok_and(|it| Path::new(&it) == real).then_some((point, path))
+            let is_same = real_url(&note.url).is_ok_and(|it| Path::new(&it) == real);
+            // The links on a mount are gone with it, so any path in its empty place may be a name of the store.
+            let is_uncovered = |host: &Host| {
+                host.name == self.host
+                    && is_bare(&point)
+                    && identify(&point).is_some_and(|it| !host.folders.contains(&it))
+            };
+            (is_same || note.hosts.iter().any(is_uncovered)).then_some((point, path))
         };
         let own = self.note_of(url)?;
         judge(own.clone()).or_else(|| {
@@ -149,10 +156,6 @@ impl Mounts {
 
     fn listed_and_missing(&self, path: &Path) -> Option<&PathBuf> {
         // Any program may write into a mount point while its mount is away, so what lies there counts only against a foreign table.
-        let is_bare = |point: &Path| {
-            let _call = calls::begin_if_folder(&point.to_string_lossy().into());
-            fs::read_dir(point).is_ok_and(|mut names| names.next().is_none())
-        };
         let mut missing =
             self.expected.iter().filter(|it| !self.present.is_empty() && self.is_missing_above(it, path));
         // A path that lies on a further mount below the point does not belong on the missing one.
@@ -220,6 +223,11 @@ pub fn check_mounted(store: &Store) -> Result<()> {
 /// Gives an outage if a job's output belongs on a mount that this machine lists and lacks.
 pub fn check_output_mounted(url: &str) -> Result<()> {
     Mounts::of_this_machine().check_output(&real_url(url)?)
+}
+
+fn is_bare(point: &Path) -> bool {
+    let _call = calls::begin_if_folder(&point.to_string_lossy().into());
+    fs::read_dir(point).is_ok_and(|mut names| names.next().is_none())
 }
 
 fn read_note(note: &Path) -> Option<Note> {
@@ -315,6 +323,7 @@ mod tests {
             second.check(&store).unwrap();
             fs::remove_dir_all(store.url()).unwrap();
             second.check(&store).unwrap();
+            second.check(&Store::open(project.join("deeper/store").to_str().unwrap()).unwrap()).unwrap();
         }
         // The folder above is still the same, but it was not on the store's mount.
         container.note(&store).unwrap();
@@ -445,6 +454,28 @@ mod tests {
             assert!(
                 outage(mounts(table(staying)).check(&store)).contains(&format!("at {},", near.display()))
             );
+        }
+    }
+
+    #[test]
+    fn no_store_is_founded_in_an_empty_mount_point_whose_links_are_gone_with_the_mount() {
+        for (first, second) in [("latest/store", "2027/store"), ("2027/store", "latest/store")] {
+            let site = tempfile::tempdir().unwrap();
+            let (point, notes) =
+                (site.path().canonicalize().unwrap().join("disk"), site.path().join("notes"));
+            fs::create_dir_all(point.join("2027/store")).unwrap();
+            std::os::unix::fs::symlink("2027", point.join("latest")).unwrap();
+            let open = |name| Store::open(point.join(name).to_str().unwrap()).unwrap();
+            let mounts = |present: &[&Path]| Mounts::new(&table(present), "", Some(notes.clone()));
+            mounts(&[&point]).note(&open(first)).unwrap();
+            fs::rename(&point, site.path().join("away")).unwrap();
+            fs::create_dir(&point).unwrap();
+            assert!(outage(mounts(&[]).check(&open(second))).contains(&format!("at {},", point.display())));
+
+            // Another machine may never have had the mount, and a folder that is in use may have been a container's own `/tmp`.
+            Mounts { host: "another".into(), ..mounts(&[]) }.check(&open(second)).unwrap();
+            fs::write(point.join("in use"), "").unwrap();
+            mounts(&[]).check(&open("another")).unwrap();
         }
     }
 
