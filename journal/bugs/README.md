@@ -126,6 +126,7 @@ None.
 
 ## Starting over
 
+- [One loss made a renumbered job start over, because the survivors were dealt more of the input than at first](survivors-are-dealt-more-input-than-in-the-first-load.md)
 - [A move that was being logged hid the spare from its own job, so that one loss paused it](a-move-hides-the-spare-from-its-own-job.md)
 - [After a brief outage of the store, a salvage counted as stuck although it uploaded steadily](a-salvage-counts-as-stuck-after-an-outage.md)
 - [One kill and restart failed a job whose messages fitted the scratch disks of its whole team](a-short-team-bars-the-workers-of-the-whole-one.md)

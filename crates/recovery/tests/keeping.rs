@@ -177,6 +177,7 @@ impl Team {
             (Task::Exchange(own), Task::Exchange(other)) => {
                 let mut all = [own.clone(), other.clone()];
                 all.rotate_left(rank);
+                all[0].spooled = vec![0, 1];
                 Event::Inventories(all.into())
             }
             (_, Task::Transfer(outgoing) | Task::Copy { outgoing, .. }) => Event::Received {
@@ -370,6 +371,21 @@ fn a_rebuild_that_does_not_fit_beside_the_graph_is_tried_once_more_as_the_first_
     assert_eq!(team.fail_rebuild(OUT_OF_MEMORY), Some(OUT_OF_MEMORY));
     team.run_until(is_superstep);
     assert_eq!(team.superstep, 3);
+}
+
+#[test]
+fn a_rebuild_that_has_run_out_of_memory_deals_the_input_as_the_first_load_did() {
+    let mut team = Team::start(true);
+    team.run(3);
+    team.lose(1);
+    let spooled = |team: &mut Team| match team.run_until(is_loading) {
+        Some(Task::Build(all)) => Vec::from_iter(all.iter().flat_map(|it| it.spooled.clone())),
+        _ => panic!("the members build"),
+    };
+    assert_eq!(spooled(&mut team), [0, 1]);
+    team.tell(0, Event::GaveUp(OUT_OF_MEMORY));
+    team.begin();
+    assert_eq!(spooled(&mut team), [0; 0]);
 }
 
 #[test]

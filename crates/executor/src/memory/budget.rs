@@ -13,7 +13,9 @@ use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Compress, Footprint, JobSpec, Resources, Trouble};
 use lockstep_store::BUCKET_WRITER_BYTES;
 
-use super::system::{free_eagerly, private_resident_bytes, resident_bytes, return_code_pages};
+use super::system::{
+    ARENA_SLACK_BYTES, free_eagerly, private_resident_bytes, resident_bytes, return_code_pages,
+};
 use crate::load::Survey;
 use crate::member::{Assignment, Member};
 
@@ -27,6 +29,9 @@ const BUCKET_READER_BYTES: u64 = 32 * MIB;
 const BUCKET_READERS_A_THREAD: u64 = 4;
 /// The mesh may take this share of the memory that a stage leaves over. Larger buffers let it overlap more.
 const LINK_SHARE_OF_SPARE: u64 = 16;
+/// What the same work holds differs between runs, with the order in which frames come and the holes that they leave in the
+/// heap. This share of the limit is for that, and for the survey and the heads of states, which a survivor keeps.
+const RECOVERY_SHARE_OF_LIMIT: u64 = 32;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 const BUILDER_BYTES: u64 = 76;
@@ -188,6 +193,13 @@ impl Budget {
 
     pub fn ignore_weights(&mut self) {
         self.weight_bytes = 0;
+    }
+
+    /// For work that the job can do without, but that a checkpoint will oblige it to repeat in executors that have computed.
+    pub fn with_margin_for_recovery(self) -> Budget {
+        let margin_bytes = self.threads * ARENA_SLACK_BYTES + self.limit_bytes / RECOVERY_SHARE_OF_LIMIT;
+        let limit_bytes = self.limit_bytes.saturating_sub(margin_bytes * u64::from(self.snapshots));
+        Budget { limit_bytes, ..self }
     }
 
     /// At the start of an attempt. The last one's plan and state have been freed, and the next are much the same size, so
@@ -550,6 +562,16 @@ mod tests {
         assert!(*std::hint::black_box(middle) == 7 && is_resident());
         Budget { limit_bytes: BASE_BYTES, ..Budget::default() }.begin_attempt();
         assert!(!is_resident() && *std::hint::black_box(middle) == 7);
+    }
+
+    #[test]
+    fn optional_work_that_only_just_fits_is_refused_if_a_checkpoint_would_make_it_necessary() {
+        // Beside these sizes, what the other tests hold does not matter.
+        let (limit_bytes, bytes) = (1000 << 30, 990 << 30);
+        let fits = |budget: Budget| budget.excess_with(bytes).is_none();
+        let budget = Budget { limit_bytes, threads: 1, snapshots: true, ..Budget::default() };
+        assert!(fits(budget) && !fits(budget.with_margin_for_recovery()));
+        assert!(fits(Budget { snapshots: false, ..budget }.with_margin_for_recovery()));
     }
 
     #[test]

@@ -3,6 +3,9 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+/// Even when memory is freed eagerly, each thread's arena may keep this much at its end.
+pub const ARENA_SLACK_BYTES: u64 = 4 << 20;
+
 static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
 
 pub fn resident_and_peak_bytes() -> [u64; 2] {
@@ -46,7 +49,7 @@ pub fn allowing_huge_pages<T>(make: impl FnOnce() -> T) -> T {
 /// superstep that spilled, or each thread's arena would come to keep the most messages that it ever held.
 pub fn free_eagerly() {
     KEEPS_FREED_MEMORY.store(false, Ordering::Relaxed);
-    tune_allocator(512 << 10, 4 << 20);
+    tune_allocator(512 << 10, ARENA_SLACK_BYTES as i32);
 }
 
 /// For supersteps and the steps of renumbering, which each allocate much the same again: fresh pages would cost a fault apiece.

@@ -116,10 +116,14 @@ impl<D: Data> Course<D> {
     }
 
     /// All members do this together, to build all partitions in the memory that the first load had. Returns what they lack then.
+    ///
+    /// The input is dealt as in that load too. Survivors would otherwise answer for their own splits and for a share of the
+    /// lost ones, and sorting strings and renumbering take memory for each. A spool is still used if its split stays.
     fn drop_graph(&self, all: &[Inventory], kept: &mut Kept<D>) -> Arc<[Inventory]> {
         kept.partitions.keep_only(&[]);
         kept.replicas.forget_graph();
-        let mut all = Vec::from_iter(all.iter().map(|it| Inventory { missing: Vec::new(), ..it.clone() }));
+        let afresh = |it: &Inventory| Inventory { missing: Vec::new(), spooled: Vec::new(), ..it.clone() };
+        let mut all = Vec::from_iter(all.iter().map(afresh));
         for (partition, owner) in (0..).map(PartitionId).zip(&*self.plan.owners) {
             all[owner.index()].missing.push(partition);
         }

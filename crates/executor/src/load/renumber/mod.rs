@@ -71,7 +71,8 @@ pub fn run<'a>(
         Grouping::Communities => (4 * edges + 4 * vertices, "communities", "have slower supersteps"),
     };
     let stretch = Stretch::new(assignment, RENUMBERING, records as usize);
-    let asker = Asker::new(budget, assignment);
+    let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };
+    let asker = Asker::new(&budget, assignment);
     let has_room = |bytes| asker.has_room(bytes);
     let on_step = |records| stretch.advance(records as usize);
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
