@@ -232,6 +232,7 @@ None.
 - [A job waited for ever for room that only its own spools took](spools-fill-the-disk-of-the-store-or-the-output.md)
 - [One flipped bit in the spilled messages of a snapshot hung a job that could not spare that worker](spoilt-snapshot-is-restored-for-ever.md)
 - [A job stayed queued for as long as another cluster's store did not answer](a-claim-from-a-dead-mount-keeps-a-job-queued.md)
+- [A job that was submitted before its output's disk was mounted waited for ever if that disk was empty](job-waits-for-an-empty-disk-that-is-mounted.md)
 - [A job's fourth hung mount, or two at once, held it for ever while spares stood by](a-fourth-hung-mount-holds-the-job-for-ever.md)
 - [One worker whose scratch disk hung held its job up for ever](a-hung-scratch-disk-hangs-the-job.md)
 - [A paused job that the cluster could not staff held up others for which the live workers were enough](a-job-that-cannot-resume-holds-all-others-up.md)

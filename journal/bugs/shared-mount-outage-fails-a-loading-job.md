@@ -12,10 +12,12 @@ as the store was back, when the file was back too.
 listing fails while the store is down. That alone was not enough: the members' complaints counted as a general refusal, which fails a job without a checkpoint.
 So they are excused once, if the coordinator's look meets an outage or if they would fail the job. That fix failed too, as a tester of the fix showed: a second outage during the load failed the job, since only a superstep renewed the excuse.
 Now the coordinator also asks the store when a member complains, and an outage that it sees there always excuses the members. An outage that is over before the coordinator looks is still excused only once.
+The first listing had a like gap: it was repeated only if the store was found down, and a quick remount was over by then. It is now repeated after any failure.
 An input on a mount of its own still counts as deleted while that is away, since nothing in the log identifies its disk.
 
-**Test.** `an_input_that_vanishes_and_returns_with_the_store_fails_no_job`, `an_input_that_vanishes_with_the_store_again_and_again_fails_no_job` and
+**Test.** `an_input_that_vanishes_and_returns_with_the_store_fails_no_job`, `an_input_that_vanishes_with_the_store_again_and_again_fails_no_job`,
+`a_remount_during_the_first_listing_fails_no_job` and
 `an_input_that_all_members_miss_but_the_coordinator_finds_gets_one_more_try`.
 
-**Cost.** An input file that is missing from a disk is looked at twice before its job fails. A job whose input only its workers
+**Cost.** An input file that is missing from a disk is looked at twice before its job fails, and an input on a disk that is refused is listed twice. A job whose input only its workers
 cannot read takes one more attempt to fail.

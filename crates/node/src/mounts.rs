@@ -11,7 +11,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs};
 
 use lockstep_control::log;
-use lockstep_store::{Error, Result, Store, calls, real_url, start_thread};
+use lockstep_store::{Error, Result, Store, calls, outputs, real_url, start_thread};
 
 /// Nothing tells a mount that is gone for good from one that is missing, so the oldest notes give way.
 const MOST_NOTES: usize = 256;
@@ -127,6 +127,12 @@ impl Mounts {
              mount it, or to write without it, take it out of /etc/fstab",
             point.display()
         )))
+    }
+
+    /// Identifies a folder above an output, unless it lies in a bare mount point, which is not the disk that is meant.
+    pub fn identify_on_its_disk(&self, folder: &Store) -> Result<String> {
+        self.check_output(folder.url())?;
+        outputs::identify(folder)
     }
 
     /// Gives a missing mount point, and the path of a note that has it for this store under any of its names.
@@ -525,6 +531,15 @@ mod tests {
         assert!(outage(gone.check_output("/results/ranks/monday")).contains("at /results,"));
         mounted.check_output("/results/ranks/monday").unwrap();
         gone.check_output("/results-2/monday").and(gone.check_output("s3://results/monday")).unwrap();
+    }
+
+    #[test]
+    fn a_bare_mount_point_is_not_taken_for_an_outputs_disk() {
+        let site = tempfile::tempdir().unwrap();
+        let point = site.path().canonicalize().unwrap();
+        let (folder, listed) = (outputs::open(point.to_str().unwrap()).unwrap(), table(&[&point]));
+        outage(Mounts::new(&table(&[]), &listed, None).identify_on_its_disk(&folder).map(drop));
+        Mounts::new(&listed, &listed, None).identify_on_its_disk(&folder).unwrap();
     }
 
     #[test]

@@ -106,7 +106,9 @@ impl Operations {
                 Mounts::of_this_machine().check_output(&url)?;
                 outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
             }
-            Operation::IdentifyFolder(url) => outputs::identify(&self.store(&url)?).map(Answer::Identity),
+            Operation::IdentifyFolder(url) => {
+                Mounts::of_this_machine().identify_on_its_disk(&self.store(&url)?).map(Answer::Identity)
+            }
             Operation::ProbeFolder { url, identity } => {
                 outputs::is_out_of_sight(&self.store(&url)?, &identity).map(Answer::Gone)
             }

@@ -57,9 +57,8 @@ pub(super) async fn list(
         None => {
             let list = || io.persist(|| io.start(Operation::ListInput(input.clone())));
             match list().await {
-                Err(_)
-                    if may_share_a_mount(&store_url, &input.edges) && await_store(&io, &store_url).await =>
-                {
+                Err(_) if may_share_a_mount(&store_url, &input.edges) => {
+                    await_store(&io, &store_url).await;
                     list().await?
                 }
                 answer => answer?,
@@ -235,14 +234,9 @@ fn may_share_a_mount(store_url: &str, input_url: &str) -> bool {
     store_url.starts_with('/') && !input_url.contains("://")
 }
 
-/// Returns once the store answers, and gives whether it was down.
-async fn await_store(io: &Io, store_url: &str) -> bool {
-    let look = || io.store(store_url).head(&log::path(0));
-    let was_down = matches!(look().await, Err(Error::Unavailable(_)));
-    if was_down {
-        io.persist(look).await.ok();
-    }
-    was_down
+/// Returns once the store answers.
+async fn await_store(io: &Io, store_url: &str) {
+    io.persist(|| io.store(store_url).head(&log::path(0))).await.ok();
 }
 
 #[cfg(test)]

@@ -470,6 +470,18 @@ fn an_input_that_vanishes_with_the_store_again_and_again_fails_no_job() {
 }
 
 #[test]
+fn a_remount_during_the_first_listing_fails_no_job() {
+    let mut world = World::with_workers(2);
+    world.storage.hides_input_once = true;
+    let mut spec = spec("out", 2);
+    spec.input.edges = "/edges".into();
+    world.submit("job", spec);
+    world.run(2 * SECOND);
+    assert!(!world.storage.hides_input_once);
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
 fn an_input_that_all_members_miss_but_the_coordinator_finds_gets_one_more_try() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.objects.insert("/edges/0".into(), "1 2".into());

@@ -28,6 +28,8 @@ pub struct Storage {
     /// What a listing of the input finds.
     pub input_files: Vec<Object>,
     pub denies_input: bool,
+    /// The next listing of the input finds a bare mount point.
+    pub hides_input_once: bool,
     pub dead_pids: Vec<u32>,
     /// The targets of all copies into outputs that took effect, in order.
     pub published: Vec<String>,
@@ -88,7 +90,9 @@ impl Storage {
                 Err(Error::Unavailable("the store is down".into()))
             }
             Operation::Store { url, path, call } => self.call(&url, &path, call),
-            Operation::ListInput(input) if input.edges == "/missing" => {
+            Operation::ListInput(input)
+                if input.edges == "/missing" || std::mem::take(&mut self.hides_input_once) =>
+            {
                 Err(Error::Refused("no such input".into()))
             }
             Operation::ListInput(input) => Ok(Answer::Input {
