@@ -151,6 +151,8 @@ pub(crate) struct Job {
     reserves: Reserves,
     /// When it last had none.
     had_no_reserves_at: Tick,
+    /// Whether in the last step it was paused, and would have had to take some of them back to keep its checkpoint.
+    needs_reserves: bool,
     /// The members that had their executors when the next attempt was first staffed. Its entry may take long to be logged.
     counted_on: Option<FxHashSet<Incarnation>>,
     pacer: Pacer,
@@ -198,6 +200,7 @@ impl Job {
             vacancies: Vacancies::default(),
             reserves: Reserves::default(),
             had_no_reserves_at: io.now(),
+            needs_reserves: false,
             counted_on: None,
             pacer: Pacer::default(),
             roll_call: RollCall::default(),
@@ -265,9 +268,11 @@ impl Job {
         logged.reserves.iter().filter(|_| are_kept).map(|(it, _)| it.seat.worker.incarnation).collect()
     }
 
+    /// A paused job keeps the reserves that it needs just as it keeps its members.
     pub fn has_long_kept_reserves(&self, failure_timeout: Duration) -> bool {
         let loading = Duration::from_secs_f64(self.meter.counters().seconds.load);
-        self.io.has_reached(self.had_no_reserves_at + RESERVE_TIMEOUTS * failure_timeout + loading)
+        !self.needs_reserves
+            && self.io.has_reached(self.had_no_reserves_at + RESERVE_TIMEOUTS * failure_timeout + loading)
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {
@@ -340,7 +345,7 @@ impl Job {
         self.meter.advance();
         self.move_on_its_way
             .take_if(|(_, since)| context.is_log_ready || self.io.has_reached(*since + STOP_PATIENCE));
-        (self.is_stranded, self.asks_older_jobs_to_yield) = (false, false);
+        (self.is_stranded, self.asks_older_jobs_to_yield, self.needs_reserves) = (false, false, false);
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
         let mut events = if record.stage != Stage::Active {
@@ -675,10 +680,12 @@ impl Job {
         let has_all_in_store = prospects.has_all_in_store();
         let needs_leavers = prospects.needs_leavers(&self.reserves);
         let awaits_donors = needs_leavers && prospects.has_heirs();
-        let with_reserves = (context.older_needs_workers && !has_lent && !self.reserves.is_empty())
+        let with_reserves = (matches!(staffing, Staffing::Pause(_)) && !self.reserves.is_empty())
             .then(|| prospects.hand_over(&self.reserves, has_given_leavers_up))
             .flatten()
             .filter(|roster| self.reserves.are_called_in(roster, record));
+        self.needs_reserves = with_reserves.is_some() && !has_all_in_store;
+        let with_reserves = with_reserves.filter(|_| context.older_needs_workers && !has_lent);
         if let Staffing::FallBack(_) = staffing {
             self.meter.fall_back(attempt);
         }

@@ -107,6 +107,33 @@ fn a_job_in_the_queue_does_not_take_the_reserve_of_a_job_that_has_long_been_paus
 }
 
 #[test]
+fn an_older_job_that_loses_a_worker_much_later_does_not_take_the_reserve_of_a_job_that_has_no_member_left() {
+    let mut world = younger_job_with_a_reserve();
+    [2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(30 * TIMEOUT);
+    world.kill_worker(1);
+    run_and_gather(&mut world, 30);
+    assert_eq!(world.status_of("younger").checkpoint_superstep, Some(50));
+    assert_ne!(world.status().state, Paused);
+}
+
+#[test]
+fn a_younger_job_that_loses_a_worker_does_not_take_the_reserve_that_a_paused_job_needs() {
+    let mut world = World::running(5, all_of("out", 3));
+    world.submit("younger", all_of("younger", 1));
+    world.checkpoint_on_peers(50);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    let reserve = world.executor(2).id;
+    world.complain(2, Trouble::Refused("the store is read-only".into()));
+    world.run(SECOND);
+    [0, 4].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(30 * TIMEOUT);
+    world.kill_worker(3);
+    run_and_gather(&mut world, 30);
+    assert_eq!((world.status().state, world.executor(2).id), (Paused, reserve));
+}
+
+#[test]
 fn a_paused_job_that_has_no_member_left_saves_what_its_reserve_has() {
     let mut world = younger_job_with_a_reserve();
     [1, 2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
