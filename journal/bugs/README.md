@@ -6,7 +6,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-None.
+- [A paused job yields its checkpoint if the store refuses one survivor, although another could save it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
+- [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 
 ## Lost data
 

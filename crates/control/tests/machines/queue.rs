@@ -143,6 +143,21 @@ fn an_older_job_does_not_wait_for_ever_for_a_member_that_cannot_save() {
     assert_younger_has_yielded(&mut world, None);
 }
 
+/// Of the survivors, only worker 3 has its own states, and could hand them to worker 2.
+#[test]
+#[should_panic(expected = "known bug: the younger job has given up its only checkpoint")]
+fn a_survivor_that_the_store_refuses_hands_its_states_to_one_that_can_save_them() {
+    let mut world = rivals(3);
+    let progress = &mut world.executor(3).progress;
+    (progress.wants_permit, progress.cannot_save) = (true, Some("it is refused".into()));
+    let holder = world.executor(3).id;
+    while world.executor(3).plan.as_ref().is_none_or(|plan| plan.first_donor().is_none()) {
+        world.run(MOMENT);
+        let is_kept = world.executors.get(&3).is_some_and(|it| it.id == holder);
+        assert!(is_kept, "known bug: the younger job has given up its only checkpoint");
+    }
+}
+
 #[test]
 fn a_job_that_is_paused_for_memory_gets_the_workers_that_fitted_back_from_a_younger_paused_job() {
     let footprint = |mebibytes: u64| Footprint { fixed_bytes: 0, partition_bytes: mebibytes << 20 };
