@@ -149,6 +149,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A slow log sent away a worker that had notice, although the entry on its way needed it](a-slow-log-sends-a-needed-leaver-away.md)
 - [A standby that took over during a late move sent its leavers away with the only copies](a-new-leader-sends-the-leavers-away.md)
 - [Workers that had notice waited so long for a slow store that they had no time left to hand on to spares](donors-get-their-turn-too-late.md)
+- [A cluster that was shut down worker after worker lost a checkpoint that the store could have had](a-staggered-shutdown-loses-the-checkpoint.md)
 - [A new leader let go of evicted workers that still held part of the newest checkpoint](a-new-leader-lets-the-reserves-go.md)
 - [A store that was read-only for all workers for a moment failed the job and deleted its checkpoints](a-passing-refusal-of-all-workers-fails-the-job.md)
 - [A job from the queue could take an evicted worker whose copies another job still needed](a-queued-job-takes-a-reserve.md)
@@ -304,6 +305,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A Parquet page with a forged header can take more than a worker's memory before it is refused](forged-parquet-page-passes-the-memory-limit.md)
 - [Tens of thousands of jobs took the leader and waiting clients past their pods' memory](many-jobs-outgrow-the-pods-memory.md)
 - [A recovery took a lost worker's spilled messages into memory](recovery-took-spilled-messages-into-memory.md)
+- [A worker that took over the states of a job that had to pause passed its memory limit](an-heir-passes-its-memory-limit.md)
 - [The owner of many hubs took more than its memory in `wcc`, because all requests for them waited there at once](requests-for-hubs-pass-the-limit.md)
 - [A worker of a job that settles took far more than its memory when its peers had several threads](settling-inbox-passes-the-limit.md)
 - [A worker without scratch space passed its memory limit by the states that it held](states-that-scratch-refused-passed-the-limit.md)

@@ -17,11 +17,16 @@ the members [salvage](a-younger-job-yields-its-only-checkpoint.md) the checkpoin
 At first a halted worker still exited at its notice if storage had refused it or it had run out of room, and one that had just been dismissed could be seated as a donor.
 The simulator found both in one run.
 
+The fix also failed under a new leader, as a tester of the fix found. For a failure timeout that leader expects every member, even one that left long ago. It counted on that member's
+states, and dismissed the leaver that had their only copies. A member that is out of touch now counts as gone when the job asks whether it needs its leavers.
+The owners of the last attempt could also [pass their memory limit](an-heir-passes-its-memory-limit.md).
+
 The simulator used to excuse every leaver that had been halted. It now excuses only those whose job has logged a pause, and allows an attempt with donors to have
 fewer owners than `--min-workers` in a run in which a worker has had notice.
 
 **Test.** `a_worker_that_storage_has_refused_hands_on_when_its_notice_comes_in_a_pause`,
 `a_leaver_hands_on_after_a_loss_although_the_job_must_pause`, `a_worker_whose_notice_comes_in_a_pause_hands_on_only_if_it_alone_has_some_states`,
+`a_new_leader_of_a_paused_job_keeps_a_leaver_that_has_the_copies_of_a_member_that_is_long_gone`,
 `a_leaver_in_reserve_hands_on_if_a_loss_pauses_the_job_before_its_move_has_resumed`, `the_last_members_of_a_paused_job_save_its_checkpoint_before_they_leave` and
 `a_paused_job_does_not_give_up_what_silent_members_have_for_the_sake_of_a_leaver`.
 

@@ -11,6 +11,8 @@ too left after 16 s, and the donors with it.
 **Fix.** If the leavers alone have part of the checkpoint and other workers could take it, the wait is shorter. It is one superstep and a second if the job can go on with spares, and
 7 s at most if it must pause. A donor goes on without a leader, since its transfers need none.
 
+At first the wait was cut even if the upload was getting on well, which [lost the checkpoint in a staggered shutdown](a-staggered-shutdown-loses-the-checkpoint.md).
+
 **Test.** `the_wait_for_the_store_leaves_donors_their_time` and `donors_use_all_of_their_time_although_their_leader_has_left`.
 
-**Cost.** A checkpoint that the store would have had after a longer wait is then only on the other workers, and what was computed since the one on the peers is done again.
+**Cost.** A checkpoint that the store would have had after a longer wait, but showed no sign of, is then only on the other workers, and what was computed since the one on the peers is done again.

@@ -29,6 +29,8 @@ pub struct Progress {
     pub graph: Vec<SavedFile>,
     /// The job's partitions are those of its prepared input, so all are durable and none will be saved.
     pub uses_prepared_partitions: bool,
+    /// Set while this member has a snapshot to upload, to the part of its partitions that it has written, from 0 to 1.
+    pub uploaded_fraction: Option<f64>,
     /// This member's part of the newest checkpoint for the store, once it is durable.
     pub checkpoint: Option<CheckpointPart>,
     /// The superstep from which the members have agreed to resume in this attempt.

@@ -166,6 +166,69 @@ fn the_wait_for_the_store_leaves_donors_their_time() {
     assert_pauses_after_hand_over(&mut world, &[0, 1]);
 }
 
+/// The members write `per_second` of their snapshots in each of so many seconds.
+fn upload(world: &mut World, per_second: f64, seconds: u32) {
+    for tenth in 0..10 * seconds {
+        let fraction = per_second * f64::from(tenth) / 10.0;
+        world.executors.values_mut().for_each(|it| it.progress.uploaded_fraction = Some(fraction));
+        world.run(SECOND / 10);
+    }
+}
+
+/// Two members have notice, and all have a snapshot to upload.
+fn uploading(workers: usize, members: u32) -> World {
+    let mut world = unsaved(workers, members, members);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.executors.values_mut().for_each(|it| it.progress.wants_permit = true);
+    world
+}
+
+#[test]
+fn an_upload_that_will_end_within_the_notice_is_not_broken_off_for_donors() {
+    for (workers, members) in [(4, 2), (3, 3)] {
+        let mut world = uploading(workers, members);
+        upload(&mut world, 0.1, 10);
+        world.assert_job(Running, 1, "");
+    }
+}
+
+#[test]
+fn an_upload_that_is_too_slow_or_gets_stuck_leaves_donors_their_time() {
+    for (per_second, seconds) in [(0.05, 3), (0.9, 1)] {
+        let mut world = uploading(4, 2);
+        upload(&mut world, per_second, seconds);
+        world.run((3 - seconds) * SECOND + MOMENT);
+        (0..2).for_each(|worker| assert_donates(&mut world, worker));
+    }
+}
+
+#[test]
+fn members_that_all_get_notice_while_they_load_save_the_checkpoint_that_they_hold() {
+    let mut world = unsaved(3, 2, 2);
+    world.hold(1, 50, &[0, 1]);
+    world.kill_worker(0);
+    world.run(SECOND);
+    world.never_resumes = false;
+    world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
+    (1..3).for_each(|worker| world.give_notice(worker));
+    world.run(3 * SECOND);
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
+}
+
+#[test]
+fn a_new_leader_of_a_paused_job_keeps_a_leaver_that_has_the_copies_of_a_member_that_is_long_gone() {
+    let mut world = unsaved(3, 3, 3);
+    world.add_coordinator();
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.coordinators[0].inbox.push_back(coordinator::Event::Notice);
+    world.run(SECOND);
+    assert!(world.coordinators[0].is_dead);
+    world.give_notice(1);
+    world.run(2 * TIMEOUT);
+    assert_donates(&mut world, 1);
+}
+
 #[test]
 fn donors_use_all_of_their_time_although_their_leader_has_left() {
     let mut world = unsaved(4, 2, 2);

@@ -97,7 +97,7 @@ impl Loader {
             Task::Adopt(copies) => return Ok(self.adopt(copies)),
             Task::Transfer(outgoing) => {
                 let survey = self.survey.as_deref();
-                return replicas::transfer(&assignment.mesh, &self.budget, &self.scratch, survey, outgoing);
+                return replicas::transfer(assignment, &self.budget, &self.scratch, survey, outgoing);
             }
             Task::ReadGraph { missing, files } => {
                 save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?

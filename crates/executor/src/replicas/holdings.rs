@@ -64,6 +64,8 @@ pub struct Room {
     memory_bytes: u64,
     /// This much more memory may be taken if scratch has no room.
     reserve_bytes: u64,
+    /// How much of that reserve the blocks of own states take before they go to scratch, if no budget has room for them.
+    block_bytes: Option<u64>,
     scratch_share: u64,
     /// The scratch folder and what copies already take there, until the file is first needed.
     unopened: Option<(PathBuf, u64)>,
@@ -232,6 +234,7 @@ impl Holdings {
         Room {
             memory_bytes: self.allowance_bytes.saturating_sub(in_memory),
             reserve_bytes: 0,
+            block_bytes: None,
             scratch_share: SCRATCH_SHARE,
             unopened: Some((self.folder.clone(), on_scratch)),
             scratch: None,
@@ -243,6 +246,12 @@ impl Arrivals {
     /// Messages may take `reserve_bytes` of memory, if scratch has no room for them.
     pub fn for_owner(scratch: &Path, reserve_bytes: u64) -> Arrivals {
         Arrivals::new(Room { reserve_bytes, ..Room::for_owner(scratch) }, true)
+    }
+
+    /// For an owner that is sent states by donors. It may only be keeping them for a pause, and need not have the memory to compute.
+    pub fn for_heir(scratch: &Path, reserve_bytes: u64) -> Arrivals {
+        let block_bytes = Some(reserve_bytes / 2);
+        Arrivals::new(Room { reserve_bytes, block_bytes, ..Room::for_owner(scratch) }, true)
     }
 
     fn new(room: Room, are_own: bool) -> Arrivals {
@@ -286,6 +295,7 @@ impl Room {
         Room {
             memory_bytes: OWN_HEAD_BYTES,
             reserve_bytes: u64::MAX,
+            block_bytes: None,
             scratch_share: OWN_SCRATCH_SHARE,
             unopened: Some((scratch.to_owned(), 0)),
             scratch: None,
@@ -294,8 +304,17 @@ impl Room {
 
     /// An owner's budget has room for its partitions and for the blocks of their state, but not for the messages that wait.
     fn place_own(&mut self, label: Label, frame: Arc<Vec<u8>>) -> Option<Frame> {
-        let may_be_messages = label.item.checkpoint().is_some() && label.ends != Ends::Block;
-        if may_be_messages { self.place(frame) } else { Some(Frame::InMemory(frame)) }
+        let (is_state, bytes) = (label.item.checkpoint().is_some(), frame.capacity() as u64);
+        if is_state && label.ends != Ends::Block {
+            return self.place(frame);
+        }
+        if is_state && let Some(block_bytes) = self.block_bytes {
+            if bytes > block_bytes.min(self.reserve_bytes) {
+                return self.place(frame);
+            }
+            (self.block_bytes, self.reserve_bytes) = (Some(block_bytes - bytes), self.reserve_bytes - bytes);
+        }
+        Some(Frame::InMemory(frame))
     }
 
     fn place(&mut self, frame: Arc<Vec<u8>>) -> Option<Frame> {
@@ -442,6 +461,20 @@ mod tests {
         assert!(own_bytes + OWN_HEAD_BYTES >= 1_500_000 && copy_bytes >= 1_500_000);
         drop((own, copy));
         assert_eq!(holdings.stranded(), Stranded::default());
+    }
+
+    #[test]
+    fn an_heir_keeps_no_more_blocks_of_state_in_memory_than_it_has_room_for() {
+        let inherit = |folder: &Path, reserve_bytes| {
+            let mut arrivals = Arrivals::for_heir(folder, reserve_bytes);
+            for ends in [Ends::Block; 8].into_iter().chain([Ends::Item]) {
+                arrivals.receive(Label { item: STATE, ends }, Some(vec![0; 1 << 20]));
+            }
+            arrivals.finish().0.pop().map(|(_, copy)| copy.bytes().0 >> 20)
+        };
+        let (scratch, none) = (std::env::temp_dir(), Path::new("/dev/null/scratch"));
+        assert_eq!([4 << 20, 64 << 20].map(|it| inherit(&scratch, it)), [Some(3), Some(9)]);
+        assert_eq!([4 << 20, 8 << 20].map(|it| inherit(none, it)), [None, Some(9)]);
     }
 
     #[test]

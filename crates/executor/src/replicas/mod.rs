@@ -20,7 +20,7 @@ use self::frames::{TakeChange, TakePiece};
 use self::holdings::Arrivals;
 pub use self::holdings::{Holdings, Replica, Room};
 use crate::load::Survey;
-use crate::member::{Base, Data, Event, Outgoing, State};
+use crate::member::{Assignment, Base, Data, Event, Outgoing, State};
 use crate::memory::{self, Budget};
 
 /// Performs [`lockstep_recovery::Task::Copy`].
@@ -43,13 +43,14 @@ pub fn copy(
 
 /// Performs [`lockstep_recovery::Task::Transfer`].
 pub fn transfer(
-    mesh: &Mesh,
+    Assignment { mesh, plan, .. }: &Assignment,
     budget: &Budget,
     scratch: &Path,
     survey: Option<&Survey>,
     outgoing: Vec<Outgoing>,
 ) -> Result<Event> {
-    match exchange(mesh, budget, survey, outgoing, None, Arrivals::for_owner(scratch, budget.free_bytes()))? {
+    let arrivals = if plan.first_donor().is_some() { Arrivals::for_heir } else { Arrivals::for_owner };
+    match exchange(mesh, budget, survey, outgoing, None, arrivals(scratch, budget.free_bytes()))? {
         Event::Received { has_kept_all: false, .. } => Err(memory::no_room_for_messages()),
         received => Ok(received),
     }

@@ -78,9 +78,16 @@ impl Uploads {
         let work_time = || thread_cpu_time() + self.store.background_time();
         let began = work_time();
         let check = || if self.assignment.is_overtaken() { Err(Error::Interrupted) } else { Ok(()) };
+        let show = |written: Option<usize>| {
+            let fraction = written.map(|it| it as f64 / states.len() as f64);
+            self.assignment.report(|progress| progress.uploaded_fraction = fraction)
+        };
+        show(Some(0));
         let uploaded = self.upload(path, &headers, partitions, check, |nth, append| {
+            show(Some(nth));
             replicas::read_state(&states[nth].1, states[nth].0, append)
         });
+        show(None);
         match uploaded {
             Ok(file) => {
                 self.assignment.tell(Event::SnapshotSaved { file, cost: work_time().saturating_sub(began) })

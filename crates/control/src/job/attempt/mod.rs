@@ -75,6 +75,8 @@ struct Heard {
     steady_since: Tick,
     /// When it last asked for a permit.
     wished_at: Tick,
+    /// When the upload of its snapshot was last seen to get on.
+    wrote_at: Tick,
     /// From the wish to the news of its latest checkpoint file.
     upload: Range<Tick>,
 }
@@ -148,6 +150,7 @@ impl LiveAttempt {
                 wait_changed_at: now,
                 steady_since: now,
                 wished_at: now,
+                wrote_at: now,
                 upload: now..now,
             });
             return self.io.step_shortly();
@@ -167,6 +170,9 @@ impl LiveAttempt {
         }
         if work.progress.checkpoint != heard.work.progress.checkpoint {
             heard.upload = heard.wished_at..now;
+        }
+        if work.progress.uploaded_fraction != heard.work.progress.uploaded_fraction {
+            heard.wrote_at = now;
         }
         if work.changes_wish(&heard.work) && work.progress.wants_permit {
             heard.wished_at = now;
@@ -419,6 +425,19 @@ impl LiveAttempt {
         let uploads = uploads.filter(|_| !self.has_begun_salvage());
         let whole = uploads.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
         whole.map_or(Duration::ZERO, |whole| whole.end - whole.start)
+    }
+
+    /// When the checkpoint that is being uploaded will be written, at the pace that it had until it last got on.
+    pub(super) fn expected_upload_end(&self) -> Option<Tick> {
+        let members = || self.heard.iter().flatten();
+        let writers = || members().filter(|heard| heard.work.progress.uploaded_fraction.is_some());
+        let began = writers().map(|heard| heard.wished_at).min()?;
+        let wrote_at = members().map(|heard| heard.wrote_at).max()?.max(began);
+        // A member without a snapshot to upload has finished, unless it is still saving the graph.
+        let written = |it: &Progress| it.uploaded_fraction.unwrap_or(if it.wants_permit { 0.0 } else { 1.0 });
+        let sum: f64 = members().map(|heard| written(&heard.work.progress)).sum();
+        let seconds = (wrote_at - began).as_secs_f64() * self.seats.len() as f64 / sum;
+        began.0.checked_add(Duration::try_from_secs_f64(seconds).ok()?).map(Tick)
     }
 
     pub(super) fn reports(&self) -> impl Iterator<Item = (Rank, &Work)> {

@@ -8,7 +8,8 @@
 //! would have set it back.
 //!
 //! If they alone have part of the checkpoint on the peers and other workers could take that, the wait also leaves them
-//! time to hand it on as donors.
+//! time to hand it on as donors, unless the upload is on course to end within the notice. If no worker could, members that
+//! are still loading pause, and salvage what they hold.
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use lockstep_protocol::{Activity, JobStatus, Phase, Progress, Rank};
 use super::Departure;
 use crate::Tick;
 use crate::io::Io;
+use crate::job::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::staffing::{Prospects, Reserves};
 use crate::ledger::JobRecord;
@@ -28,7 +30,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(15);
 /// Leaves donors about as long as the store has had, even if their leader has notice too.
 const LONGEST_WAIT_BEFORE_DONORS: Duration = Duration::from_secs(7);
 
-/// A job that can go on with spares gains little from the store, and gives it this long beyond the next barrier.
+/// How long the store is given beyond the time at which it should be done, and an attempt to get under way.
 const BRIEF_WAIT: Duration = Duration::from_secs(1);
 
 /// Of one attempt. The first notice sets the time for any that follow.
@@ -42,7 +44,7 @@ pub(super) enum Handover {
         supersteps: u64,
         is_by_move: bool,
     },
-    /// The attempt has nothing to hand over so far. It may get under way before the next is decided on.
+    /// The attempt has nothing to hand over so far, or can do that only in a pause. It may get under way before the next is decided on.
     Needless { since: Tick, supersteps: u64 },
     /// The attempt is not to count on those that are leaving any more.
     Over,
@@ -84,19 +86,27 @@ impl Handover {
         let has_barrier_ahead = is_under_way && attempt.furthest_phase() <= Phase::Running;
         let is_by_move = has_barrier_ahead && prospects.can_move_without(&leavers);
         let superstep_time = attempt.furthest().and_then(mean_superstep).or(pace.usual()).unwrap_or_default();
+        // Loading may outlast the notice, and a salvage needs no graph.
+        let is_to_salvage = attempt.furthest().is_none()
+            && attempt.resumed_superstep().is_some()
+            && !(attempt.has_donors() || attempt.is_halted())
+            && prospects.needs_leavers(&Reserves::default())
+            && !prospects.has_heirs();
         let patience = match attempt.furthest() {
             // There is no rollback at all if they finish.
             Some(progress) if progress.phase >= Phase::Halted => LONGEST_WAIT,
             Some(progress) if !is_by_move => {
-                patience_to_save(record, progress, status, supersteps, superstep_time)
-                    .min(longest_wait_for_store(prospects, &leavers, superstep_time))
+                let longest = longest_wait_for_store(prospects, &leavers, superstep_time)
+                    .max(time_that_store_needs(attempt, status, since, superstep_time));
+                patience_to_save(record, progress, status, supersteps, superstep_time).min(longest)
             }
+            None if is_to_salvage => BRIEF_WAIT,
             // Donors need no barrier.
             _ if is_under_way && (attempt.has_donors() || superstep_time <= LONGEST_WAIT) => LONGEST_WAIT,
             _ => Duration::ZERO,
         };
         *self = match io.has_reached(since + patience) {
-            true if !is_under_way => Handover::Needless { since, supersteps },
+            true if !is_under_way || is_to_salvage => Handover::Needless { since, supersteps },
             true => Handover::Over,
             false => Handover::Waiting { since, supersteps, is_by_move },
         };
@@ -138,6 +148,23 @@ fn longest_wait_for_store(prospects: &Prospects, leavers: &[Rank], superstep_tim
     }
 }
 
+/// From a notice that came at `since`. It is zero unless the upload, or else an earlier one, shows that the store will be in time.
+/// The workers that could take the states over may be the next to get notice, so such an upload is not broken off for them.
+fn time_that_store_needs(
+    attempt: &LiveAttempt,
+    status: &JobStatus,
+    since: Tick,
+    superstep_time: Duration,
+) -> Duration {
+    let by_progress = attempt.expected_upload_end().map(|end| end.max(since) - since);
+    let as_before = usual_upload_time(status).map(|it| superstep_time + it);
+    by_progress.max(as_before).filter(|it| *it < LONGEST_WAIT).map_or(Duration::ZERO, |it| it + BRIEF_WAIT)
+}
+
+fn usual_upload_time(JobStatus { saving, .. }: &JobStatus) -> Option<Duration> {
+    Duration::try_from_secs_f64(saving.checkpoint_seconds / f64::from(saving.checkpoints)).ok()
+}
+
 /// From a notice that came with `supersteps` behind.
 fn patience_to_save(
     record: &JobRecord,
@@ -146,7 +173,7 @@ fn patience_to_save(
     supersteps: u64,
     superstep_time: Duration,
 ) -> Duration {
-    let (timing, saving) = (&progress.own.timing, &status.saving);
+    let timing = &progress.own.timing;
     let start_time =
         Duration::from_micros(timing.activity_micros[..Activity::Supersteps as usize].iter().sum());
     let saved = record.newest_checkpoint().map(|id| id.superstep);
@@ -154,7 +181,7 @@ fn patience_to_save(
     // Until the first checkpoint, the loading is at stake too. That may have been an earlier attempt's.
     let load_time = start_time.max(Duration::from_secs_f64(status.seconds.load));
     let at_stake = if saved.is_some() { redo_time } else { load_time + redo_time };
-    let upload_time = Duration::from_secs_f64(saving.checkpoint_seconds / saving.checkpoints.max(1) as f64);
+    let upload_time = usual_upload_time(status).unwrap_or_default();
     let patience = LONGEST_WAIT.min(at_stake);
     let can_save_in_time =
         record.spec.checkpoint_every != Some(0) && superstep_time + upload_time <= patience;

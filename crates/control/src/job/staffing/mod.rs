@@ -129,9 +129,9 @@ impl<'a> Prospects<'a> {
     pub fn needs_leavers(&self, reserves: &Reserves) -> bool {
         let Prospects { record, attempt, context, .. } = *self;
         let leavers = Vec::from_iter(attempt.leavers(context.membership));
+        // A member that is out of touch may be dead. A new leader even expects those that left long ago.
         let is_gone = |rank| {
-            leavers.contains(&rank)
-                || attempt.is_lost(rank, context.membership)
+            context.membership.standing(attempt.worker(rank)) != Standing::Present
                 || attempt.has_broken_down(rank)
         };
         let has_any = reserves.has_leavers()
