@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat};
+use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat, Start};
 use lockstep_control::log;
-use lockstep_protocol::{Checkpoint, JobSpec, PartitionId, SavedFile, Term, count_owners};
+use lockstep_protocol::{Attempt, Checkpoint, JobKey, JobSpec, PartitionId, SavedFile, Term, count_owners};
 
-use super::{AttemptFacts, JobFacts, Verdict, ending, moves, output, wide};
+use super::{AttemptFacts, JobFacts, Verdict, ending, judge, moves, output, wide};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
 use crate::scenario::{AMPLE_MEMORY_BYTES, STORES, Theme};
@@ -107,7 +107,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
             ensure!(job.start.replace(start).is_none(), "the job starts twice");
         }
         JobEvent::Attempt { roster, .. } => {
-            check_roster(world, job, &plan.spec, &roster, pauses)?;
+            check_roster(job, &plan.spec, &roster, is_hand_over(world, job, &roster, pauses))?;
             check_succession(world, job, &roster)?;
             wide::check_attempt(world, job, &roster)?;
             if owner_seats(&roster).len() < roster.seats.len() {
@@ -117,7 +117,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
             job.attempts.push(AttemptFacts::next(world, job, roster, None));
         }
         JobEvent::Move { roster, superstep, .. } => {
-            check_roster(world, job, &plan.spec, &roster, false)?;
+            check_roster(job, &plan.spec, &roster, false)?;
             wide::check_attempt(world, job, &roster)?;
             let attempt = AttemptFacts::next(world, job, roster, Some(superstep));
             moves::check_move(world, job, &attempt)?;
@@ -210,20 +210,46 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
     Ok(())
 }
 
-fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster, pauses: bool) -> Verdict {
+/// A job that must pause may first have an attempt, with however few owners, for a donor that has notice or for a reserve.
+/// [`computing`] sees to it that no such attempt runs a superstep.
+fn is_hand_over(world: &World, job: &JobFacts, roster: &Roster, pauses: bool) -> bool {
+    let donors = &roster.seats[owner_seats(roster).len()..];
+    let mut reserves = job.attempts.last().into_iter().flat_map(|attempt| &attempt.roster.reserves);
+    let seats_a_reserve = reserves.any(|reserve| roster.seats.contains(&reserve.seat));
+    donors.iter().any(|donor| world.checks.reach.is_leaving(donor.worker.incarnation))
+        || (seats_a_reserve && (!donors.is_empty() || pauses))
+}
+
+fn least_owners(spec: &JobSpec, start: &Start) -> u32 {
+    spec.min_workers.unwrap_or(spec.workers.unwrap_or(start.workers).div_ceil(2))
+}
+
+/// A member is about to run a superstep, or to write its part of the output.
+pub fn computing(executor: &Process, key: JobKey, attempt: Attempt) {
+    let world = &executor.world;
+    if world.checks.is_lost(executor) {
+        return;
+    }
+    let jobs = world.checks.jobs.borrow();
+    let job = jobs.values().find(|job| job.key == key).expect("its attempt is in the log");
+    let roster = &job.attempts[attempt.0 as usize - 1].roster;
+    let start = job.start.as_ref().expect("an attempt comes after the start");
+    let (owners, least) =
+        (owner_seats(roster).len(), least_owners(&world.scenario.jobs[job.index].spec, start));
+    if owners < roster.seats.len() {
+        judge(world, Err(format!("attempt {attempt} computes although it has donors")));
+    } else if owners < least as usize {
+        judge(world, Err(format!("attempt {attempt} computes on {owners} members, and needs {least}")));
+    }
+}
+
+fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster, may_be_short: bool) -> Verdict {
     let start = job.start.as_ref().ok_or("an attempt comes before the start")?;
     let members = owner_seats(roster).len() as u32;
     let owners = BTreeSet::from_iter(roster.owners.iter());
     ensure!(owners.len() as u32 == members, "a member that is no donor owns no partition");
     let workers = spec.workers.unwrap_or(start.workers);
-    // An attempt with donors runs no superstep, so a job that must pause may have one for workers that have notice.
-    // It may also have one for its reserves, or else one that is paused from its start.
-    let has_donors = (members as usize) < roster.seats.len();
-    let mut reserves = job.attempts.last().into_iter().flat_map(|attempt| &attempt.roster.reserves);
-    let seats_a_reserve = reserves.any(|reserve| roster.seats.contains(&reserve.seat));
-    let may_be_short = (has_donors && world.times_seen(Seen::WorkerGivenNotice) > 0)
-        || (seats_a_reserve && (has_donors || pauses));
-    let least = if may_be_short { 1 } else { spec.min_workers.unwrap_or(workers.div_ceil(2)) };
+    let least = if may_be_short { 1 } else { least_owners(spec, start) };
     // A job that has not said how many workers it wants may take more for their memory.
     let is_tight = roster.seats.iter().any(|seat| seat.worker.memory_bytes < AMPLE_MEMORY_BYTES);
     let workers = if spec.workers.is_none() && is_tight { start.partitions } else { workers };

@@ -5,7 +5,7 @@
 //!
 //! | Module | Checked |
 //! |---|---|
-//! | `log` | At each entry: leadership, attempts, checkpoints, the commit |
+//! | `log` | At each entry: leadership, attempts, checkpoints, the commit. At each superstep: the attempt's team |
 //! | `moves` | When a move is logged, and while its attempt begins |
 //! | `output` | At each change to an output folder |
 //! | `peers` | When a member calls a checkpoint complete on the peers, and when an attempt resumes |
@@ -49,9 +49,10 @@ use lockstep_protocol::{
 
 pub use self::ending::at_the_end;
 pub use self::load::{Load, Measure, coordinator_hears, coordinator_says, linked, store_asked};
+pub use self::log::computing;
 pub use self::moves::loading;
 use self::peers::Participant;
-pub use self::peers::{progress_shown, resuming};
+pub use self::peers::{letting_go, progress_shown, resuming};
 pub use self::permits::Transfer;
 pub use self::replies::Witness;
 pub use self::restore::check_losses;

@@ -24,18 +24,46 @@ pub(super) struct Participant {
     pub holdings: Rc<Holdings>,
 }
 
-impl Checks {
-    /// Whether a job has paused since it last seated the worker, and has not computed without it.
-    pub fn is_in_pause(&self, worker: Incarnation) -> bool {
-        self.jobs.borrow().values().any(|job| {
-            let is_seated =
-                |it: &AttemptFacts| it.roster.seats.iter().any(|it| it.worker.incarnation == worker);
-            job.attempts.iter().rposition(is_seated).is_some_and(|last| {
-                job.attempts[last..].iter().any(|it| it.has_paused)
-                    && !job.attempts[last + 1..].iter().any(|it| it.has_run)
-            })
+/// A coordinator tells a worker that it has no job. One that has notice cannot wait for the end of a pause, so a job that
+/// is paused at this moment may let it go, once it has nothing to hand on or nobody to hand it to.
+pub fn letting_go(world: &World, worker: Incarnation) {
+    let Checks { reach, jobs, .. } = &world.checks;
+    let is_excused_by = |job: &JobFacts| {
+        job.attempts.last().is_some_and(|last| {
+            let is_reserve = last.roster.reserves.iter().any(|it| it.seat.worker.incarnation == worker);
+            last.has_paused
+                && (last.has_member(worker) || is_reserve)
+                && (can_spare_leavers(world, job) || !has_heir(world, last))
         })
+    };
+    if reach.is_leaving(worker) {
+        reach.excuses.borrow_mut().entry(worker).or_insert_with(|| jobs.borrow().values().any(is_excused_by));
     }
+}
+
+/// Whether the store or the workers that stay have all of the newest checkpoint.
+fn can_spare_leavers(world: &World, job: &JobFacts) -> bool {
+    let newest = newest_on_peers(&job.attempts).filter(|(_, id)| job.newest_ever_stored < Some(*id));
+    let Some((copied_in, copied)) = newest else { return true };
+    let (mut keepers, mut staying) = (copied_in.keepers.clone(), BTreeSet::new());
+    for attempt in &job.attempts {
+        for (rank, member) in &attempt.participants {
+            if world.checks.reach.is_staying(attempt.roster.seats[rank.index()].worker.incarnation) {
+                add_keeper(&mut keepers, copied, member);
+                staying.insert(member.process);
+            }
+        }
+    }
+    keepers.iter().all(|keepers| !keepers.is_disjoint(&staying))
+}
+
+/// Whether a member stays that could take states over. Spares do not count, since other jobs may have a claim to them.
+fn has_heir(world: &World, attempt: &AttemptFacts) -> bool {
+    attempt.participants.iter().any(|(rank, member)| {
+        world.checks.reach.is_staying(attempt.roster.seats[rank.index()].worker.incarnation)
+            && world.is_alive(member.process)
+            && world.checks.reach.is_spared_since(world, member.host, attempt.logged_at)
+    })
 }
 
 /// For faults that aim at copies.

@@ -15,6 +15,10 @@ pub struct Reach {
     dropped_at: RefCell<BTreeMap<Incarnation, Duration>>,
     /// When a fault last killed or paused a process on each host, or had one of its links cut.
     struck_at: RefCell<BTreeMap<Host, Duration>>,
+    /// The workers that a coordinator has heard to have notice.
+    leavers: RefCell<BTreeSet<Incarnation>>,
+    /// For each of those that has been let go, whether a pause excuses that.
+    pub(super) excuses: RefCell<BTreeMap<Incarnation, bool>>,
     /// The workers that had notice, and have exited earlier than they had to.
     dismissed: RefCell<BTreeSet<Incarnation>>,
     /// When each worker was first heard to follow the leader of each term.
@@ -28,6 +32,23 @@ pub struct Reach {
 impl Reach {
     pub fn strike(&self, victim: &Process) {
         self.struck_at.borrow_mut().insert(victim.host, victim.world.now());
+    }
+
+    pub fn hear_of_notice(&self, worker: Incarnation) {
+        self.leavers.borrow_mut().insert(worker);
+    }
+
+    pub(super) fn is_leaving(&self, worker: Incarnation) -> bool {
+        self.leavers.borrow().contains(&worker)
+    }
+
+    /// Whether the leader may count on this worker, for all that it has heard.
+    pub(super) fn is_staying(&self, worker: Incarnation) -> bool {
+        self.followers.borrow().contains_key(&worker) && !self.is_leaving(worker)
+    }
+
+    pub fn is_excused(&self, worker: Incarnation) -> bool {
+        self.excuses.borrow().get(&worker) == Some(&true)
     }
 
     /// The end of this worker's connection is then no excuse, since the leader could have kept it.

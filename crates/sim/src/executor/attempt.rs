@@ -65,6 +65,9 @@ impl Executor {
         if let Task::ReadGraph { .. } | Task::ReadPrepared { .. } | Task::Build(_) = task {
             checks::loading(&assignment.line.process, self.graph.job, assignment.plan.attempt);
         }
+        if let Task::Superstep | Task::Write = task {
+            checks::computing(&assignment.line.process, self.graph.job, assignment.plan.attempt);
+        }
         Ok(match task {
             Task::Link => {
                 assignment.wait_until_linked().await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lockstep_control::coordinator::{Action, Config, Coordinator, Event};
 use lockstep_control::io::{Operation, StoreCall};
 use lockstep_control::{ConnectionId, Machine};
-use lockstep_protocol::{FromCoordinator, Report, ToCoordinator, WorkerInfo};
+use lockstep_protocol::{Directive, FromCoordinator, Report, ToCoordinator, WorkerInfo};
 
 use super::{Answers, Clock, Node, Notice};
 use crate::world::network::{Listener, Received, Socket};
@@ -86,6 +86,9 @@ impl Driver {
                     return false;
                 };
                 crate::checks::coordinator_hears(&process.world, &message);
+                if let ToCoordinator::Report(Report { is_leaving: true, .. }) = &message {
+                    self.workers.get(&id).inspect(|worker| reach.hear_of_notice(worker.incarnation));
+                }
                 match &message {
                     ToCoordinator::Hello(_, worker) => drop(self.workers.insert(id, worker.clone())),
                     ToCoordinator::Report(Report { following: Some(term), .. }) => {
@@ -107,6 +110,11 @@ impl Driver {
                 Action::Send(id, message) => {
                     crate::checks::coordinator_says(&process.world, &message);
                     crate::checks::check_losses(&process.world, &message);
+                    if let FromCoordinator::Directive(Directive { duty: None, .. }) = &message
+                        && let Some(worker) = self.workers.get(&id)
+                    {
+                        crate::checks::letting_go(&process.world, worker.incarnation);
+                    }
                     if let Some(socket) = self.sockets.get(&id) {
                         socket.send(message);
                     }

@@ -120,10 +120,10 @@ impl Driver {
                 Action::Leave => {
                     let could_stay =
                         is_sound && self.machine.is_following() && !self.notice.is_running_out(&process);
-                    // A worker that has notice cannot wait for the end of a pause.
-                    match self.incarnation.filter(|&it| could_stay && !process.world.checks.is_in_pause(it)) {
-                        Some(worker) => process.world.checks.reach.dismiss(worker),
-                        None => process.world.checks.reach.strike(&process),
+                    let reach = &process.world.checks.reach;
+                    match self.incarnation.filter(|&it| could_stay && !reach.is_excused(it)) {
+                        Some(worker) => reach.dismiss(worker),
+                        None => reach.strike(&process),
                     }
                     return process.kill();
                 }
