@@ -7,13 +7,13 @@
 The main job is 50 iterations of PageRank on 268 million edges, on 16 workers of one thread, with default settings. The two commits took turns on a
 machine that ran nothing else, through `bench/main-job --pin`, and every answer was verified. The figures are the medians of three runs, with their ranges.
 
-| | `2fdcd74` | `6245e1f` |
+| | `2fdcd74` | `0802f13` |
 |---|--:|--:|
-| Seconds without losses | 6.54 (6.40–7.01) | 6.62 (6.44–6.84) |
-| Seconds with three losses | 9.12 (9.03–9.32) | 9.24 (8.45–9.75) |
-| Supersteps redone with three losses | 5 (1–6) | 1 (1–4) |
-| Peak memory without losses, MiB | 3,548 (3,540–3,551) | 3,618 (3,599–3,619) |
-| Peak memory with three losses, MiB | 3,348 (3,311–3,362) | 3,404 (3,386–3,408) |
+| Seconds without losses | 6.93 (6.61–7.26) | 7.11 (6.40–7.32) |
+| Seconds with three losses | 9.77 (9.30–10.19) | 9.74 (8.59–9.95) |
+| Supersteps redone with three losses | 4 (1–6) | 4 (3–4) |
+| Peak memory without losses, MiB | 3,549 (3,548–3,555) | 3,610 (3,597–3,620) |
+| Peak memory with three losses, MiB | 3,368 (3,344–3,388) | 3,416 (3,362–3,422) |
 
 The ranges of the times overlap, so no cost shows there. The peak of memory has grown by 2%.
 
@@ -36,7 +36,7 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - A commit records where each part came from, and the store has two copies of a job's list of input files.
 - A submission's entry names a folder above the output, so an older release refuses a log that has one.
 - `generate` leaves a hidden marker in its folder.
-- `_SUCCESS` carries a receipt, as an extended attribute or as an object's metadata. It has a hash of the input, which the log records for a job that is done by its receipt.
+- `_SUCCESS` carries a receipt, as an extended attribute or as an object's metadata. It vouches for the content of the parts, and has a hash of the input, which the log records for a job that is done by its receipt.
 - Saved files and staged parts are named after the leader that began their attempt, and clients' folders in the store begin with `lockstep-`.
 
 ## Availability
@@ -57,5 +57,9 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - A crash that points at the hardware is tried on one or two other machines before it fails a user's program.
 - A job whose staging is lost fails, and removes nothing, if its published parts have been touched too.
 - A job that storage refuses on all of its workers waits for as long as it had worked before it fails.
-- Joined Parquet files and unfinished copies in a folder are refused.
+- A lasting store or an output under a line of `/etc/fstab` that is not mounted waits for that mount, and `run` refuses such an output.
+- A client asks each leader one more question, to learn whether it is reading a copy of the store.
+- A paused job keeps the reserves that it needs, and a spare that has taken over the states of a worker with notice. Queued jobs wait for those.
+- Spools leave up to 1 GiB of their disk free, and renumbering leaves a margin of memory. A job that fitted only just, and only when renumbered, is now refused.
+- Joined Parquet files, unfinished copies and downloads, and lists of checksums in a folder are refused.
 - Input that has two readings [needs an option](../docs/input.md#input-that-needs-an-option), and a store that a stranger could have prepared is refused.

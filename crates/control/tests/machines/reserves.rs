@@ -168,3 +168,16 @@ fn a_worker_that_is_evicted_while_the_job_loads_keeps_what_is_computed_while_tha
         assert_eq!(evicted, Some((executor, attempt)));
     }
 }
+
+#[test]
+fn a_worker_that_is_evicted_during_the_first_load_is_let_go_before_that_ends() {
+    let mut world = World::with_workers(4);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.submit("job", spec("out", 4));
+    world.complain(3, Trouble::Refused("the store is read-only".into()));
+    world.run(SECOND);
+    (0..3).for_each(|worker| world.executor(worker).progress.resumed_superstep = Some(0));
+    world.run(SECOND);
+    assert_eq!(world.executor(0).progress.phase, Phase::Loading);
+    assert!(!world.executors.contains_key(&3));
+}
