@@ -21,8 +21,8 @@ The fix also failed under a new leader, as a tester of the fix found. For a fail
 states, and dismissed the leaver that had their only copies. A member that is out of touch now counts as gone when the job asks whether it needs its leavers.
 The owners of the last attempt could also [pass their memory limit](an-heir-passes-its-memory-limit.md).
 
-The simulator used to excuse every leaver that had been halted. It now excuses only those whose job has logged a pause, and allows an attempt with donors to have
-fewer owners than `--min-workers` in a run in which a worker has had notice.
+The simulator used to excuse every leaver that had been halted. It now excuses only those that a paused job can spare or that have no heir. It allows
+fewer owners than `--min-workers` only in an attempt that runs no superstep, and that seats a reserve or a donor with notice.
 
 **Test.** `a_worker_that_storage_has_refused_hands_on_when_its_notice_comes_in_a_pause`,
 `a_leaver_hands_on_after_a_loss_although_the_job_must_pause`, `a_worker_whose_notice_comes_in_a_pause_hands_on_only_if_it_alone_has_some_states`,

@@ -150,7 +150,9 @@ impl Mounts {
                     && is_bare(&point)
                     && identify(&point).is_some_and(|it| !host.folders.contains(&it))
             };
-            (is_same || note.hosts.iter().any(is_uncovered)).then_some((point, path))
+            // The note of a store that is named through a link lists unrelated mounts too.
+            let is_on_its_way = point == note.points[0] || Path::new(&note.url).starts_with(&point);
+            (is_same || (is_on_its_way && note.hosts.iter().any(is_uncovered))).then_some((point, path))
         };
         let own = self.note_of(url)?;
         judge(own.clone()).or_else(|| {
@@ -483,6 +485,19 @@ mod tests {
             fs::write(point.join("in use"), "").unwrap();
             mounts(&[]).check(&open("another")).unwrap();
         }
+    }
+
+    #[test]
+    fn the_note_of_a_linked_store_does_not_hold_an_unrelated_mount_point() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap();
+        fs::create_dir_all(root.join("home/store")).unwrap();
+        fs::create_dir(root.join("disk")).unwrap();
+        std::os::unix::fs::symlink("home", root.join("link")).unwrap();
+        let open = |name| Store::open(root.join(name).to_str().unwrap()).unwrap();
+        let mounts = |present: &[&Path]| Mounts::new(&table(present), "", Some(root.join("notes")));
+        mounts(&[&root.join("disk")]).note(&open("link/store")).unwrap();
+        mounts(&[]).check(&open("disk/store")).unwrap();
     }
 
     #[test]

@@ -132,7 +132,7 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
 fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
     let changed = Trouble::Fatal("the input has changed".into());
     let refused = Trouble::Refused("the input may not be read".into());
-    for trouble in [changed, refused] {
+    for (trouble, delay) in [(changed, TIMEOUT / 2), (refused, Duration::from_millis(50))] {
         let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
         world.checkpoint(4);
         world.kill_executor(0);
@@ -145,7 +145,7 @@ fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
             world.run(MOMENT);
             (0..2).for_each(|worker| world.executor(worker).progress.phase = Phase::Loading);
             world.complain(0, trouble.clone());
-            world.run(Duration::from_millis(50));
+            world.run(delay);
             world.executor(1).progress.misses_graph_file = true;
         }
         world.run(MOMENT);

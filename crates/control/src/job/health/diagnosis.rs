@@ -96,7 +96,7 @@ impl Diagnosis {
         let search = self.search_for_missing_files(io, attempt, context, meter);
         // The input may be needed only because a member is mistaken about the saved graph.
         if search.as_ref().is_ok_and(Vec::is_empty) {
-            if self.may_yet_hear_of_a_mistake(io, record, attempt) {
+            if self.may_yet_hear_of_a_mistake(io, record, attempt, context.config.failure_timeout) {
                 return Health::Failing("a worker cannot load its part of the graph".to_owned());
             }
             if let Some((rank, Trouble::Fatal(reason))) =
@@ -257,7 +257,13 @@ impl Diagnosis {
     }
 
     /// The report of a member that misses a graph file may be overtaken by that of another, which the rebuild has failed.
-    fn may_yet_hear_of_a_mistake(&mut self, io: &Io, record: &JobRecord, attempt: &LiveAttempt) -> bool {
+    fn may_yet_hear_of_a_mistake(
+        &mut self,
+        io: &Io,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        timeout: Duration,
+    ) -> bool {
         let has_failed_to_load = |(_, Work { progress, .. }): (_, &Work)| {
             progress.phase == Phase::Loading
                 && matches!(progress.trouble, Some(Trouble::Fatal(_) | Trouble::Unreadable { .. }))
@@ -266,7 +272,8 @@ impl Diagnosis {
             && record.paused_for().is_none()
             && !attempt.plan().graph.is_empty()
             && attempt.reports().any(has_failed_to_load)
-            && !io.has_reached(*self.failing_since.get_or_insert(io.now()) + LONG_SETTLE)
+            && !attempt.ranks().all(|rank| attempt.progress(rank).is_some_and(|it| it.trouble.is_some()))
+            && !io.has_reached(*self.failing_since.get_or_insert(io.now()) + timeout)
     }
 
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
