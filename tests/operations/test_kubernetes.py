@@ -155,5 +155,7 @@ def test_a_job_survives_a_rollout_and_every_pod_ends_within_its_grace(deployed):
         assert pod.terminate() == 0
         deployed.start_until_ready(pod.pod_spec)
     deployed.network.run("lockstep", "wait", "sums", deployed.store)
-    assert deployed.status("sums")["attempt"] > 1
+    # The job has met the rollout both before and after the coordinators were replaced.
+    members = {it["name"] for it in deployed.status("sums")["workers"]}
+    assert members and members.isdisjoint(pod.pod_name for pod in deployed.workers[:2])
     lockstep("verify", *CHECKSUM)
