@@ -132,6 +132,9 @@ pub trait Program: Sized + Send + Sync + 'static {
 
     /// With [`Delivery::AnyOrder`], lower ones are delivered sooner. This changes how much work a job
     /// takes, never its result.
+    // This saves work that a later message would undo. Its gain apart from that of `AnyOrder` was not measured.
+    // It is off because the engine cannot see into a message. Override it if some messages should go first, as
+    // short distances should. See journal/settling.md.
     fn priority(&self, _message: &Self::Message) -> f64 {
         0.0
     }

@@ -12,6 +12,9 @@ const BATCH_SEEDS: u64 = 500;
 /// Drives Lockstep's control code through simulated faults. RAYON_NUM_THREADS limits the threads.
 #[derive(Parser)]
 struct Options {
+    // The flags that choose a suite aim all faults at one subject, which finds its bugs in fewer seeds. That gain
+    // was not measured for all of them. They are off because each leaves the other faults out, so give one after
+    // a change to its subject. The other flags only change what is run or shown. See journal/simulator.md.
     /// The first seed to run
     #[arg(long, default_value_t = 0)]
     from: u64,

@@ -77,6 +77,8 @@ pub struct AddressArgs {
     pub listen: String,
     /// Where others reach this process, if not at the address it listens on
     #[arg(long, value_name = "ADDR")]
+    // Give this if others cannot reach the address that is listened on, as behind address translation. It is off
+    // because it needs an address. There is no measured gain, and no journal entry on it; see docs/operations.md.
     pub advertise: Option<String>,
 }
 

@@ -22,6 +22,8 @@ pub struct InputArgs {
     pub ids: Ids,
     /// Files of ids that are vertices even if they are in no edge
     #[arg(long, value_name = "URL", value_parser = values::files_url)]
+    // Give this if vertices without edges should count. It is off because it needs such files and changes the
+    // answer. There is no measured gain, and no journal entry on the default; see docs/input.md.
     vertices: Option<String>,
     /// Count each edge in the other direction too
     // Turn this on if the files list each edge of an undirected graph once. It is off because it changes the

@@ -23,6 +23,8 @@ pub struct PrepareArgs {
     /// Use the running cluster of this store, and wait for the job [default: a cluster of local processes]
     #[arg(long, value_name = "URL", value_parser = values::store_url)]
     #[arg(conflicts_with_all = ["ResourceArgs", "PolicyArgs"])]
+    // Give this for a graph that is too large for this machine, a gain that was not measured. It is off because
+    // it needs a running cluster. See journal/prepared-graphs.md.
     pub store: Option<String>,
     /// How many workers share the job; later jobs may have more or fewer [default: all of the cluster's; if
     /// local, as fit the cores]
