@@ -314,6 +314,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [An input that had crashed its listing was listed a second time](input-that-crashes-its-listing-is-listed-twice.md)
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)
 - [The claim of a job that a restore had forgotten was refused with advice that could not work](claim-of-a-forgotten-job-gives-useless-advice.md)
 - [One weight that was no number stopped `generate --base`](one-bad-weight-stops-generate.md)

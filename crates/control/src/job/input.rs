@@ -57,7 +57,7 @@ pub(super) async fn list(
         None => {
             let list = || io.persist(|| io.start(Operation::ListInput(input.clone())));
             match list().await {
-                Err(_) if may_share_a_mount(&store_url, &input.edges) => {
+                Err(Error::Refused(_)) if may_share_a_mount(&store_url, &input.edges) => {
                     await_store(&io, &store_url).await;
                     list().await?
                 }

@@ -96,7 +96,8 @@ pub(crate) fn ask(question: Question) -> Outcome {
         (Ok(Finding::Denied(why)), Question::Check(_)) => Ok(Answer::Denied(why)),
         (Ok(Finding::Bad(why) | Finding::Denied(why)), _) => Err(Error::Refused(why)),
         (Ok(Finding::Unavailable(why)), _) => Err(Error::Unavailable(why)),
-        (Err(Fault::Lasting(deed)), Question::List(input)) => Err(Error::Refused(format!(
+        // This is told from a refusal, which may come of a missing mount and is worth a second listing.
+        (Err(Fault::Lasting(deed)), Question::List(input)) => Err(Error::Corrupt(format!(
             "the process that lists the input {} and reads its first rows {deed}; a file there is damaged or was \
              made to do harm, or there are too many",
             input.edges
