@@ -373,6 +373,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Tests
 
+- [The test of kills during a move raced the end of its job](test-of-kills-in-a-move-races-the-end-of-its-job.md)
 - [The test of a rollout on Kubernetes expected a rollback](test-of-a-rollout-expects-a-rollback.md)
 - [The audit excused rollbacks, moves and freezes that it should have reported, and never dealt several kinds of fault](audit-excused-too-much.md)
 - [A test could freeze the coordinator before it had told the members to stop](test-froze-the-coordinator-before-its-order-to-stop.md)

@@ -248,6 +248,14 @@ fn a_process_that_is_killed_at_any_point_of_a_move_costs_no_more_than_a_rollback
         let (mut rig, mut job) = hold_move(moment);
         rig.kill(victim, target);
         rig.store_proxy("c0").heal();
+        if victim == "c0" {
+            // The leaver waits for the standby. At full speed the job could end before that has ordered the move again.
+            rig.await_log("c1", "leading in term 2");
+            job.creep_until(
+                |_| 256,
+                |status| status.state == JobState::Running && !names(status).contains(&"w1"),
+            );
+        }
         let report = finish(&rig, &mut job);
         if victim != "w1" {
             rig.await_exit("w1").succeeded();
