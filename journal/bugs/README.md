@@ -6,6 +6,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
+- [A member that misses the saved graph and is not heard for a failure timeout can still fail the job](unheard-member-that-misses-the-graph-fails-the-job.md)
 - [Members that were dropped while they loaded can compute on without a leader, and are then let go with the only copies](members-dropped-while-loading-compute-on-without-a-leader.md)
 - [A paused job yields its checkpoint if the store refuses one survivor, although another could save it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)

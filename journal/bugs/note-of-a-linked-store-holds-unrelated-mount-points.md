@@ -6,8 +6,9 @@
 
 **Cause.** Such a note lists every mount of the machine, and [an earlier fix](store-founded-anew-under-another-name.md) held any path in any of those that was empty.
 
-**Fix.** That rule now covers only the store's own mount, and those above the path by which it was named.
+**Fix.** That rule now covers only the store's own mount, and those above the path by which it was named. At first it left out a mount to which a link in that path leads, and the next tester
+founded a store anew there.
 
-**Test.** `the_note_of_a_linked_store_does_not_hold_an_unrelated_mount_point`.
+**Test.** `the_note_of_a_linked_store_does_not_hold_an_unrelated_mount_point` and `a_note_holds_a_mount_point_through_which_a_link_led_to_its_store`.
 
 **Cost.** None.

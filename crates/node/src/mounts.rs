@@ -151,7 +151,9 @@ impl Mounts {
                     && identify(&point).is_some_and(|it| !host.folders.contains(&it))
             };
             // The note of a store that is named through a link lists unrelated mounts too.
-            let is_on_its_way = point == note.points[0] || Path::new(&note.url).starts_with(&point);
+            let is_on_its_way = point == note.points[0]
+                || Path::new(&note.url).starts_with(&point)
+                || real_url(&note.url).is_ok_and(|it| Path::new(&it).starts_with(&point));
             (is_same || (is_on_its_way && note.hosts.iter().any(is_uncovered))).then_some((point, path))
         };
         let own = self.note_of(url)?;
@@ -498,6 +500,23 @@ mod tests {
         let mounts = |present: &[&Path]| Mounts::new(&table(present), "", Some(root.join("notes")));
         mounts(&[&root.join("disk")]).note(&open("link/store")).unwrap();
         mounts(&[]).check(&open("disk/store")).unwrap();
+    }
+
+    #[test]
+    fn a_note_holds_a_mount_point_through_which_a_link_led_to_its_store() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap();
+        let [near, far] = ["near", "far"].map(|name| root.join(name));
+        fs::create_dir_all(far.join("store")).unwrap();
+        fs::create_dir(&near).unwrap();
+        std::os::unix::fs::symlink(&far, near.join("project")).unwrap();
+        std::os::unix::fs::symlink(near.join("project"), root.join("link")).unwrap();
+        let open = |name| Store::open(root.join(name).to_str().unwrap()).unwrap();
+        let mounts = |present: &[&Path]| Mounts::new(&table(present), "", Some(root.join("notes")));
+        mounts(&[&near, &far]).note(&open("link/store")).unwrap();
+        fs::rename(&near, root.join("away")).unwrap();
+        fs::create_dir(&near).unwrap();
+        outage(mounts(&[&far]).check(&open("near/current/store")));
     }
 
     #[test]

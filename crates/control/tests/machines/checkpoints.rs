@@ -154,6 +154,21 @@ fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: the job has failed before a member was heard")]
+fn a_rebuild_does_not_fail_the_job_while_the_member_that_caused_it_is_unheard() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.checkpoint(4);
+    world.kill_executor(0);
+    world.run(MOMENT);
+    (0..2).for_each(|worker| world.executor(worker).progress.phase = Phase::Loading);
+    world.workers[1].is_frozen = true;
+    world.executor(1).progress.misses_graph_file = true;
+    world.complain(0, Trouble::Fatal("the input has changed".into()));
+    world.run(2 * TIMEOUT);
+    assert!(!world.status().state.has_ended(), "known bug: the job has failed before a member was heard");
+}
+
+#[test]
 fn the_first_checkpoint_is_due_once_the_graph_is_saved_and_the_next_when_it_is_affordable() {
     let mut world = World::running(1, spec("out", 1));
     assert!(!world.executor(0).orders.checkpoint_due && !world.executor(0).orders.is_graph_saved);
