@@ -65,8 +65,11 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
 - [A restored job was done again although a part had been overwritten](receipt-accepts-an-altered-part.md)
 - [A dictionary of neighbours with numbered keys was read as columns](dictionary-of-neighbours-is-read-as-columns.md)
+- [A dictionary of neighbours was read as columns if they were in arrays](dictionary-of-neighbours-in-arrays-is-read-as-columns.md)
 - [Names in `--columns` were looked up in a comment that was prose](given-names-are-looked-up-in-prose.md)
+- [The label in `# columns:<TAB>a<TAB>b` was taken for a column](label-before-a-tab-is-taken-for-a-column.md)
 - [The header of a file that was joined on became an edge between string ids](later-header-in-other-words-is-an-edge.md)
+- [A list of checksums named `SHASUMS256.txt` or `manifest-sha256.txt` was read as edges](list-of-checksums-under-another-name-is-read-as-edges.md)
 - [A partial download of the AWS CLI, or a list of checksums, was read as edges](partial-download-and-checksums-are-read-as-edges.md)
 - [A block of zero bytes in a text file swallowed the edges that it had replaced](block-of-zeros-in-text-swallows-edges.md)
 - [A file from `bgzip` that was cut between two blocks was read as a smaller graph](blocked-gzip-that-is-cut-short-is-accepted.md)

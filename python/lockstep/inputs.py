@@ -14,6 +14,7 @@ from typing import Any, Protocol
 
 import numpy
 import pyarrow as pa
+import pyarrow.compute as pc
 
 
 class ArrowStream(Protocol):
@@ -289,23 +290,35 @@ def _from_mapping(data: Mapping[Any, Any], role: Role, columns: Columns) -> pa.T
         raise ValueError(
             f"a dictionary is read as a list or an array for each column's name; {instead[role]}"
         )
-    if role is EDGES and not columns and _may_have_ids_as_keys(data):
-        raise ValueError(
-            "its keys could be vertices or the names of columns; for each vertex's neighbours, pass "
-            f"`networkx.DiGraph(it)`, and otherwise choose `columns` from {list(data)!s:.60}"
-        )
     indexes = [values.index for values in data.values() if is_a(values, "pandas", "Series")]
+    if role is EDGES and not columns:
+        data = {name: column(values) for name, values in data.items()}
+        if _may_have_ids_as_keys(data):
+            raise ValueError(
+                "its keys could be vertices or the names of columns; for each vertex's neighbours, pass "
+                f"`networkx.DiGraph(it)`, and otherwise choose `columns` from {list(data)!s:.60}"
+            )
     if not all(index.equals(indexes[0]) for index in indexes):
         raise ValueError("its Series have different indexes; pass `pandas.DataFrame(it)` to align them")
     return _named(data.items(), role, columns)
 
 
-def _may_have_ids_as_keys(data: Mapping[str, Any]) -> bool:
+def _may_have_ids_as_keys(data: Mapping[str, pa.Array | pa.ChunkedArray]) -> bool:
     """Names that only count, such as "0" and "1" or "v1" and "v2", would be read by position."""
     if not data or not all(key[-1:].isdigit() for key in data):
         return False
-    items = (item for it in data.values() if isinstance(it, list | tuple) for item in it)
-    return all(map(str.isdigit, data)) or any(isinstance(item, str) and item in data for item in items)
+    if not any(letter.isalpha() for key in data for letter in key):
+        return True
+    keys = pa.array(map(str, data), pa.large_string())
+    return any(pc.any(pc.is_in(text, keys)).as_py() for it in data.values() for text in _texts(it))
+
+
+def _texts(values: pa.Array | pa.ChunkedArray) -> Iterator[pa.Array]:
+    """Gives the strings of a column, piece by piece, or nothing if it holds something else."""
+    for piece in values.chunks if isinstance(values, pa.ChunkedArray) else [values]:
+        piece = piece.dictionary if pa.types.is_dictionary(piece.type) else piece
+        if piece.type in (pa.string(), pa.large_string(), pa.string_view()):
+            yield piece.cast(pa.large_string())
 
 
 def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:

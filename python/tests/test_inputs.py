@@ -219,6 +219,13 @@ UNCLEAR = {
     "neighbours from JSON": ({"0": ["1", "2"], "1": ["0", "2"], "2": ["0", "1"]}, "networkx.DiGraph"),
     "numbered neighbours from JSON": ({"1": [2, 3], "2": [3, 1]}, "networkx.DiGraph"),
     "neighbours that are named like columns": ({"v1": ["v2"], "v2": ["v3"]}, "networkx.DiGraph"),
+    "neighbours in arrays": ({"v1": numpy.array(["v2"]), "v2": numpy.array(["v3"])}, "networkx.DiGraph"),
+    "neighbours in Series": ({"v1": pandas.Series(["v2"]), "v2": pandas.Series(["v3"])}, "networkx.DiGraph"),
+    "neighbours in categories": (
+        {"v1": polars.Series(["v2"], dtype=polars.Categorical), "v2": polars.Series(["v3"])},
+        "networkx.DiGraph",
+    ),
+    "negative neighbours from JSON": ({"-1": [-2, 3], "-2": [3, -1]}, "networkx.DiGraph"),
     "nested": (FRAME.to_dict(), "networkx.DiGraph"),
     "unaligned": ({"src": FRAME.src, "dst": FRAME.dst[::-1]}, "different indexes"),
     "series": (FRAME.groupby(["src", "dst"]).size(), "reset_index"),

@@ -110,6 +110,21 @@ fn text_format(line: &str) -> Option<Verdict> {
         ["version", "https://git-lfs.github.com/spec/v1"] => {
             ("a Git LFS pointer", "run `git lfs pull` to fetch the file that it stands for")
         }
+        _ if is_checksum(line) => (
+            "a list of checksums",
+            "select the other files with a glob, or if its lines are edges, put a tab between their ids",
+        ),
         _ => return None,
     })
+}
+
+/// `sha256sum` and its like write `HASH  NAME`, `HASH *NAME` or `SHA256 (NAME) = HASH`.
+fn is_checksum(line: &str) -> bool {
+    let is_hash = |word: &str| {
+        [32, 40, 56, 64, 96, 128].contains(&word.len()) && word.bytes().all(|byte| byte.is_ascii_hexdigit())
+    };
+    let is_name = |word: &str| !word.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b' ');
+    let mut cuts = ["  ", " *"].into_iter().filter_map(|gap| line.split_once(gap));
+    cuts.any(|(hash, name)| is_hash(hash) && is_name(name))
+        || line.rsplit_once(") = ").is_some_and(|(_, hash)| is_hash(hash))
 }

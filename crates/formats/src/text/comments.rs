@@ -138,13 +138,13 @@ fn may_be_a_sentence(line: &[u8], words: &[String], given: &[String]) -> bool {
     let places = Vec::from_iter(given.iter().filter_map(place));
     let is_between_ids =
         |at| matches!(places[..], [one, other, ..] if (one.min(other)..one.max(other)).contains(&at));
+    let is_spaced = !line[1..].trim_ascii().iter().any(|byte| b"\t,;".contains(byte));
     let is_no_column = |(at, word): (usize, &String)| {
         !places.contains(&at)
             && (word.ends_with(':')
-                || is_between_ids(at) && !names::is_weight(word) && !names::is_edge_label(word))
+                || is_spaced && is_between_ids(at) && !names::is_weight(word) && !names::is_edge_label(word))
     };
-    !line[1..].trim_ascii().iter().any(|byte| b"\t,;".contains(byte))
-        && words.iter().enumerate().any(is_no_column)
+    words.iter().enumerate().any(is_no_column)
 }
 
 /// Whether the comment could be a header whose first column is called `#`, as in `#,follower,followee`.

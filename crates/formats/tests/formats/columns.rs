@@ -100,7 +100,7 @@ fn given_names_are_not_looked_up_in_a_comment_that_may_be_prose() {
     let under = |comment: &str, columns| {
         with_columns(folder.write("edges", format!("# {comment}\n1 2 3\n")), columns)
     };
-    for comment in ["a cites b", "a -> b", "b to a", "columns: a b"] {
+    for comment in ["a cites b", "a -> b", "b to a", "columns: a b", "columns:\ta\tb", "columns:, a, b"] {
         assert_bad_input(Listing::list(&under(comment, &["a", "b"])), &["comment", "positions"]);
         assert_eq!(edges(&under(comment, &["1", "2"])), [(1, 2, 1.0)]);
     }

@@ -23,6 +23,22 @@ fn assert_refused(input: &InputSpec, phrase: &str) {
 }
 
 #[test]
+fn a_list_of_checksums_is_refused_whatever_its_name() {
+    let (folder, [one, other]) = (Folder::new(), ["0a".repeat(32), "b1".repeat(16)]);
+    for line in [
+        format!("{one}  links.csv"),
+        format!("{other} *data/part-0"),
+        format!("{other}  000000_0"),
+        format!("SHA256 (links.csv) = {one}"),
+    ] {
+        assert_refused(&folder.write("files", format!("{line}\n")), "list of checksums");
+    }
+    for line in [format!("{one}  {other}"), format!("{one} links.csv"), format!("{one}\tlinks.csv")] {
+        read_strings(&folder.write("edges", format!("{line}\n"))).unwrap();
+    }
+}
+
+#[test]
 fn files_that_other_tools_wrote_are_refused_by_the_name_of_their_format() {
     let folder = Folder::new();
     folder.python(

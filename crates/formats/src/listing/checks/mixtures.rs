@@ -122,12 +122,16 @@ fn is_documentation(path: &str) -> bool {
         || lists_checksums(&name)
 }
 
-/// Such a file is named like `sha256sums`, `checksums.txt` or `links.csv.md5`.
+/// Such a file is named like `shasums256.txt`, `crawl_checksums.txt`, `links.csv.md5` or BagIt's `manifest-md5.txt`.
+/// In `links-md5.txt` the hash may be that of the ids.
 fn lists_checksums(name: &str) -> bool {
-    let word = name.trim_end_matches(".txt").rsplit('.').next().unwrap_or_default();
+    let name = [".asc", ".sig", ".txt"].iter().fold(name, |name, ending| name.trim_end_matches(ending));
+    let last = name.rsplit('.').next().unwrap_or_default();
+    let word = last.rsplit(['-', '_']).next().unwrap_or_default();
+    let word = word.trim_end_matches(|it: char| it.is_ascii_digit());
     match word.strip_suffix("sums").or(word.strip_suffix("sum")) {
-        Some(kind) => kind == "check" || HASHES.contains(&kind),
-        None => HASHES.contains(&word),
+        Some(kind) => ["check", "sha", "b2", "b3"].contains(&kind) || HASHES.contains(&kind),
+        None => HASHES.contains(&last.trim_start_matches("tag").trim_start_matches("manifest-")),
     }
 }
 
