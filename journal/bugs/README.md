@@ -200,6 +200,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Without scratch space, a survivor threw away the copies that it was about to resume from](recovery-dropped-the-copies-that-it-needed.md)
 - [An evicted worker was not asked for its copies when their holder lost only its executor](reserve-was-not-recalled-for-a-lost-executor.md)
 - [An attempt that resumed from a checkpoint without copies dropped the complete one before it](resuming-dropped-the-complete-checkpoint.md)
+- [`run --store --job-id` cancelled its job if a worker could not start, or the machine shut down](run-cancels-the-job-that-it-should-resume.md)
 - [A job whose graph was saved failed after a loss, because it preferred to read an input that was gone](saved-graph-was-passed-over-for-a-deleted-input.md)
 - [A second loss while the first worker's partitions were being rebuilt made the job start over](second-loss-during-a-rebuild-started-over.md)
 - [A job that had outlasted one refusal of all its workers failed at once at the next](second-refusal-fails-the-job-at-once.md)
@@ -237,6 +238,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [One slow read of the beacon made a command give its own leader up](slow-read-makes-a-client-give-its-leader-up.md)
 - [One loss paused a renumbered job for good, on as many workers with as much memory as it had run on](one-loss-pauses-a-renumbered-job-for-good.md)
 - [A program with a combiner never gave its spools up to a spill](combining-program-keeps-its-spools-from-a-spill.md)
+- [A Python job on a lasting cluster waited for ever if its output lay under a line of `/etc/fstab` without its disk](python-waits-for-an-outputs-missing-disk.md)
 - [A job waited for ever for room that only its own spools took](spools-fill-the-disk-of-the-store-or-the-output.md)
 - [One flipped bit in the spilled messages of a snapshot hung a job that could not spare that worker](spoilt-snapshot-is-restored-for-ever.md)
 - [A job stayed queued for as long as another cluster's store did not answer](a-claim-from-a-dead-mount-keeps-a-job-queued.md)

@@ -16,6 +16,15 @@ pub fn is_on() -> bool {
     env::var_os("LOCKSTEP_DRIVEN").is_some_and(|value| value == "1")
 }
 
+/// A lasting cluster lets a job wait for its output's disk. But a driver waits for the job, perhaps without showing why, and
+/// then reads the output on this machine.
+pub fn check_output(url: &str) -> anyhow::Result<()> {
+    if is_on() {
+        lockstep_node::check_output_mounted(url)?;
+    }
+    Ok(())
+}
+
 /// Only the commands that follow a job listen: the processes of a local cluster inherit the variable too.
 pub fn watch(command: &Command) -> io::Result<()> {
     if is_on() && matches!(command, Command::Run(_) | Command::Prepare(_) | Command::Wait(_)) {

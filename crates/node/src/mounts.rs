@@ -121,9 +121,13 @@ impl Mounts {
 
     /// Gives an outage if a job's output lies in a mount point that the table lists, and nothing is mounted there.
     pub fn check_output(&self, url: &str) -> Result<()> {
+        self.check_output_on("the coordinator's machine", url)
+    }
+
+    fn check_output_on(&self, machine: &str, url: &str) -> Result<()> {
         let Some(point) = self.listed_and_missing(url.as_ref()) else { return Ok(()) };
         Err(Error::Unavailable(format!(
-            "the output {url} belongs on a file system at {}, and nothing is mounted there on the coordinator's machine; \
+            "the output {url} belongs on a file system at {}, and nothing is mounted there on {machine}; \
              mount it, or to write without it, take it out of /etc/fstab",
             point.display()
         )))
@@ -232,7 +236,7 @@ pub fn check_mounted(store: &Store) -> Result<()> {
 
 /// Gives an outage if a job's output belongs on a mount that this machine lists and lacks.
 pub fn check_output_mounted(url: &str) -> Result<()> {
-    Mounts::of_this_machine().check_output(&real_url(url)?)
+    Mounts::of_this_machine().check_output_on("this machine", &real_url(url)?)
 }
 
 fn is_bare(point: &Path) -> bool {

@@ -79,6 +79,7 @@ impl From<Alarm> for Event {
 /// A local cluster, and the means to see a job on it to its end.
 pub struct Runner {
     pub cluster: LocalCluster,
+    has_lasting_store: bool,
     sender: Sender<Event>,
     events: Receiver<Event>,
 }
@@ -86,12 +87,15 @@ pub struct Runner {
 impl Runner {
     pub fn start(plan: ClusterPlan) -> Result<Runner> {
         let (sender, events) = mpsc::channel();
-        Ok(Runner { cluster: LocalCluster::start(plan, sender.clone())?, sender, events })
+        let has_lasting_store = plan.store_url.is_some();
+        Ok(Runner { cluster: LocalCluster::start(plan, sender.clone())?, has_lasting_store, sender, events })
     }
 
     /// Always gives the status of a job that has ended, made up here if the cluster could not give one.
+    /// A job that a later run could resume is cancelled only by Ctrl-C.
     pub fn run(&mut self, submission: Submission) -> JobStatus {
         let mut latest = lockstep_node::describe(&submission.spec, JobStatus::default());
+        let is_resumable = self.has_lasting_store && submission.id.is_some();
         let sender = self.sender.clone();
         self.in_background(move |client| {
             // A lasting cluster lets a job wait for its output's disk, but here somebody waits for the command.
@@ -109,7 +113,11 @@ impl Runner {
         });
         let (state, reason) = match self.follow(&mut latest) {
             ControlFlow::Continue(()) => return latest,
-            ControlFlow::Break(Alarm::Interrupted) => (JobState::Cancelled, None),
+            ControlFlow::Break(Alarm::Terminated) if is_resumable => {
+                return left_open(latest, "it got SIGTERM");
+            }
+            ControlFlow::Break(Alarm::Broken(reason)) if is_resumable => return left_open(latest, &reason),
+            ControlFlow::Break(Alarm::Interrupted | Alarm::Terminated) => (JobState::Cancelled, None),
             ControlFlow::Break(Alarm::Broken(reason)) => (JobState::Failed, Some(reason)),
         };
         if self.cluster.has_coordinator() {
@@ -198,4 +206,10 @@ impl Runner {
             self.sender.send(Event::ClientFailed(error.to_string())).ok();
         }
     }
+}
+
+/// The status of a run that has stopped, and whose job is still in the store.
+fn left_open(latest: JobStatus, why: &str) -> JobStatus {
+    let reason = format!("{why}; the job was not cancelled, so the same command resumes it");
+    JobStatus { state: JobState::Failed, reason: Some(reason), ..latest }
 }

@@ -67,7 +67,7 @@ pub fn cluster(args: ClusterArgs) -> Result<()> {
         }
     })?;
     match alarms.recv()? {
-        Alarm::Interrupted => Ok(()),
+        Alarm::Interrupted | Alarm::Terminated => Ok(()),
         Alarm::Broken(reason) => bail!(reason),
     }
 }

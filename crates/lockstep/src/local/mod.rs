@@ -36,8 +36,10 @@ pub struct ClusterPlan {
 
 /// A reason to stop a local cluster.
 pub enum Alarm {
-    /// Ctrl-C or SIGTERM.
+    /// Ctrl-C.
     Interrupted,
+    /// SIGTERM, as a machine sends when it shuts down.
+    Terminated,
     /// A process refused to serve, or they keep dying.
     Broken(String),
 }
@@ -58,7 +60,8 @@ impl LocalCluster {
         let raise = move |alarm: Alarm| drop(alarms.send(alarm.into()));
         let (mut signals, raise_signal) = (Signals::new([SIGINT, SIGTERM])?, raise.clone());
         lockstep_store::start_thread("signals", move || {
-            signals.forever().for_each(|_| raise_signal(Alarm::Interrupted))
+            let alarm = |signal| if signal == SIGINT { Alarm::Interrupted } else { Alarm::Terminated };
+            signals.forever().map(alarm).for_each(raise_signal)
         })?;
 
         let (folder, sweeper) = sweeper::temporary_folder()?;

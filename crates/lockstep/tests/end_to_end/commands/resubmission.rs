@@ -3,6 +3,7 @@
 use std::fs;
 
 use lockstep_protocol::JobState;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{Cluster, ENDLESS, Site};
@@ -128,6 +129,30 @@ fn run_on_a_kept_store_checks_the_output_of_an_earlier_job_even_within_the_input
     site.lockstep(line).exited_with(0, &[EARLIER]);
     fs::remove_dir_all(site.path("edges/_out")).unwrap();
     site.lockstep(line).exited_with(1, &[EARLIER, "out is gone"]);
+}
+
+#[test]
+fn run_on_a_kept_store_leaves_its_job_open_until_ctrl_c() {
+    let site = Site::new();
+    site.write("edges", "1\t2\n");
+    let line = format!(
+        "run {ENDLESS} --input edges --output out --workers 1 --store store --job-id nightly --checkpoint-every 20"
+    );
+    let (cluster, mut saved) = (Cluster::new(&site, "store"), None);
+    for (signal, outcome) in [(Signal::TERM, "same command resumes it"), (Signal::INT, "checksum cancelled")]
+    {
+        let run = site.spawn(&line);
+        run.await_log("superstep");
+        let status = cluster.await_status("nightly", |status| status.checkpoint_superstep > saved);
+        saved = status.checkpoint_superstep;
+        run.signal_group(signal);
+        run.finish().exited_with(1, &[outcome]);
+        if signal == Signal::TERM {
+            // No worker can start with a file for its scratch folder.
+            site.lockstep(&format!("{line} --scratch edges")).exited_with(1, &["gave up", outcome]);
+        }
+    }
+    site.lockstep(&line).exited_with(1, &[EARLIER, "is cancelled"]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{ClusterStatus, JobState};
 
 use crate::support::{Cluster, ENDLESS, Process, Site, graphs};
 
@@ -73,4 +73,23 @@ fn a_run_refuses_an_output_in_a_mount_point_whose_disk_is_missing() {
     let mut unshare = site.program("unshare");
     unshare.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_lockstep")]);
     Process::spawn(unshare).finish().exited_with(1, &["nothing is mounted there", "/etc/fstab"]);
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_python_job_refuses_an_output_in_a_mount_point_whose_disk_is_missing() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 1);
+    // These are the commands that the package runs on a lasting cluster. Their standard input must stay open.
+    for command in ["submit wcc", "prepare"] {
+        let script = format!(
+            "mkdir -p disk && mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/disk auto nofail 0 2 > /etc/fstab && \
+             mkfifo /etc/input && \
+             LOCKSTEP_DRIVEN=1 exec $0 {command} --store store --input generated:web?scale=8 --output disk/out <>/etc/input"
+        );
+        let mut unshare = site.program("unshare");
+        unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
+        Process::spawn(unshare).finish().exited_with(1, &["nothing is mounted there", "/etc/fstab"]);
+    }
+    assert!(cluster.lockstep("status --json").json::<ClusterStatus>().jobs.is_empty());
 }
