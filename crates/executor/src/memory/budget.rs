@@ -56,6 +56,8 @@ pub fn threads(resources: &Resources) -> u64 {
 #[derive(Clone, Copy, Default)]
 pub struct Budget {
     limit_bytes: u64,
+    /// What has been taken off the worker's limit to give `limit_bytes`.
+    margin_bytes: u64,
     threads: u64,
     weight_bytes: u64,
     combine: bool,
@@ -165,6 +167,7 @@ impl Budget {
     ) -> Budget {
         Budget {
             limit_bytes: resources.memory_bytes,
+            margin_bytes: 0,
             threads: threads(resources),
             weight_bytes: if traits.weights == Weights::Ignored { 0 } else { 8 },
             combine,
@@ -195,11 +198,17 @@ impl Budget {
         self.weight_bytes = 0;
     }
 
-    /// For work that the job can do without, but that a checkpoint will oblige it to repeat in executors that have computed.
+    /// For work that a checkpoint will oblige it to repeat in executors that have computed.
     pub fn with_margin_for_recovery(self) -> Budget {
         let margin_bytes = self.threads * ARENA_SLACK_BYTES + self.limit_bytes / RECOVERY_SHARE_OF_LIMIT;
         let limit_bytes = self.limit_bytes.saturating_sub(margin_bytes * u64::from(self.snapshots));
-        Budget { limit_bytes, ..self }
+        Budget { limit_bytes, margin_bytes: self.limit_bytes - limit_bytes, ..self }
+    }
+
+    /// For reading and sorting string ids, which every rebuild does again. Only an attempt that has a checkpoint to lose
+    /// may use all of the limit.
+    pub fn for_string_ids(self, assignment: &Assignment) -> Budget {
+        if assignment.resumes_midway() { self } else { self.with_margin_for_recovery() }
     }
 
     /// At the start of an attempt. The last one's plan and state have been freed, and the next are much the same size, so
@@ -247,6 +256,8 @@ impl Budget {
     /// more bytes are free just now, and if not, what to ask the coordinator for.
     pub(super) fn room_for(&self, assignment: &Assignment, bytes: u64) -> Result<(), Footprint> {
         let Some(all_bytes) = self.excess_with(bytes) else { return Ok(()) };
+        // The coordinator compares the need with the worker's whole limit.
+        let all_bytes = all_bytes + self.margin_bytes;
         // A quarter more, as later steps may want more still.
         let partition_bytes = all_bytes.div_ceil(assignment.partitions().count() as u64) * 5 / 4;
         Err(Footprint { fixed_bytes: self.fixed_bytes(), partition_bytes })
@@ -543,8 +554,14 @@ impl Sizes {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;
+    use std::time::Duration;
+
+    use lockstep_net::Mesh;
+    use lockstep_protocol::{Exchange, Rank};
 
     use super::*;
+    use crate::member::fixture;
+    use crate::strings::{self, Table};
 
     #[test]
     fn a_stage_that_is_short_of_memory_does_not_keep_the_pages_of_the_binary_that_earlier_ones_used() {
@@ -572,6 +589,28 @@ mod tests {
         let budget = Budget { limit_bytes, threads: 1, snapshots: true, ..Budget::default() };
         assert!(fits(budget) && !fits(budget.with_margin_for_recovery()));
         assert!(fits(Budget { snapshots: false, ..budget }.with_margin_for_recovery()));
+    }
+
+    #[test]
+    fn string_ids_that_only_just_fit_are_refused_before_there_is_a_checkpoint_to_lose() {
+        let sort_within = |budget: Budget| {
+            let mesh = Mesh::on_loopback(1, Exchange::Direct, Duration::from_secs(60)).unwrap().remove(0);
+            let (line, plan) = fixture::job_on([Rank(0); 2]);
+            let strings_of = |_| {
+                let mut table = Table::default();
+                table.number_of(b"page");
+                Ok(table.into_sorted())
+            };
+            strings::sort(&Assignment::new(plan, mesh, line), &budget, &[0], 1, &strings_of).map(drop)
+        };
+        // Beside what so many threads take, what the other tests hold does not matter.
+        let budget =
+            Budget { limit_bytes: 1000 << 30, threads: 100_000, snapshots: true, ..Budget::default() };
+        sort_within(Budget { snapshots: false, ..budget }).unwrap();
+        let Err(Error::Trouble(Trouble::OutOfMemory(need))) = sort_within(budget) else {
+            panic!("the sort left no margin");
+        };
+        assert!(budget.capacity(need) < 2, "by {need:?}, the worker has room");
     }
 
     #[test]

@@ -10,5 +10,5 @@ pub use self::budget::{Budget, LoadingRoom, Room, Stranded, lend_to_links, no_ro
 pub use self::decoders::Decoders;
 pub use self::system::{
     allowing_huge_pages, decline_huge_pages, free_eagerly, keep_freed_memory, private_resident_bytes,
-    resident_and_peak_bytes,
+    resident_and_peak_bytes, return_code_pages,
 };

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::exchange::{Letter, exchange};
 use super::{Bounds, Sorted, Table};
 use crate::member::Assignment;
-use crate::memory::Budget;
+use crate::memory::{Budget, return_code_pages};
 
 /// Runs then differ by about a fifth, and members, who have several, by less.
 const SAMPLES_A_RUN: u64 = 24;
@@ -37,6 +37,9 @@ pub fn sort(
     count: u64,
     strings_of: StringsOf,
 ) -> Result<Numbered> {
+    let budget = &budget.for_string_ids(assignment);
+    // The sort may fill the limit, which has no room for the code that has read the input.
+    return_code_pages();
     let splitters = splitters(assignment, splits, count, strings_of)?;
     let mut asked = exchange(assignment, budget, splits.to_vec(), |split, send| {
         let (strings, mut start) = (strings_of(split)?.strings, 0);

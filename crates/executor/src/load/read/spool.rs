@@ -171,15 +171,20 @@ impl Spools {
             }
             let mut sampler = (!input.has_string_ids).then(|| Sampler::new(input.guessed_stride, split));
             let (mut spool, mut coder) = (Spool::default(), SpoolCoder::default());
-            let table = input.read(assignment, &self.budget, split, 0, &mut |chunk| {
-                sampler.take_if(|sampler| {
-                    sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
-                });
-                bytes.clear();
-                coder.put(chunk, bytes);
-                spool.append(chunk, scratch.as_mut().filter(|_| has_room_for_spools(&self.scratch)), bytes);
-                Ok(())
-            })?;
+            let table =
+                input.read(assignment, &self.budget.for_string_ids(assignment), split, 0, &mut |chunk| {
+                    sampler.take_if(|sampler| {
+                        sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
+                    });
+                    bytes.clear();
+                    coder.put(chunk, bytes);
+                    spool.append(
+                        chunk,
+                        scratch.as_mut().filter(|_| has_room_for_spools(&self.scratch)),
+                        bytes,
+                    );
+                    Ok(())
+                })?;
             spool.counts.digest = input.digest(split);
             if input.has_string_ids {
                 spool.strings = SpooledStrings::new(
