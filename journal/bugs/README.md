@@ -65,11 +65,14 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
 - [A restored job was done again although a part had been overwritten](receipt-accepts-an-altered-part.md)
 - [A dictionary of neighbours with numbered keys was read as columns](dictionary-of-neighbours-is-read-as-columns.md)
+- [An Arrow table whose ids were an index that is a range gave another column as the vertices](arrow-table-loses-its-range-index.md)
 - [A dictionary of neighbours was read as columns if they were in arrays](dictionary-of-neighbours-in-arrays-is-read-as-columns.md)
 - [Names in `--columns` were looked up in a comment that was prose](given-names-are-looked-up-in-prose.md)
 - [The label in `# columns:<TAB>a<TAB>b` was taken for a column](label-before-a-tab-is-taken-for-a-column.md)
 - [The header of a file that was joined on became an edge between string ids](later-header-in-other-words-is-an-edge.md)
 - [A list of checksums named `SHASUMS256.txt` or `manifest-sha256.txt` was read as edges](list-of-checksums-under-another-name-is-read-as-edges.md)
+- [A 3 x 3 adjacency matrix whose columns were named "0", "1" and "2" was read as three edges](matrix-with-numbers-as-names-is-read-as-edges.md)
+- [NumPy's `float16` and `longdouble` weights were cut to whole numbers beside an integer](numpy-floats-beside-integers-are-cut.md)
 - [A partial download of the AWS CLI, or a list of checksums, was read as edges](partial-download-and-checksums-are-read-as-edges.md)
 - [A block of zero bytes in a text file swallowed the edges that it had replaced](block-of-zeros-in-text-swallows-edges.md)
 - [A file from `bgzip` that was cut between two blocks was read as a smaller graph](blocked-gzip-that-is-cut-short-is-accepted.md)
@@ -113,6 +116,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A file of a prepared graph, or a part in a bucket, could be changed before `_SUCCESS` if it kept its size](same-size-change-passes-the-commit.md)
 - [Preparing an undirected graph from NetworkX doubled its self-loops, and so changed its ranks](self-loops-of-a-prepared-networkx-graph-count-twice.md)
 - [`verify-shares` accepted an output whose parts held the ranks of different updates](shares-accept-ranks-of-two-updates.md)
+- [Between spaces, an empty cell in the first line shifted the columns](spaces-hide-an-empty-cell-in-the-first-line.md)
 - [String vertices in a `.csv` with tabs or semicolons were read as whole lines](string-vertices-in-a-csv-are-not-split.md)
 - [A compiled `sum` was rounded differently from that of Python 3.12 and later](sum-rounded-unlike-python.md)
 - [A compiled `sum` that started at a bool, or met a subclass of a number, was rounded unlike that of Python 3.12](sum-that-starts-at-a-bool-is-rounded-unlike-python.md)
@@ -210,6 +214,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A shutdown of a Slurm job's first node cancelled the job and deleted its checkpoints](slurm-first-node-shut-down.md)
 - [One worker's breakdowns failed a job whose only spare was too small and on another machine](small-spare-lets-one-worker-fail-the-job.md)
 - [Beside a spare that was too small, one worker still failed the job if its neighbour had broken down once, or by filling its disk](small-spare-still-let-one-worker-fail-the-job.md)
+- [One loss made a job start over if its string ids had only just fitted](sort-of-string-ids-leaves-no-margin.md)
 - [A job that had been running was failed for memory after a spare changed its exchange](spare-on-another-machine-fails-the-job.md)
 - [After an outage, spares replaced members that were on their way back, and the job started over](spares-replace-members-that-are-on-their-way-back.md)
 - [The store's first checkpoint was of superstep 1, however late it arrived](store-got-the-first-checkpoint.md)

@@ -63,6 +63,9 @@ def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
             _check_shape(data.height, data.width, role)
         if not set(columns or ()) & set(data.columns):
             return _unnamed(data.get_columns(), role, columns)
+    is_frame = is_a(data, "polars", "DataFrame")
+    if not columns and (is_frame or isinstance(data, pa.Table | pa.RecordBatch)):
+        _check_shape_if_numbered(len(data), data.columns if is_frame else data.column_names, role)
     if is_a(data, "polars", "Series") or isinstance(data, pa.Array | pa.ChunkedArray):
         return _unnamed([data], role, columns)
     if is_a(data, "pandas", "MultiIndex"):
@@ -118,6 +121,7 @@ def column(values: Any) -> pa.Array | pa.ChunkedArray:
         values = values.tolist()
     if isinstance(values, Iterator):
         values = list(values)
+    values = _with_plain_floats(values)
     try:
         array = pa.array(values)
     except OverflowError:
@@ -129,6 +133,14 @@ def column(values: Any) -> pa.Array | pa.ChunkedArray:
     is_typed = is_from_arrow or (isinstance(values, numpy.ndarray) and values.dtype != object)
     # Arrow makes a null of NumPy's NaT.
     return _with_nan_for_null(array if is_typed else _durations(values, array.type))
+
+
+def _with_plain_floats(values: Any) -> Any:
+    """Among numbers of several types, Arrow would cut some of NumPy's floats to integers."""
+    is_untyped = isinstance(values, Sequence) or getattr(values, "dtype", None) == numpy.dtype(object)
+    if is_untyped and any(issubclass(kind, numpy.floating) for kind in set(map(type, values))):
+        return [float(it) if isinstance(it, numpy.floating) else it for it in values]
+    return values
 
 
 def _durations(values: Any, inferred: pa.DataType) -> pa.Array:
@@ -147,9 +159,10 @@ def _durations(values: Any, inferred: pa.DataType) -> pa.Array:
 def _pandas_column(values: Any) -> pa.Array | pa.ChunkedArray:
     """pandas does not tell NaN from a missing number, except that a column of integers can hold no NaN."""
     is_object = values.dtype == object
-    array = (
-        column(list(values)) if is_object and not values.isna().any() else pa.array(values, from_pandas=True)
-    )
+    if is_object and not values.isna().any():
+        array = column(list(values))
+    else:
+        array = pa.array(_with_plain_floats(values), from_pandas=True)
     if is_object and pa.types.is_duration(array.type):
         array = _durations(values, array.type)
     return array if values.dtype.kind in "iu" else _with_nan_for_null(array)
@@ -207,6 +220,12 @@ def _check_shape(rows: int, width: int, role: Role) -> None:
     ]
     advice = "; ".join(text for applies, text in meanings if applies)
     raise ValueError(f"it is {rows} x {width}, which can mean more than one graph: {advice}")
+
+
+def _check_shape_if_numbered(rows: int, names: list[Any], role: Role) -> None:
+    """pandas' numbers for columns without names become text in a file or another library."""
+    if names == [str(nth) for nth in range(len(names))]:
+        _check_shape(rows, len(names), role)
 
 
 def _from_array(array: Any, role: Role, columns: Columns) -> pa.Table:
@@ -331,9 +350,11 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
             "`networkx.from_pandas_adjacency(it, networkx.DiGraph)`, and otherwise choose `columns` from "
             f"{list(frame.columns)}"
         )
-    if not columns and is_numbered and (index.names == [None] if role is EDGES else has_default_index(frame)):
-        _check_shape(len(frame), len(values), role)
-        return _unnamed(values, role, None)
+    if not columns and (index.names == [None] if role is EDGES else has_default_index(frame)):
+        _check_shape_if_numbered(len(frame), list(frame.columns), role)
+        if is_numbered:
+            _check_shape(len(frame), len(values), role)
+            return _unnamed(values, role, None)
     named = list(zip(frame.columns, values, strict=True))
     for level, name in enumerate(index.names):
         if name is None and (index.nlevels > 1 or role is not EDGES and not has_default_index(frame)):

@@ -27,6 +27,9 @@ def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
     with _reading(table, role):
         reader = _open(table, role, columns)
         schema = pa.schema(map(_plain, map(reader.schema.field, columns) if columns else reader.schema))
+        if not columns and reader.schema.metadata:
+            # pandas keeps an index that is a range only here, and it could hold the ids.
+            schema = schema.with_metadata(reader.schema.metadata)
         try:
             if isinstance(files, fs.LocalFileSystem):
                 files.create_dir(path.rpartition("/")[0])

@@ -18,6 +18,7 @@ from scipy.sparse import csgraph
 
 import lockstep
 from lockstep import Vertex, program
+from lockstep.inputs import column
 
 ENDS = {"src": [1, 1, 3], "dst": [2, 3, 2]}
 WITH_NAN = [math.nan, 5.0, 5.0]
@@ -210,6 +211,9 @@ UNCLEAR = {
     "2 x E frame": (pandas.DataFrame([[0, 1, 2], [1, 2, 0]]), "2 x 3"),
     "labelled rows": (pandas.DataFrame([[0, 1, 2], [1, 2, 0]], ["src", "dst"]), "2 x 3"),
     "dense polars": (polars.DataFrame(ADJACENCY), "csr_array"),
+    "dense frame from a file": (pandas.DataFrame(ADJACENCY).rename(columns=str), "csr_array"),
+    "dense polars from pandas": (polars.DataFrame(ADJACENCY, ["0", "1", "2"]), "csr_array"),
+    "dense arrow": (pa.Table.from_pandas(pandas.DataFrame(ADJACENCY)), "csr_array"),
     "2 x E polars": (polars.DataFrame(numpy.array([[0, 1, 2], [1, 2, 0]])).lazy(), "2 x 3"),
     "level and column": (FRAME.groupby(["src", "dst"]).agg({"dst": "count"}), "both named 'dst'"),
     "level and column 0": (pandas.DataFrame(ROWS).groupby([0, 1]).size().to_frame(), "both named 0"),
@@ -257,6 +261,22 @@ def test_the_advice_on_an_array_gives_each_of_its_meanings(cluster):
         assert cluster.bfs(polars.DataFrame(it), 1, columns=columns).to_dict()[3] == 1
     assert cluster.bfs(dict(source=it[0], target=it[1]), 2).to_dict()[3] == 1
     assert cluster.sssp(sparse.csr_array(it), 0).to_dict() == {0: 0, 1: 2}
+
+
+def test_an_arrow_table_whose_ids_are_only_in_its_metadata_is_refused(cluster):
+    people = pa.Table.from_pandas(pandas.DataFrame({"age": [30, 40]}, pandas.RangeIndex(7, 9, name="id")))
+    with pytest.raises(lockstep.JobError, match="index .id. only in the"):
+        cluster.wcc([(1, 2)], vertices=people)
+    assert cluster.wcc([(1, 2)], vertices=people, vertex_column="age").to_dict().keys() == {1, 2, 30, 40}
+
+
+@pytest.mark.parametrize("kind", [numpy.float16, numpy.float32, numpy.longdouble])
+def test_numpys_floats_keep_their_fractions_beside_pythons_numbers(kind):
+    for other in 1, 2**24 + 1, 0.1:
+        rows = [(1, 2, kind(2.5)), (2, 3, other), (3, 1, None)]
+        assert total_weight.run_uncompiled(rows) == {1: 2.5, 2: other, 3: 1}
+        weights = pandas.Series([row[2] for row in rows], dtype=object)
+        assert column(weights).to_pylist()[:2] == [2.5, other]
 
 
 def test_a_named_index_counts_beside_numbered_columns():

@@ -33,6 +33,11 @@ pub(super) enum Problem {
          and delimiter, and quote text that holds the delimiter"
     )]
     Ragged { line: String, found: usize, expected: usize },
+    #[error(
+        "{0:?} has fewer columns than other rows, and a gap that could be an empty cell; correct or remove the line, or \
+         separate the columns by tabs or commas"
+    )]
+    Gap(String),
     #[error("the weight {0:?} {1}")]
     Weight(String, &'static str),
     #[error("{0}")]
@@ -133,6 +138,8 @@ pub(super) struct Grammar {
     table: Table,
     /// How many fields the first line has.
     first_width: usize,
+    /// How many fields a row has if it lacks none. The first may lack one itself.
+    pub(super) full_width: usize,
     has_strings: bool,
     has_given_positions: bool,
     /// Whether a row of string ids that has only well-known names is an error.
@@ -181,6 +188,7 @@ impl Grammar {
             header,
             table,
             first_width,
+            full_width: first_width,
             has_strings,
             has_given_positions: request.positions().is_some(),
             refuses_late_headers: request.positions().is_none() && request.header != Some(false),
@@ -262,14 +270,17 @@ impl Grammar {
         let width = if is_named { width } else { width.min(filled.max(*self.widths.end())) };
         // Between spaces, an empty field shows only as a wider gap.
         let may_hide_a_gap = dialect.delimiter == b' '
-            && width < self.first_width
+            && width < self.full_width
             && (line.starts_with(b" ") || line.trim_ascii_end().windows(2).any(|pair| pair == b"  "));
         if width < self.table.needed_columns() {
             Err(Problem::TooFewColumns(excerpt(line), self.table.needs()))
         } else if has_further_text {
             Err(Problem::TooManyColumns(excerpt(line), self.table.option()))
-        } else if !self.widths.contains(&width) || may_hide_a_gap {
+        } else if !self.widths.contains(&width) || may_hide_a_gap && width < self.first_width {
             Err(Problem::Ragged { line: excerpt(line), found: width, expected: self.first_width })
+        } else if may_hide_a_gap && found[1].is_some_and(|it| as_number(it.text).is_some()) {
+            // The target could be the weight.
+            Err(Problem::Gap(excerpt(line)))
         } else {
             Ok(found)
         }

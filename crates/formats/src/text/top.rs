@@ -86,6 +86,7 @@ impl FirstLine<'_> {
         let below = below.filter(|line| !line.trim_ascii().is_empty() && (has_strings || !is_comment(line)));
         let below = Vec::from_iter(below.filter_map(|line| as_header.names(checked_line(line).ok()?).ok()));
         if self.is_header(&borrowed(&header), &below, comments)? {
+            self.check_no_index_is_hidden(dialect, header.len())?;
             let columns = request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
                 let is_a_guess =
                     !has_strings && request.header.is_none() && !request.is_named_by(&borrowed(&header));
@@ -117,9 +118,34 @@ impl FirstLine<'_> {
             }
         };
         let columns = columns.map_err(|why| Problem::Columns(format!("in {:?}, {why}", excerpt(line))))?;
-        let grammar = Grammar::new(request, dialect, columns, fields.len(), in_comment.map(Vec::from));
+        let mut grammar = Grammar::new(request, dialect, columns, fields.len(), in_comment.map(Vec::from));
+        if request.table == Table::Edges {
+            let widths = below.iter().map(Vec::len).filter(|width| grammar.widths.contains(width));
+            grammar.full_width = widths.fold(fields.len(), usize::max);
+        }
         comments.check_none_is_a_row(&grammar)?;
         Ok((grammar, false))
+    }
+
+    /// Between spaces, pandas' index has an empty name, which does not count among the `width` columns of this header.
+    /// That shows in the width of the rows, unless each has an empty cell too.
+    fn check_no_index_is_hidden(&self, dialect: Dialect, width: usize) -> Result<(), Problem> {
+        let has_one_more = |line: &[u8]| possible_delimiters(line).len() == width;
+        let rows = self.below.split_inclusive(|&byte| byte == b'\n').filter(|row| row.ends_with(b"\n"));
+        let mut rows = rows.filter(|row| !row.trim_ascii().is_empty()).take(MOST_ROWS_BELOW).peekable();
+        if dialect.delimiter == b' '
+            && self.line.starts_with(b" ")
+            && has_one_more(self.line)
+            && rows.peek().is_some()
+            && rows.all(|row| !row.starts_with(b" ") && has_one_more(row))
+        {
+            return Err(Problem::Columns(format!(
+                "the space before {:?} could be the empty name of pandas' index; write the file with index=False, or \
+                 remove the space if there is no index",
+                excerpt(self.line.trim_ascii())
+            )));
+        }
+        Ok(())
     }
 
     /// Whether the line could be a row of string ids, whatever its file's other lines are.

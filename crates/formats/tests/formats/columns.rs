@@ -95,6 +95,25 @@ fn a_comment_that_may_be_prose_does_not_move_the_columns() {
 }
 
 #[test]
+fn between_spaces_an_empty_cell_in_the_first_line_does_not_shift_the_columns() {
+    let folder = Folder::new();
+    for text in [" src dst weight\n0 10 20 \n1 20 30 \n", " src label dst\n0 10  20\n"] {
+        let input = folder.write("edges", text);
+        assert_bad_input(read(&input, Weights::Ignored, 1), &["index=False"]);
+        assert_bad_input(string_edges(input), &["index=False"]);
+    }
+    let many = "10 20 5\n".repeat(3000);
+    for text in [" 70 3\n10 20 5\n", "70  3\n10 20 5\n", &format!("1 2 \n{many}30  4\n{many}")] {
+        assert_bad_input(read(&folder.write("edges", text), Weights::Ignored, 3), &["empty cell"]);
+    }
+    for text in
+        [" src dst\n1000  20\n  10  20\n", " src dst\n 1 2\n 2 3\n", " 1  2\n10 20\n", "1 2 \n2 3 5\n"]
+    {
+        assert_eq!(edges(&folder.write("edges", text)).len(), 2, "{text}");
+    }
+}
+
+#[test]
 fn given_names_are_not_looked_up_in_a_comment_that_may_be_prose() {
     let folder = Folder::new();
     let under = |comment: &str, columns| {
