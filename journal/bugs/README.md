@@ -390,6 +390,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A test could freeze the coordinator before it had told the members to stop](test-froze-the-coordinator-before-its-order-to-stop.md)
 - [The test of a lost owner and holder missed a checkpoint that was logged late](test-of-a-lost-holder-misses-a-late-checkpoint.md)
 - [The test of a lost Slurm node sometimes ended the watcher too](test-of-a-lost-slurm-node-races.md)
+- [The test of a rollout on Kubernetes raced the end of its job](test-of-a-rollout-races-the-end-of-its-job.md)
 - [The test of a slow worker sometimes froze it instead](test-of-a-slow-worker-freezes-it.md)
 - [The test of copies on scratch could lose its worker when the store was ahead](test-of-copies-on-scratch-races-an-upload.md)
 - [The test of interrupted uploads often made a worker look faulty](test-of-interrupted-uploads-convicts-a-worker.md)

@@ -14,7 +14,8 @@ from pods import Pods, amount
 from support import ROOT, eventually, examples_in, lockstep
 
 OLDEST_VERSION, NEWEST_VERSION = "1.27", "1.37"
-CHECKSUM = ["checksum", "--iterations=3000", "--input=generated:web?scale=12", "--output=sums"]
+CHECKSUM = ["checksum", "--input=generated:web?scale=12"]
+ENDED = "done", "failed", "cancelled"
 
 
 @pytest.fixture(scope="module")
@@ -63,6 +64,24 @@ class Deployed:
         assert self.pods.passes(container, "livenessProbe")
         eventually("it is ready", lambda: self.pods.passes(container, "readinessProbe"))
         return container
+
+    def roll_out(self):
+        """Replaces every pod, and so some workers before the coordinators and some after them."""
+        order = [(self.workers, 0)]
+        order += [(self.coordinators, nth) for nth in range(len(self.coordinators))]
+        order += [(self.workers, nth) for nth in range(1, len(self.workers))]
+        for pods, nth in order:
+            assert pods[nth].terminate() == 0
+            pods[nth] = self.start_until_ready(pods[nth].pod_spec)
+
+    def await_progress(self, job, superstep):
+        """Gives the job's status once it is beyond `superstep`, or has ended."""
+
+        def look():
+            status = self.status(job)
+            return (status["superstep"] > superstep or status["state"] in ENDED) and status
+
+        return eventually(f"the job is beyond superstep {superstep}", look)
 
     def status(self, *job):
         return json.loads(self.network.run("lockstep", "status", *job, self.store, "--json"))
@@ -149,13 +168,22 @@ def test_each_night_is_one_job_however_many_pods_it_takes(manifests, deployed):
 
 @pytest.mark.needs("ip", "unshare", "nsenter")
 def test_a_job_survives_a_rollout_and_every_pod_ends_within_its_grace(deployed):
-    deployed.network.run("lockstep", "submit", *CHECKSUM, deployed.store, "--job-id=sums")
-    eventually("the job runs", lambda: deployed.status("sums")["superstep"])
-    for pod in deployed.workers[0], *deployed.coordinators, *deployed.workers[1:]:
-        assert pod.terminate() == 0
-        deployed.start_until_ready(pod.pod_spec)
-    deployed.network.run("lockstep", "wait", "sums", deployed.store)
-    # The job has met the rollout both before and after the coordinators were replaced.
-    members = {it["name"] for it in deployed.status("sums")["workers"]}
-    assert members and members.isdisjoint(pod.pod_name for pod in deployed.workers[:2])
-    lockstep("verify", *CHECKSUM)
+    # No number of iterations outlasts a rollout on every machine. So each job is longer than the last, and
+    # must give the right answer, until one is still computing when the last pod has been replaced.
+    for iterations in (3000 << doublings for doublings in range(10)):
+        job, old_names = f"sums-{iterations}", {pod.pod_name for pod in deployed.workers}
+        words = [*CHECKSUM, f"--iterations={iterations}", f"--output={job}"]
+        deployed.network.run("lockstep", "submit", *words, deployed.store, f"--job-id={job}")
+        deployed.await_progress(job, 0)
+        deployed.roll_out()
+        status = deployed.status(job)
+        has_outlasted = status["state"] in ("running", "recovering") and status["superstep"] < iterations
+        while status["state"] not in ENDED:
+            status = deployed.await_progress(job, status["superstep"])
+        deployed.network.run("lockstep", "wait", job, deployed.store)
+        lockstep("verify", *words)
+        if has_outlasted:
+            members = {it["name"] for it in status["workers"]}
+            assert members and members.isdisjoint(old_names)
+            return
+    pytest.fail("no job has outlasted a rollout")
