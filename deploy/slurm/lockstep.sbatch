@@ -25,6 +25,9 @@ for word; do
     previous=$word
 done
 [[ $job ]] || set -- "$@" --job-id "${job:=slurm-$SLURM_JOB_ID}"
+# The id of an array's last task is also that of the array, and Slurm's commands would take it for all tasks.
+export batch_job=$SLURM_JOB_ID
+[[ ${SLURM_ARRAY_JOB_ID:-} != "$batch_job" ]] || batch_job+=_$SLURM_ARRAY_TASK_ID
 read -ra coordinator_options <<<"${LOCKSTEP_COORDINATOR_OPTIONS:-}"
 
 # A step for each process, because Slurm cannot start one task of a step again.
@@ -58,15 +61,15 @@ watch_script() {
 
 # A node that is set down while it is alive kills the script and reports that, and Slurm then ends the batch job.
 requeue_if_killed() {
-    (($(squeue --jobs="$SLURM_JOB_ID" --states=all --noheader --Format=exit_code) == 9)) &&
-        scontrol requeue "$SLURM_JOB_ID"
+    (($(squeue --jobs="$batch_job" --states=all --noheader --Format=exit_code) == 9)) &&
+        scontrol requeue "$batch_job"
 }
 
 # Succeeds if the node has left the allocation of a batch job that is still running.
 requeue_without_node() {
     local nodes
-    nodes=$(squeue --jobs="$SLURM_JOB_ID" --states=running --noheader --format=%N) && [[ $nodes ]] &&
-        nodes=$(scontrol show hostnames "$nodes") && ! grep -qxF "$1" <<<"$nodes" && scontrol requeue "$SLURM_JOB_ID"
+    nodes=$(squeue --jobs="$batch_job" --states=running --noheader --format=%N) && [[ $nodes ]] &&
+        nodes=$(scontrol show hostnames "$nodes") && ! grep -qxF "$1" <<<"$nodes" && scontrol requeue "$batch_job"
 }
 
 # Slurm runs no script for a batch job that is cancelled while it waits after a requeue, so its job is cancelled here.
@@ -92,10 +95,10 @@ await_workers() {
 # Slurm is ending the coordinators too, so cancelling, which frees the output folder, takes one more.
 cancel_or_requeue() {
     local state restarts
-    read -r state restarts < <(squeue --jobs="$SLURM_JOB_ID" --states=all --noheader --Format=State,RestartCnt) &&
+    read -r state restarts < <(squeue --jobs="$batch_job" --states=all --noheader --Format=State,RestartCnt) &&
         ((restarts == ${SLURM_RESTART_COUNT:-0})) || return
     if [[ $state == RUNNING || $state == SUSPENDED ]]; then
-        scontrol requeue "$SLURM_JOB_ID"
+        scontrol requeue "$batch_job"
     else
         lockstep coordinator --store "$store" &
         lockstep cancel "$job" --store "$store"

@@ -202,6 +202,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job failed after its last superstep if only the leader's mount of its output turned read-only](read-only-leader-fails-a-finished-job.md)
 - [A job that had run within its memory was failed as too large when lost partitions were built again](rebuild-beside-the-graph-failed-the-job.md)
 - [Without scratch space, a survivor threw away the copies that it was about to resume from](recovery-dropped-the-copies-that-it-needed.md)
+- [A requeue of the last task of a Slurm job array cancelled its job](requeue-of-an-array-task-cancels-its-job.md)
 - [An evicted worker was not asked for its copies when their holder lost only its executor](reserve-was-not-recalled-for-a-lost-executor.md)
 - [An attempt that resumed from a checkpoint without copies dropped the complete one before it](resuming-dropped-the-complete-checkpoint.md)
 - [`run --store --job-id` cancelled its job if a worker could not start, or the machine shut down](run-cancels-the-job-that-it-should-resume.md)

@@ -12,6 +12,7 @@ from support import ROOT, eventually, lockstep, status
 
 pytestmark = pytest.mark.needs(*slurm_cluster.COMMANDS)
 
+SCRIPT = ROOT / "deploy/slurm/lockstep.sbatch"
 GRAPH = ("--input", "generated:web?scale=5")
 # Any lost or repeated message changes a checksum.
 LONG_JOB = ("checksum", *GRAPH, "--iterations", 30_000)
@@ -42,11 +43,10 @@ def verify_on_one_thread(monkeypatch):
 class Batch:
     """One run of the script, on every node."""
 
-    def __init__(self, slurm, folder, *job, allocation=("--cpus-per-task=1", "--mem=1000")):
+    def __init__(self, slurm, folder, *job, allocation=("--cpus-per-task=1", "--mem=1000"), script=SCRIPT):
         self.slurm, self.store, self.output = slurm, folder / "store", folder / "output"
         self.log = folder / "batch.log"
         options = ("--parsable", f"--nodes={len(slurm_cluster.NODES)}", f"--output={self.log}", *allocation)
-        script = ROOT / "deploy/slurm/lockstep.sbatch"
         self.id = slurm("sbatch", *options, script, self.store, *job, "--output", self.output).strip()
         self.job = f"slurm-{self.id}"
 
@@ -132,6 +132,28 @@ def test_a_requeued_batch_job_resumes_from_its_checkpoint(slurm, tmp_path):
     slurm("scontrol", "requeue", batch.id)
     assert batch.assert_recovered()["supersteps_redone"] < CHECKPOINT_SUPERSTEPS
     assert "Restarts=1" in slurm("scontrol", "show", "job", batch.id)
+
+
+def test_the_requeued_last_task_of_an_array_resumes_from_its_checkpoint(slurm, tmp_path):
+    # The last task's id is also that of the array, whose other task has ended and was never requeued.
+    script = tmp_path / "array.sbatch"
+    script.write_text(
+        SCRIPT.read_text().replace("set -u\n", "set -u\n((SLURM_ARRAY_TASK_ID == 2)) || exit 0\n")
+    )
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=("--array=1-2%1", "--mem=1000"), script=script)
+    batch.await_checkpoint()
+    task, saved, waits = f"{batch.id}_2", status(batch.store, batch.job), batch.tasks("wait")
+    slurm("scontrol", "requeue", task)
+    eventually(
+        "it has run again",
+        lambda: set(batch.tasks("wait")) - set(waits) or not slurm("squeue", "-h", "-j", task),
+    )
+    resumed = status(batch.store, batch.job)
+    assert resumed["state"] != "cancelled"
+    assert resumed["checkpoint_superstep"] >= saved["checkpoint_superstep"]
+    slurm("scancel", task)
+    batch.end()
+    batch.assert_cancelled()
 
 
 def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(own_slurm, tmp_path):
