@@ -6,7 +6,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A member that misses the saved graph and is not heard for a failure timeout can still fail the job](unheard-member-that-misses-the-graph-fails-the-job.md)
 - [Members that were dropped while they loaded can compute on without a leader, and are then let go with the only copies](members-dropped-while-loading-compute-on-without-a-leader.md)
 - [A paused job yields its checkpoint if the store refuses one survivor, although another could save it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
@@ -223,6 +222,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [An unfit worker was evicted with the only copies if it had ever been kept for them before](unfit-worker-had-one-chance-in-a-jobs-life.md)
 - [A worker whose scratch disk was full was evicted at once, although it had the only copies of its states](unfit-worker-is-evicted-with-the-only-copies.md)
 - [An unfit worker that was kept for its copies kept a reserve out that had them](unfit-worker-keeps-a-reserves-seat.md)
+- [A member that missed the saved graph and was not heard for a failure timeout could still fail the job](unheard-member-that-misses-the-graph-fails-the-job.md)
 - [A worker that is stuck in a call to storage as its holder dies was evicted with the only copies of its states](worker-stuck-in-a-write-takes-the-only-copies.md)
 
 ## Security

@@ -11,9 +11,9 @@ went back from superstep 1,500 to 0. The same worker failed a user's program at 
 
 At first that left out the saved graph, and a tester of the fix showed that such a worker still failed a job whose input was gone. A member that misses a graph file now says so while it
 rebuilds, and the leader looks for that too before it fails the job. The next tester showed that another member's complaint about the input could still come first, and that such
-complaints added up over the attempts. The leader now waits for the other reports, and does not count what a needless rebuild has met.
-A wait of 0.1 s proved too short on a lossy link, so it lasts up to a failure timeout.
+complaints added up over the attempts. The leader now does not count what a needless rebuild has met.
+Waiting for the other reports [was not enough](unheard-member-that-misses-the-graph-fails-the-job.md) on a lossy link, so all members name the one that has missed the file.
 
 **Test.** `a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job` (machines), `a_worker_that_alone_cannot_find_the_checkpoint_does_not_get_it_discarded`, `a_worker_that_alone_cannot_find_the_saved_graph_does_not_fail_a_job_whose_input_is_gone` and `a_worker_that_alone_cannot_find_the_programs_code_does_not_fail_the_job`.
 
-**Cost.** A file that is really missing costs one more listing, and a job with a saved graph that cannot load fails up to a failure timeout later. The protocol has two more kinds of trouble, and a member's progress one more field.
+**Cost.** A file that is really missing costs one more listing. The protocol has two more kinds of trouble, and a member's progress one more field.

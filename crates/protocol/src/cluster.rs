@@ -139,7 +139,7 @@ impl Work {
             || old.holdings != new.holdings
             || old.stopped != new.stopped
             || (old.resumed_superstep, old.wants_donors) != (new.resumed_superstep, new.wants_donors)
-            || old.misses_graph_file != new.misses_graph_file
+            || old.graph_missed_by != new.graph_missed_by
             || old.trouble != new.trouble
     }
 

@@ -51,8 +51,9 @@ pub struct Progress {
     pub waiting_for: Option<String>,
     /// Set while saving the graph or a snapshot is retried. The member computes on.
     pub cannot_save: Option<String>,
-    /// Whether it could not find a file of the saved graph. It goes on, and builds those partitions from the input.
-    pub misses_graph_file: bool,
+    /// A member that could not find a file of the saved graph, which is this one if that is true of it. The members go on, and
+    /// build those partitions from the input. All know this before they do, so no report of that build's trouble lacks it.
+    pub graph_missed_by: Option<Rank>,
     /// Set while a call to a folder has not returned for several failure timeouts.
     pub unanswered: Option<String>,
     /// For how long the store has not answered even a small read, while this member had work with storage.

@@ -39,6 +39,8 @@ pub struct Inventory {
     pub graph_costs: GraphCosts,
     /// Whether a rebuild has failed on this member for a reason that the next one can avoid.
     pub has_failed_to_rebuild: bool,
+    /// See [`lockstep_protocol::Progress::graph_missed_by`].
+    pub graph_missed_by: Option<Rank>,
     /// The splits of the input that it has in spools. The driver fills this in.
     pub spooled: Vec<usize>,
 }

@@ -117,6 +117,7 @@ impl<D: Data> Kept<D> {
             copies_graph: self.replicas.copies_graph,
             graph_costs: self.partitions.costs(),
             has_failed_to_rebuild: self.has_failed_to_rebuild,
+            graph_missed_by: self.progress.graph_missed_by,
             ..Inventory::default()
         }
     }

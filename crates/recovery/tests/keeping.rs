@@ -200,6 +200,12 @@ impl Team {
                 }
                 Event::Built { rebuilding: REBUILDING, shuffling: self.shuffling }
             }
+            // The store shows these members no files.
+            (Task::ReadGraph { files, .. }, _) => {
+                let progress = self.members[rank].progress_of(self.plan.attempt).unwrap();
+                progress.graph_missed_by = (!files.is_empty()).then_some(Rank(rank as u32));
+                Event::GraphRead { numbering: Some(NUMBERING), partitions: Vec::new() }
+            }
             (Task::Spill(states), _) => {
                 Event::Spilled(self.has_scratch.then(|| states.iter().map(|(item, _)| (*item, ())).collect()))
             }
@@ -598,4 +604,18 @@ fn without_spare_memory_or_scratch_a_move_takes_no_third_snapshot() {
     team.order(|orders| orders.complete = Some(CheckpointId { attempt: Attempt(1), superstep: 1 }));
     team.run(1);
     assert_eq!(team.members[0].progress().stopped.map(|it| it.superstep), Some(5));
+}
+
+#[test]
+fn every_member_of_a_rebuild_names_the_one_that_has_missed_the_saved_graph() {
+    let mut team = Team::start(true);
+    team.save_graph();
+    team.lose(1);
+    team.fail_rebuild(OUT_OF_MEMORY);
+    assert!(matches!(team.run_until(is_loading), Some(Task::ReadGraph { .. })));
+    assert!(team.run_until(|task| matches!(task, Task::Build(_))).is_some());
+    assert_eq!(team.members.each_ref().map(|it| it.progress().graph_missed_by), [Some(Rank(1)); 2]);
+    team.begin();
+    team.run_until(is_loading);
+    assert_eq!(team.members.each_ref().map(|it| it.progress().graph_missed_by), [None; 2]);
 }

@@ -1,9 +1,7 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
-use std::time::Duration;
-
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{JobSpec, JobState, Phase, Reply, Request, Trouble};
+use lockstep_protocol::{JobSpec, JobState, Phase, Rank, Reply, Request, Trouble};
 use lockstep_store::Object;
 
 use crate::world::*;
@@ -132,7 +130,7 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
 fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
     let changed = Trouble::Fatal("the input has changed".into());
     let refused = Trouble::Refused("the input may not be read".into());
-    for (trouble, delay) in [(changed, TIMEOUT / 2), (refused, Duration::from_millis(50))] {
+    for trouble in [changed, refused] {
         let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
         world.checkpoint(4);
         world.kill_executor(0);
@@ -145,8 +143,7 @@ fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
             world.run(MOMENT);
             (0..2).for_each(|worker| world.executor(worker).progress.phase = Phase::Loading);
             world.complain(0, trouble.clone());
-            world.run(delay);
-            world.executor(1).progress.misses_graph_file = true;
+            world.executor(0).progress.graph_missed_by = Some(Rank(1));
         }
         world.run(MOMENT);
         world.assert_job(JobState::Paused, 13, "cannot find the saved graph");
@@ -154,7 +151,6 @@ fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the job has failed before a member was heard")]
 fn a_rebuild_does_not_fail_the_job_while_the_member_that_caused_it_is_unheard() {
     let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
     world.checkpoint(4);
@@ -162,10 +158,10 @@ fn a_rebuild_does_not_fail_the_job_while_the_member_that_caused_it_is_unheard() 
     world.run(MOMENT);
     (0..2).for_each(|worker| world.executor(worker).progress.phase = Phase::Loading);
     world.workers[1].is_frozen = true;
-    world.executor(1).progress.misses_graph_file = true;
+    (0..2).for_each(|worker| world.executor(worker).progress.graph_missed_by = Some(Rank(1)));
     world.complain(0, Trouble::Fatal("the input has changed".into()));
     world.run(2 * TIMEOUT);
-    assert!(!world.status().state.has_ended(), "known bug: the job has failed before a member was heard");
+    world.assert_job(JobState::Paused, 2, "");
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub fn read_graph(
     transfer(assignment, store, budget, |pace| {
         let note_if_missing = |error: &lockstep_store::Error| {
             if let lockstep_store::Error::NotFound(_) = error {
-                assignment.announce(|progress| progress.misses_graph_file = true);
+                assignment.announce(|progress| progress.graph_missed_by = Some(assignment.mesh.rank()));
             }
         };
         let open =

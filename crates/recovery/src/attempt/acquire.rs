@@ -60,6 +60,9 @@ impl<D: Data> Course<D> {
     /// A partition comes from another member if any has it, or else from the saved graph, or else it is built.
     pub(super) fn take_stock(&mut self, all: Arc<[Inventory]>, kept: &mut Kept<D>) -> Stage {
         let has_read = self.agreement.is_some();
+        if let Some(rank) = all.iter().find_map(|inventory| inventory.graph_missed_by) {
+            kept.announce().graph_missed_by.get_or_insert(rank);
+        }
         if !has_read {
             let agreement = agree(&self.plan, &all);
             if self.plan.may_ask_for_donors && agreement.checkpoint < inventory::newest_checkpoint(&all) {

@@ -5,7 +5,7 @@
 //! nothing else explains it. Invariant: every symptom leads to a verdict within a failure timeout, or once the input
 //! has been listed again or the store searched for a file, and no cause is retried for ever unless the job advances in between.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{Phase, Trouble, Work};
@@ -96,9 +96,6 @@ impl Diagnosis {
         let search = self.search_for_missing_files(io, attempt, context, meter);
         // The input may be needed only because a member is mistaken about the saved graph.
         if search.as_ref().is_ok_and(Vec::is_empty) {
-            if self.may_yet_hear_of_a_mistake(io, record, attempt, context.config.failure_timeout) {
-                return Health::Failing("a worker cannot load its part of the graph".to_owned());
-            }
             if let Some((rank, Trouble::Fatal(reason))) =
                 attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
             {
@@ -256,26 +253,6 @@ impl Diagnosis {
         trial.poll()?.then(|| complaint.clone())
     }
 
-    /// The report of a member that misses a graph file may be overtaken by that of another, which the rebuild has failed.
-    fn may_yet_hear_of_a_mistake(
-        &mut self,
-        io: &Io,
-        record: &JobRecord,
-        attempt: &LiveAttempt,
-        timeout: Duration,
-    ) -> bool {
-        let has_failed_to_load = |(_, Work { progress, .. }): (_, &Work)| {
-            progress.phase == Phase::Loading
-                && matches!(progress.trouble, Some(Trouble::Fatal(_) | Trouble::Unreadable { .. }))
-        };
-        self.verdict.is_none()
-            && record.paused_for().is_none()
-            && !attempt.plan().graph.is_empty()
-            && attempt.reports().any(has_failed_to_load)
-            && !attempt.ranks().all(|rank| attempt.progress(rank).is_some_and(|it| it.trouble.is_some()))
-            && !io.has_reached(*self.failing_since.get_or_insert(io.now()) + timeout)
-    }
-
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
     /// those members if the files are there, or else the attempt's health if the search settles that.
     fn search_for_missing_files(
@@ -289,8 +266,10 @@ impl Diagnosis {
             match &progress.trouble {
                 Some(Trouble::CheckpointMissing(_)) => Some((rank, Missed::Checkpoint)),
                 Some(Trouble::CodeMissing { path, why }) => Some((rank, Missed::Code { path, why })),
-                _ => (progress.misses_graph_file && progress.phase == Phase::Loading)
-                    .then_some((rank, Missed::Graph)),
+                _ => progress
+                    .graph_missed_by
+                    .filter(|it| progress.phase == Phase::Loading && it.index() < attempt.seats().len())
+                    .map(|it| (it, Missed::Graph)),
             }
         }));
         if complaints.is_empty() {
@@ -315,7 +294,7 @@ impl Diagnosis {
             BTreeSet::from_iter(findings.iter().filter(|(_, is_there)| !is_there).map(|(path, _)| path));
         let is_checkpoint_gone = checkpoint().any(|path| gone.contains(path));
         let is_graph_gone = graph().any(|path| gone.contains(path));
-        let mut mistaken = Vec::new();
+        let mut mistaken = BTreeMap::new();
         for (rank, missed) in complaints {
             let what = match missed {
                 Missed::Code { path, why } if gone.contains(path) => {
@@ -330,9 +309,9 @@ impl Diagnosis {
                 Missed::Checkpoint => "the checkpoint",
                 Missed::Graph => "the saved graph",
             };
-            mistaken.push((rank, format!("is unfit: it cannot find {what}, which is in the store")));
+            mistaken.insert(rank, format!("is unfit: it cannot find {what}, which is in the store"));
         }
-        Ok(mistaken)
+        Ok(Vec::from_iter(mistaken))
     }
 
     fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt, computed: f64) {
