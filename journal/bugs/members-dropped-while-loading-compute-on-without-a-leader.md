@@ -1,15 +1,15 @@
-# Members that were dropped while they loaded can compute on without a leader, and are then let go with the only copies
+# Members that were dropped while they loaded could compute on without a leader, and were then let go with the only copies
 
-**Harm:** starting over. **Status:** open. **Found by:** the simulator.
+**Harm:** starting over. **Status:** fixed. **Found by:** the simulator.
 
-**How it showed.** Found during the fixes, in one of 42,000 runs of the simulator (`--trace 1820086454`). The leader and two of three members are given notice while the job loads. The leader logs an attempt
-without those two, and leaves before it has told anybody. The members finish loading and compute eleven supersteps. The next leader's attempt begins at superstep 0. The answer is right, and no more is lost than the members
-compute in one failure timeout, after which they wait for a leader.
+**How it showed.** Found during the fixes, in one of 42,000 runs of the simulator (`--trace 1820086454` at `f67d40d`). The leader and two of three members were given notice while the job loaded. The leader logged an attempt
+without those two, and left before it had told anybody. The members finished loading and computed eleven supersteps. The next leader's attempt began at superstep 0. The answer was right.
 
-**Cause.** The two are [reserves](a-worker-evicted-while-loading-is-no-reserve.md), but a reserve is called in only after a further loss. The remaining member lacks part of the checkpoint, and agrees on superstep 0.
+**Cause.** The two were [reserves](a-worker-evicted-while-loading-is-no-reserve.md), but a reserve was called in only after a further loss. The remaining member lacked part of the checkpoint, and agreed on superstep 0.
 
-**Fix.** None has been tried. The members of a late move ask for its leavers as donors if they lack states, and those of any attempt that has reserves could do the same.
+**Fix.** The members of such an attempt ask for donors if they lack states, as those of a late move do. This holds when it drops several members of an attempt that the leader has not seen get beyond its start or the store's checkpoint.
+In other cases the leader seats donors by itself. If the members of every attempt with reserves asked, a worker that froze in the middle of a checkpoint would be waited for in vain.
 
-**Test.** `workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on` is expected to fail.
+**Test.** `workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on` and `members_ask_only_once_for_workers_that_were_dropped_while_they_loaded` (machines).
 
-**Cost.** None.
+**Cost.** If several members fall silent during an attempt's first checkpoint, the job may take one more attempt, and wait for them as it does for any silent holders.

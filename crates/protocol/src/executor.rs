@@ -100,8 +100,9 @@ pub struct AttemptPlan {
     pub graph: Vec<SavedFile>,
     /// With only the files that hold any of this member's partitions. `None` starts from superstep 0.
     pub restore: Option<Checkpoint>,
-    /// Whether this is a move whose leavers are in reserve. If the members lack part of their newest checkpoint, they then
-    /// [ask for those as donors](crate::Progress::wants_donors) rather than agree on an older one.
+    /// Whether former members are in reserve, and may have computed further than the leader knew when it left them out. If the
+    /// members lack part of their newest checkpoint, they then [ask for those as donors](crate::Progress::wants_donors) rather than
+    /// agree on an older one.
     pub may_ask_for_donors: bool,
 }
 

@@ -35,7 +35,7 @@ pub struct Progress {
     pub checkpoint: Option<CheckpointPart>,
     /// The superstep from which the members have agreed to resume in this attempt.
     pub resumed_superstep: Option<u64>,
-    /// Set in place of that if the members need those that a move has left out. They keep all that they have, and wait.
+    /// Set in place of that if the members need those that this attempt has left out. They keep all that they have, and wait.
     pub wants_donors: bool,
     /// The superstep of the newest checkpoint of which every partition has a copy at its holder.
     pub peer_checkpoint: Option<u64>,

@@ -248,14 +248,3 @@ fn each_planted_bug_still_has_exactly_one_place_in_the_code() {
         }
     }
 }
-
-/// A change to the dice may take the fault out of the run. The test then needs another seed, and the bug is not fixed.
-#[test]
-#[should_panic(expected = "known bug: workers were let go with the only copies")]
-fn workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on() {
-    let failures =
-        Vec::from_iter(run(1_820_086_454, Scale::Small, None).failures.iter().map(ToString::to_string));
-    let loss = failures.iter().find(|it| it.contains("was complete, and the sound executors"));
-    assert!(loss.is_none(), "known bug: workers were let go with the only copies: {loss:?}");
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-}

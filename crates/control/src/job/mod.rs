@@ -527,7 +527,7 @@ impl Job {
         self.sweeper.step(&self.io, &context.config.store_url, record);
         let health = match self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter) {
             Health::Sound if attempt.wants_donors() => {
-                Health::Over("a move has left part of the newest checkpoint behind".into())
+                Health::Over("former members have part of the newest checkpoint".into())
             }
             health => health,
         };

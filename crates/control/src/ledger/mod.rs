@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, Checkpoint, CheckpointId, CoordinatorId, Exchange, Incarnation, JobId, JobKey, JobSpec,
-    JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, Term,
+    JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, Term, count_owners,
 };
 
 pub use self::entry::*;
@@ -325,6 +325,20 @@ impl JobRecord {
         self.attempt.as_mut().expect("only a job with an attempt has such an event")
     }
 
+    /// Members compute on until they hear of the next attempt. If the leader knew of nothing beyond the store's checkpoint,
+    /// it has seated no donors, although the members that the roster drops may have both copies of some states by then.
+    fn may_drop_unseen_checkpoint(&self, roster: &Roster) -> bool {
+        let Some(before) = &self.attempt else { return false };
+        let stored = self.newest_checkpoint().map_or(0, |id| id.superstep);
+        let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
+        let dropped = before.seats.iter().filter(|seat| !seated.contains(&seat.worker.incarnation));
+        self.tally.status.superstep <= stored.min(before.first_superstep())
+            && count_owners(&before.plan.owners) == before.seats.len()
+            && count_owners(&roster.owners) == roster.seats.len()
+            && dropped.count() > 1
+            && roster.reserves.iter().any(|it| it.last_attempt == before.plan.attempt)
+    }
+
     fn begin_attempt(
         &mut self,
         roster: Roster,
@@ -336,6 +350,10 @@ impl JobRecord {
         // If the last attempt never said where it resumed, what was expected of it is still the best guess.
         let expected_before = self.tally.rolled_back_from.and(Some(self.tally.status.superstep));
         let on_peers = self.tally.status.peer_checkpoint_superstep.or(expected_before);
+        let may_ask_for_donors = match moved {
+            Some(_) => !roster.reserves.is_empty(),
+            None => self.may_drop_unseen_checkpoint(&roster),
+        };
         let plan = Plan {
             expected_superstep: stored.max(on_peers).unwrap_or(0),
             attempt: self.next_attempt(),
@@ -344,7 +362,7 @@ impl JobRecord {
             graph: self.graph.clone(),
             restore: self.checkpoints.last().cloned(),
             exchange: self.tally.exchange,
-            may_ask_for_donors: moved.is_some() && !roster.reserves.is_empty(),
+            may_ask_for_donors,
         };
         self.last_attempt = plan.attempt;
         let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));

@@ -264,3 +264,40 @@ fn the_leavers_of_a_late_move_hand_on_under_the_standby_that_takes_over() {
     world.run(2 * TIMEOUT);
     (1..3).for_each(|worker| assert_donates(&mut world, worker));
 }
+
+#[test]
+fn workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on() {
+    let mut world = World::with_workers(3);
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.submit("job", JobSpec { min_workers: Some(1), ..spec("out", 3) });
+    world.hanging_prefix = Some("log/");
+    (1..3).for_each(|worker| world.give_notice(worker));
+    world.run(MOMENT);
+    // The leader's entry lands, but it tells nobody. The members finish loading, and compute.
+    world.kill_coordinator(0);
+    world.answer_late();
+    world.checkpoint_on_peers(11);
+    while world.plan().attempt.0 == 1 {
+        world.run(MOMENT);
+    }
+    assert_eq!(world.member_names(), ["w0"]);
+    assert!(world.plan().may_ask_for_donors, "w0 would agree to start over");
+    world.executor(0).progress.wants_donors = true;
+    world.run(2 * TIMEOUT);
+    (1..3).for_each(|worker| assert_donates(&mut world, worker));
+}
+
+#[test]
+fn members_ask_only_once_for_workers_that_were_dropped_while_they_loaded() {
+    let mut world = World::with_workers(3);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.submit("job", JobSpec { min_workers: Some(1), ..spec("out", 3) });
+    (1..3).for_each(|worker| world.workers[worker].is_frozen = true);
+    world.run(4 * TIMEOUT);
+    assert!(world.plan().may_ask_for_donors);
+    world.executor(0).progress.wants_donors = true;
+    world.run(13 * TIMEOUT);
+    assert_eq!((world.plan().attempt.0, world.plan().may_ask_for_donors), (3, false));
+}

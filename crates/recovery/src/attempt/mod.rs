@@ -8,7 +8,7 @@
 //! ```
 //!
 //! An attempt that has [donors](AttemptPlan::first_donor) ends with the transfers. A donor only links, exchanges and transfers.
-//! A move ends with an exchange if that shows that it [needs donors](AttemptPlan::may_ask_for_donors).
+//! An attempt ends with an exchange if that shows that it [needs donors](AttemptPlan::may_ask_for_donors).
 //!
 //! Invariant: whether a collective task comes next depends only on what all members know alike, which is the
 //! plan, the inventories and the outcome of a barrier. Orders reach members at different times, so they decide

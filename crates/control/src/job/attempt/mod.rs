@@ -619,7 +619,7 @@ impl LiveAttempt {
         self.ranks().all(|rank| stop_of(rank) == Some(first)).then_some(first.superstep)
     }
 
-    /// Whether this is a move whose members have yet to find that they can do without those that it has left out.
+    /// Whether the members have yet to find that they can do without those that this attempt has left out.
     pub(super) fn may_need_leavers(&self) -> bool {
         self.plan.may_ask_for_donors && self.resumed_superstep().is_none()
     }
