@@ -6,7 +6,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A paused job yields its checkpoint if the store refuses one survivor, although another could save it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 
 ## Lost data
@@ -134,6 +133,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [A paused job yielded its checkpoint if the store refused one survivor, although another could have saved it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
 - [Members that were dropped while they loaded could compute on without a leader, and were then let go with the only copies](members-dropped-while-loading-compute-on-without-a-leader.md)
 - [One loss made a renumbered job start over, because the survivors were dealt more of the input than at first](survivors-are-dealt-more-input-than-in-the-first-load.md)
 - [A move that was being logged hid the spare from its own job, so that one loss paused it](a-move-hides-the-spare-from-its-own-job.md)

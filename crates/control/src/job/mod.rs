@@ -472,7 +472,8 @@ impl Job {
         self.pace.begin_attempt();
         self.holdup = Holdup::default();
         self.pacer.begin_attempt(is_move);
-        (self.roll_call, self.salvager) = Default::default();
+        self.roll_call = RollCall::default();
+        self.salvager.rest();
         self.precommit = None;
     }
 
@@ -521,6 +522,9 @@ impl Job {
         }
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
+            if !attempt.is_halted() {
+                self.salvager.forget();
+            }
         }
         let (timeout, log_obstacle) = (context.config.failure_timeout, log_obstacle.as_ref());
         self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
@@ -769,6 +773,16 @@ impl Job {
                     self.meter.show(JobState::Paused, Some(format!("{reason}; {need}; {why}")));
                 }
                 let yields = (is_willing || (is_asked && !refuses)) && !is_saving;
+                if yields
+                    && must_save
+                    && !has_lent
+                    && let Some(roster) = self.hand_over_unsaved(record, context)
+                {
+                    context.take_workers(&roster);
+                    context.ahead.get_or_insert_with(|| self.id.clone());
+                    return Some(JobEvent::Attempt { roster, reason: Some(reason) });
+                }
+                let attempt = self.attempt.as_ref().expect("the caller has checked");
                 context.older_needs_workers |= needs_only_busy_workers;
                 context.older_would_lose |= needs_only_busy_workers && would_lose && !refuses;
                 // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
@@ -780,6 +794,14 @@ impl Job {
             }
             Staffing::Impossible(reason) => Some(failure(reason)),
         }
+    }
+
+    /// Gives the roster of an attempt in which the members that could not salvage their states are donors.
+    fn hand_over_unsaved(&self, record: &JobRecord, context: &Context) -> Option<Roster> {
+        let attempt = self.attempt.as_ref()?;
+        let unable = self.salvager.newly_unable(record, attempt)?;
+        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
+        Prospects { record, attempt, bars, footprint, context }.hand_over_from(&unable, &self.reserves)
     }
 }
 

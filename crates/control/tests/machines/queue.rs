@@ -145,7 +145,6 @@ fn an_older_job_does_not_wait_for_ever_for_a_member_that_cannot_save() {
 
 /// Of the survivors, only worker 3 has its own states, and could hand them to worker 2.
 #[test]
-#[should_panic(expected = "known bug: the younger job has given up its only checkpoint")]
 fn a_survivor_that_the_store_refuses_hands_its_states_to_one_that_can_save_them() {
     let mut world = rivals(3);
     let progress = &mut world.executor(3).progress;
@@ -154,8 +153,31 @@ fn a_survivor_that_the_store_refuses_hands_its_states_to_one_that_can_save_them(
     while world.executor(3).plan.as_ref().is_none_or(|plan| plan.first_donor().is_none()) {
         world.run(MOMENT);
         let is_kept = world.executors.get(&3).is_some_and(|it| it.id == holder);
-        assert!(is_kept, "known bug: the younger job has given up its only checkpoint");
+        assert!(is_kept, "the younger job has given up its only checkpoint");
     }
+    gather_at_worker_2(&mut world);
+    world.executor(3).progress.cannot_save = Some("it is refused".into());
+    world.run(5 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, Some(50));
+}
+
+/// It is the only owner of an attempt with donors.
+fn gather_at_worker_2(world: &mut World) {
+    let whole = world.executor(2).partitions();
+    world.executor(2).held.iter_mut().for_each(|part| (part.partitions, part.file) = (whole.clone(), None));
+    (2..4).for_each(|worker| world.executor(worker).progress.resumed_superstep = Some(50));
+}
+
+#[test]
+fn an_older_job_does_not_wait_for_ever_if_the_store_refuses_the_heir_too() {
+    let mut world = rivals(3);
+    world.executor(3).progress.cannot_save = Some("it is refused".into());
+    world.run(29 * TIMEOUT);
+    assert!(world.plan().first_donor().is_some());
+    gather_at_worker_2(&mut world);
+    (2..4).for_each(|worker| world.executor(worker).progress.cannot_save = Some("it is refused".into()));
+    world.run(29 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, None);
 }
 
 #[test]

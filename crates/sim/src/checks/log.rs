@@ -210,13 +210,22 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
     Ok(())
 }
 
-/// A job that must pause may first have an attempt, with however few owners, for a donor that has notice or for a reserve.
-/// [`computing`] sees to it that no such attempt runs a superstep.
+/// A job that must pause may first have an attempt, with however few owners, for a donor that has notice or has
+/// tried to salvage, or for a reserve. [`computing`] sees to it that no such attempt runs a superstep.
 fn is_hand_over(world: &World, job: &JobFacts, roster: &Roster, pauses: bool) -> bool {
     let donors = &roster.seats[owner_seats(roster).len()..];
     let mut reserves = job.attempts.last().into_iter().flat_map(|attempt| &attempt.roster.reserves);
     let seats_a_reserve = reserves.any(|reserve| roster.seats.contains(&reserve.seat));
-    donors.iter().any(|donor| world.checks.reach.is_leaving(donor.worker.incarnation))
+    let has_tried_to_salvage = |donor: &Seat| {
+        let attempt = Attempt(job.attempts.len() as u32);
+        job.attempts.last().is_some_and(|last| {
+            last.participants.iter().any(|(rank, member)| {
+                last.roster.seats[rank.index()].worker == donor.worker
+                    && world.checks.salvagers.borrow().contains(&(member.process, attempt))
+            })
+        })
+    };
+    donors.iter().any(|it| world.checks.reach.is_leaving(it.worker.incarnation) || has_tried_to_salvage(it))
         || (seats_a_reserve && (!donors.is_empty() || pauses))
 }
 

@@ -83,6 +83,8 @@ pub struct Checks {
     /// The workers that have had an executor killed, and those that a store has refused.
     pub crashed: RefCell<BTreeSet<Host>>,
     pub refused: RefCell<BTreeSet<Host>>,
+    /// The executors that have begun to salvage a checkpoint, each with that attempt.
+    pub salvagers: RefCell<BTreeSet<(u32, Attempt)>>,
     /// The jobs that a client has asked to cancel.
     pub cancelled: RefCell<BTreeSet<usize>>,
     /// The workers that a job may lose to partitions that never heal.

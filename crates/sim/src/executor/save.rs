@@ -46,6 +46,7 @@ pub async fn run_salvage(assignment: Rc<Assignment>) {
     let (process, world) = (&line.process, &line.process.world);
     while let Some(upload) = assignment.next(|member, _, attempt| member.poll_salvage(attempt)).await {
         let SalvageUpload { path, id, states } = upload;
+        world.checks.salvagers.borrow_mut().insert((process.id, attempt));
         let damaged =
             states.iter().filter(|(_, state)| matches!(state, State::Copy(it) if it.is_damaged.get()));
         let damaged = Vec::from_iter(damaged.map(|&(partition, _)| Item::State(id, partition)));

@@ -6,11 +6,14 @@
 //! The checkpoint is logged under the paused attempt's number, whichever attempt took it. The sweeper of this leader or
 //! of an earlier one may still be deleting the folder of an older attempt's.
 //!
-//! Invariant: the job gives up a checkpoint that it could save only after no member has got on with that for a long time.
+//! Invariant: the job gives up a checkpoint that it could save only after no member has got on with that for a long time, and
+//! those that are stuck have handed their states to any that are not. Each worker is the cause of one such hand-over at most.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Checkpoint, CheckpointId, HeldPart, Holdings, Rank, Salvage, Work};
+use lockstep_protocol::{
+    Attempt, Checkpoint, CheckpointId, HeldPart, Holdings, Incarnation, Rank, Salvage, Work,
+};
 
 use super::{cover, hold_all};
 use crate::Tick;
@@ -24,9 +27,24 @@ const STUCK_TIMEOUTS: u32 = 24;
 #[derive(Default)]
 pub(crate) struct Salvager {
     stuck_since: Option<Tick>,
+    /// The workers that have been waited for in vain since the job last computed, each with the first attempt in which it was.
+    unable: BTreeMap<Incarnation, Attempt>,
 }
 
 impl Salvager {
+    /// For a job that computes again.
+    pub fn forget(&mut self) {
+        self.unable.clear();
+    }
+
+    /// Gives the workers that cannot save, if this attempt has found more of them and still has a checkpoint to save.
+    pub fn newly_unable(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<BTreeSet<Incarnation>> {
+        let has_found_more = self.unable.values().any(|&it| it == attempt.plan().attempt);
+        let is_unsaved =
+            || newest_held(record, attempt, |_| true).is_some() && salvaged(record, attempt).is_none();
+        (has_found_more && is_unsaved()).then(|| self.unable.keys().copied().collect())
+    }
+
     /// For a step in which nobody waits for the job's workers. What the members have been ordered to do, they finish.
     pub fn rest(&mut self) {
         self.stuck_since = None;
@@ -65,8 +83,16 @@ impl Salvager {
         let has_unsaved = newest_held(record, attempt, has_executor).or(wanted).is_some();
         // Even an upload that has become needless holds a permit, which must not pass on while it runs.
         let is_pending = !have_all_answered || has_unsaved || is_uploading;
+        let is_overdue = is_pending
+            && io.has_reached(*self.stuck_since.get_or_insert(io.now()) + STUCK_TIMEOUTS * timeout);
+        let is_stuck = |&(rank, part): &(Rank, &HeldPart)| {
+            is_overdue && Some(part.id) == wanted && part.file.is_none() && is_able(rank)
+        };
+        for (rank, _) in parts(attempt).filter(is_stuck) {
+            self.unable.entry(attempt.worker(rank).incarnation).or_insert(attempt.plan().attempt);
+        }
         attempt.order_salvage(wanted.map_or(Salvage::Report, Salvage::Save));
-        is_pending && !io.has_reached(*self.stuck_since.get_or_insert(io.now()) + STUCK_TIMEOUTS * timeout)
+        is_pending && !is_overdue
     }
 }
 

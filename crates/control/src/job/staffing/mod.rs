@@ -13,8 +13,9 @@ mod team;
 mod vacancies;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use lockstep_protocol::{Attempt, Footprint, Rank, WorkerInfo};
+use lockstep_protocol::{Attempt, Footprint, Incarnation, Rank, WorkerInfo};
 
 pub(super) use self::bars::{Bars, Crowding};
 pub(super) use self::placement::{cut_to_fit, more_threads_bytes, needed_bytes};
@@ -142,23 +143,33 @@ impl<'a> Prospects<'a> {
 
     /// Whether any worker could take their states over, although the job may not be able to go on.
     pub fn has_heirs(&self) -> bool {
-        self.heirs().is_some()
+        self.heirs(&BTreeSet::new()).is_some()
     }
 
     /// Gives the roster of an attempt in which those workers get the states from donors.
     pub fn hand_over(&self, reserves: &Reserves, has_given_leavers_up: bool) -> Option<Roster> {
-        let mut roster = self.roster(&self.heirs()?);
+        let mut roster = self.roster(&self.heirs(&BTreeSet::new())?);
         reserves.recall(&mut roster, self);
         donors::seat(&mut roster, self, reserves, has_given_leavers_up);
         Some(Roster { reserves: reserves.beside(&roster.seats, self), ..roster })
     }
 
+    /// Gives the roster of an attempt in which other workers get the states of these, which cannot save them.
+    pub fn hand_over_from(&self, unable: &BTreeSet<Incarnation>, reserves: &Reserves) -> Option<Roster> {
+        let mut roster = self.roster(&self.heirs(unable)?);
+        reserves.recall(&mut roster, self);
+        donors::seat(&mut roster, self, reserves, false);
+        let is_of_use = donors::of(&roster).iter().any(|seat| unable.contains(&seat.worker.incarnation));
+        is_of_use.then(|| Roster { reserves: reserves.beside(&roster.seats, self), ..roster })
+    }
+
     /// Gives a team that is only to keep the states, so that it need not have the size or the memory to compute.
     /// It takes spares from other jobs only if no member stays.
-    fn heirs(&self) -> Option<Team<'a>> {
+    fn heirs(&self, unable: &BTreeSet<Incarnation>) -> Option<Team<'a>> {
         let start = Start { min_workers: 1, ..self.record.started().clone() };
         let old_ranks = team::old_ranks(self.record, self.attempt, self.context, false);
-        let is_eligible = |worker: &WorkerInfo| self.bars.on(worker).is_none();
+        let is_eligible =
+            |worker: &WorkerInfo| self.bars.on(worker).is_none() && !unable.contains(&worker.incarnation);
         let team = |spares, footprint| {
             team::assemble((&start, false), footprint, &old_ranks, spares, is_eligible).ok()
         };
