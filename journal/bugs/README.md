@@ -133,6 +133,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [A worker that had notice and was in reserve left with the only copies, if no other worker could take them](a-leaver-in-reserve-cannot-salvage.md)
 - [A paused job yielded its checkpoint if the store refused one survivor, although another could have saved it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
 - [Members that were dropped while they loaded could compute on without a leader, and were then let go with the only copies](members-dropped-while-loading-compute-on-without-a-leader.md)
 - [One loss made a renumbered job start over, because the survivors were dealt more of the input than at first](survivors-are-dealt-more-input-than-in-the-first-load.md)
@@ -240,6 +241,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Hangs
 
+- [A job that had paused in a recovery kept an older job waiting for 24 failure timeouts after it had saved its checkpoint](a-salvaged-job-keeps-its-workers.md)
 - [The note of a store that was named through a link stopped new stores in unrelated mount points](note-of-a-linked-store-holds-unrelated-mount-points.md)
 - [One slow read of the beacon made a command give its own leader up](slow-read-makes-a-client-give-its-leader-up.md)
 - [One loss paused a renumbered job for good, on as many workers with as much memory as it had run on](one-loss-pauses-a-renumbered-job-for-good.md)
@@ -329,6 +331,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [An input that had crashed its listing was listed a second time](input-that-crashes-its-listing-is-listed-twice.md)
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)
 - [The claim of a job that a restore had forgotten was refused with advice that could not work](claim-of-a-forgotten-job-gives-useless-advice.md)
+- [A new leader failed a job as too large for the cluster before the workers had found it](new-leader-fails-a-job-before-its-workers-find-it.md)
 - [One weight that was no number stopped `generate --base`](one-bad-weight-stops-generate.md)
 - [A list of Arrow's durations was refused](listed-arrow-durations-are-refused.md)
 - [A store named by a `file://` URL with `..` was refused](file-url-with-dots-is-refused-as-a-store.md)

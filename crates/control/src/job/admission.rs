@@ -116,6 +116,7 @@ impl Preparation {
                 ARRIVAL_GAP
             }),
             is_complete: stopped_for(SHORTFALL_GRACE) && self.io.has_reached(self.since + SHORTFALL_GRACE),
+            could_all_have_come: context.store_contact >= SHORTFALL_GRACE.max(context.config.failure_timeout),
         };
         let wait = |reason| Admission::Wait { reason, keeps_its_turn: true };
         let with_builds = |reason| match membership.describe_others(build) {
@@ -168,6 +169,8 @@ struct Cluster<'a> {
     is_steady: bool,
     /// None has arrived for so long that no more are likely to.
     is_complete: bool,
+    /// Workers look for a leader in the store, the less often the longer the failure timeout is. They have had the time for that.
+    could_all_have_come: bool,
 }
 
 enum Size {
@@ -183,7 +186,7 @@ enum Size {
 }
 
 fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
-    let Cluster { free, present, of_other_builds, ref stranded, most, is_steady, is_complete } = *cluster;
+    let Cluster { free, present, of_other_builds, ref stranded, most, is_steady, is_complete, .. } = *cluster;
     let within_reach = present - stranded.len() as u32;
     if present == 0 {
         return Size::NotYet("the cluster has no workers; start some with `lockstep worker`".to_owned());
@@ -197,6 +200,8 @@ fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
     let least_to_begin = spec.min_workers.filter(|_| spec.checkup.is_none()).unwrap_or(workers);
     if free >= workers {
         Size::Now { workers, min_workers }
+    } else if is_complete && least_to_begin > most && !cluster.could_all_have_come {
+        Size::TooFew(format!("waiting for {workers} workers; only {most} have found this coordinator so far"))
     } else if is_complete && least_to_begin > most {
         Size::Never(format!(
             "the job needs {workers} workers, and this cluster has never had more than {most}; \

@@ -689,6 +689,7 @@ impl Job {
             .flatten()
             .filter(|roster| self.reserves.are_called_in(roster, record));
         self.needs_reserves = with_reserves.is_some() && !has_all_in_store;
+        let has_saved_all = has_all_in_store || (prospects.has_salvaged() && with_reserves.is_none());
         let with_reserves = with_reserves.filter(|_| context.older_needs_workers && !has_lent);
         if let Staffing::FallBack(_) = staffing {
             self.meter.fall_back(attempt);
@@ -734,7 +735,7 @@ impl Job {
                 let could_have_returned = context.store_contact >= YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout;
                 let is_asked = context.older_needs_workers && has_lasted && could_have_returned;
                 // Age decides who yields, unless only the younger job has a checkpoint to lose.
-                let would_lose = self.keeps_workers && !has_all_in_store;
+                let would_lose = self.keeps_workers && !has_saved_all;
                 let refuses = is_asked
                     && would_lose
                     && !context.older_would_lose

@@ -191,3 +191,23 @@ fn a_job_that_finishes_between_two_leaders_has_its_whole_age_whatever_the_second
     let status = world.status();
     assert!(status.state.has_ended() && status.seconds.total >= 2.8, "{status:?}");
 }
+
+#[test]
+fn a_new_leader_gives_the_workers_the_time_to_find_it_before_it_fails_a_job_as_too_large() {
+    let add_coordinator =
+        |world: &mut World| world.add_coordinator_with(|it| it.failure_timeout = 60 * SECOND);
+    let mut world = World::default();
+    add_coordinator(&mut world);
+    (0..4).for_each(|_| world.add_worker());
+    world.run(100 * SECOND);
+    world.kill_coordinator(0);
+    world.run(MOMENT);
+    // The workers have just looked in vain, and do so again in six to twelve seconds.
+    add_coordinator(&mut world);
+    world.kill_worker(0);
+    world.add_worker();
+    world.run(MOMENT);
+    assert_eq!(world.submit("job", spec("out", 4)), Reply::Submitted);
+    world.run(60 * SECOND);
+    world.assert_job(Running, 1, "");
+}

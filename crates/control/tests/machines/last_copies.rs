@@ -301,3 +301,21 @@ fn members_ask_only_once_for_workers_that_were_dropped_while_they_loaded() {
     world.run(13 * TIMEOUT);
     assert_eq!((world.plan().attempt.0, world.plan().may_ask_for_donors), (3, false));
 }
+
+#[test]
+fn a_leaver_in_reserve_saves_the_checkpoint_if_no_worker_is_left_to_take_it() {
+    for (workers, min_workers) in [(2, 1), (3, 2)] {
+        let mut world = unsaved(workers, workers as u32, min_workers);
+        world.hold(1, 50, &[0, 1, 2]);
+        world.give_notice(1);
+        world.run(SECOND);
+        assert_eq!(world.status().moves, 1);
+        (0..workers).filter(|&worker| worker != 1).for_each(|worker| world.kill_worker(worker));
+        world.run(MOMENT);
+        world.never_resumes = false;
+        world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
+        world.run(3 * SECOND);
+        assert!(world.workers[1].is_dead);
+        assert_eq!(world.status().checkpoint_superstep, Some(50));
+    }
+}

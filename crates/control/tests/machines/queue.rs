@@ -337,3 +337,24 @@ fn a_job_that_keeps_trying_a_bad_worker_gives_way_to_a_younger_paused_job() {
     }
     assert_eq!(states(&mut world, ["job", "younger"]), [Paused, Running]);
 }
+
+#[test]
+fn a_job_that_has_paused_in_a_recovery_yields_as_soon_as_it_has_saved_its_checkpoint() {
+    let mut world = World::running(7, all_of("out", 2));
+    world.checkpoint(3);
+    world.submit("younger", all_of("younger", 4));
+    for worker in 2..6 {
+        let progress = &mut world.executor(worker).progress;
+        (progress.superstep, progress.peer_checkpoint) = (50, Some(50));
+    }
+    world.hold(2, 50, &[0, 1, 2, 3]);
+    world.run(MOMENT);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.kill_worker(3);
+    world.run(SECOND);
+    // The older job's last worker would not be enough for the younger.
+    [1, 4, 6].into_iter().for_each(|worker| world.kill_worker(worker));
+    (world.begins_by_loading, world.never_resumes) = (false, false);
+    world.run(6 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, Some(50));
+}

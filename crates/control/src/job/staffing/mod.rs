@@ -120,10 +120,20 @@ impl<'a> Prospects<'a> {
         // The log expects only what was certain. Until they have resumed, the members may find all that they had reached,
         // which can be one superstep more than they had reported.
         let tally = &self.record.tally;
-        let at_best =
-            logged.max(tally.rolled_back_from.filter(|_| tally.has_peer_checkpoints).map(|it| it + 1));
+        // The tally that is logged with an attempt does not show that attempt's rollback yet.
+        let before =
+            self.record.attempt.as_ref().filter(|it| it.moved.is_none()).map(|it| it.superstep_before);
+        let reached = tally.rolled_back_from.max(before).filter(|_| tally.has_peer_checkpoints);
+        let at_best = logged.max(reached.map(|it| it + 1));
         let newest = self.attempt.peer_checkpoint().max(self.attempt.resumed_superstep().or(at_best));
         newest.unwrap_or(0) <= self.record.newest_checkpoint().map_or(0, |id| id.superstep)
+    }
+
+    /// Whether the members have saved the newest checkpoint that they have among themselves, before they could resume from it.
+    pub fn has_salvaged(&self) -> bool {
+        self.attempt.furthest().is_none()
+            && self.attempt.has_begun_salvage()
+            && self.record.newest_checkpoint().is_some_and(|id| id.attempt == self.attempt.plan().attempt)
     }
 
     /// Whether workers that have notice may have the only copies of part of a checkpoint that the store lacks.
@@ -152,6 +162,24 @@ impl<'a> Prospects<'a> {
         reserves.recall(&mut roster, self);
         donors::seat(&mut roster, self, reserves, has_given_leavers_up);
         Some(Roster { reserves: reserves.beside(&roster.seats, self), ..roster })
+    }
+
+    /// Gives the roster of an attempt of workers that have notice, for when no other could take their states over. It seats
+    /// those that are in reserve, since only members can salvage.
+    fn of_leavers(&self, reserves: &Reserves) -> Option<Roster> {
+        let start = Start { min_workers: 1, ..self.record.started().clone() };
+        let old_ranks = team::old_ranks(self.record, self.attempt, self.context, true);
+        let leavers = reserves.available_leavers(self);
+        let spares = Vec::from_iter(leavers.iter().map(|seat| &seat.worker));
+        let team =
+            |footprint| team::assemble((&start, false), footprint, &old_ranks, spares.clone(), |_| true).ok();
+        let seat = |worker: &WorkerInfo| {
+            leavers.iter().find(|it| it.worker == *worker).cloned().unwrap_or_else(|| self.next_seat(worker))
+        };
+        let mut roster = team::roster(&start, &team(self.footprint).or_else(|| team(None))?, seat);
+        donors::seat(&mut roster, self, reserves, false);
+        let is_of_use = roster.seats.iter().any(|seat| leavers.contains(seat));
+        is_of_use.then(|| Roster { reserves: reserves.beside(&roster.seats, self), ..roster })
     }
 
     /// Gives the roster of an attempt in which other workers get the states of these, which cannot save them.

@@ -90,6 +90,20 @@ impl Reserves {
         self.all.values().filter(is_available).map(|(reserve, _)| reserve.seat.clone()).collect()
     }
 
+    /// Gives the seats of those that have notice, and can be trusted beside the members that are left.
+    pub fn available_leavers(&self, prospects: &Prospects) -> Vec<Seat> {
+        let Prospects { record, context, .. } = *prospects;
+        let is_left = |seat: &&Seat| {
+            matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Leaving)
+        };
+        let left = Vec::from_iter(
+            record.seats().iter().take(prospects.attempt.owner_seats().len()).filter(is_left).cloned(),
+        );
+        let mut available = self.available(&left, prospects);
+        available.retain(|it| self.leavers.contains(&it.worker.incarnation));
+        available
+    }
+
     /// Gives the seats of newcomers to the reserves that are available and under no bar. Leavers can only be donors.
     pub fn recall(&self, roster: &mut Roster, prospects: &Prospects) {
         let available = self.available(&roster.seats, prospects).into_iter();

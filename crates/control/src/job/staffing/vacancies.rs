@@ -143,15 +143,20 @@ impl Vacancies {
     ) -> Option<Roster> {
         let needs_leavers = prospects.needs_leavers(reserves);
         let are_reserves_wanted = prospects.context.several_wait && !reserves.is_empty();
-        let hand_over = || prospects.hand_over(reserves, has_given_leavers_up);
-        let roster = (needs_leavers || are_reserves_wanted).then(hand_over)??;
         let is_leaving =
             |seat: &Seat| prospects.context.membership.standing(&seat.worker) == Standing::Leaving;
-        let is_of_use = ((needs_leavers && donors::of(&roster).iter().any(is_leaving))
-            || (are_reserves_wanted && reserves.are_called_in(&roster, prospects.record)))
-            && !(may_lack_holders(prospects, &roster)
-                && self.silent_holder(io, prospects, reserves).is_some());
-        is_of_use.then_some(roster)
+        let is_of_use = |roster: &Roster| {
+            (needs_leavers && donors::of(roster).iter().any(is_leaving))
+                || (are_reserves_wanted && reserves.are_called_in(roster, prospects.record))
+        };
+        let hand_over = || prospects.hand_over(reserves, has_given_leavers_up);
+        let roster = match (needs_leavers || are_reserves_wanted).then(hand_over)? {
+            Some(roster) => Some(roster).filter(is_of_use)?,
+            None => needs_leavers.then(|| prospects.of_leavers(reserves))??,
+        };
+        let lacks_holders =
+            may_lack_holders(prospects, &roster) && self.silent_holder(io, prospects, reserves).is_some();
+        (!lacks_holders).then_some(roster)
     }
 
     fn note_fit(&mut self, attempt: &LiveAttempt) {
