@@ -329,6 +329,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Other broken promises
 
 - [An input that had crashed its listing was listed a second time](input-that-crashes-its-listing-is-listed-twice.md)
+- [A new leader did not count the supersteps that a late move had undone](late-move-under-a-new-leader-counts-no-rollback.md)
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)
 - [The claim of a job that a restore had forgotten was refused with advice that could not work](claim-of-a-forgotten-job-gives-useless-advice.md)
 - [A new leader failed a job as too large for the cluster before the workers had found it](new-leader-fails-a-job-before-its-workers-find-it.md)

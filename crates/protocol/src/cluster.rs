@@ -121,6 +121,8 @@ pub struct Work {
     pub halted: bool,
     /// The time since this worker began the attempt, from which a new leader learns how much it missed.
     pub attempt_age: Duration,
+    /// The superstep that it had reached in the attempt just before this one, or 0. A leader may not have heard of that.
+    pub superstep_before: u64,
     /// For how long the executor has said nothing, while the worker was running.
     pub executor_silence: Duration,
     /// Whether the executor has ended, and taken all that it held with it.

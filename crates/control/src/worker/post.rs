@@ -133,7 +133,9 @@ impl Post {
         let Share { input_bytes_read, peak_memory_bytes, .. } = self.work.progress.own;
         let own = Share { input_bytes_read, peak_memory_bytes, ..Share::default() };
         let progress = Progress { attempt: plan.attempt, own, ..Progress::default() };
-        self.work = Work { job: setup.key, progress, ..Work::default() };
+        let before = &self.work.progress;
+        let superstep_before = if before.attempt.0 + 1 == attempt { before.superstep } else { 0 };
+        self.work = Work { job: setup.key, progress, superstep_before, ..Work::default() };
         (self.attempt_began, self.orders, self.is_donor) = (self.io.clock().real, None, plan.is_donor(rank));
         self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
             true => Duration::ZERO,

@@ -413,3 +413,17 @@ fn a_worker_whose_notice_came_while_loading_hands_over_if_the_attempt_has_got_un
     // The two may have the only copies, so they leave by a move.
     assert_eq!((world.status().moves, world.member_names().len()), (1, 1));
 }
+
+#[test]
+fn a_new_leader_counts_the_supersteps_that_a_late_move_has_undone() {
+    let mut world = logging_a_move(1);
+    (world.ignores_stops, world.never_resumes) = (true, false);
+    world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
+    world.checkpoint_on_peers(70);
+    world.kill_coordinator(0);
+    world.answer_late();
+    world.add_coordinator();
+    world.run(2 * SECOND);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.superstep, status.supersteps_redone), (2, 50, 20));
+}

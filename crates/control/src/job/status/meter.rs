@@ -31,7 +31,7 @@ pub(crate) struct Meter {
     /// Where a halted attempt stood. If all turn out to have finished, it moves on only with the job's end,
     /// since the store can hold the job up again after the commit.
     halted_superstep: Option<u64>,
-    /// Where the job stood when this leader began the present attempt, or 0 if another leader began it.
+    /// Where the job stood when the present attempt began, by what this leader saw then and what the members of a move say.
     superstep_at_move: u64,
     /// Where the job stood when the last rollback took effect, if this leader saw that. Reports
     /// keep coming while an entry is on its way, so this may be further than the log says.
@@ -153,6 +153,13 @@ impl Meter {
     }
 
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
+        let reached = attempt.reports().map(|(_, work)| work.superstep_before).max();
+        if let Some(reached) =
+            reached.filter(|&it| record.moved_at().is_some() && it > self.superstep_at_move)
+        {
+            self.superstep_at_move = reached;
+            self.tally.status.superstep = self.tally.status.superstep.max(reached);
+        }
         // The rollback is over only once the donors have gone.
         attempt
             .resumed_superstep()
