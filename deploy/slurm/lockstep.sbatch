@@ -28,6 +28,9 @@ done
 # The id of an array's last task is also that of the array, and Slurm's commands would take it for all tasks.
 export batch_job=$SLURM_JOB_ID
 [[ ${SLURM_ARRAY_JOB_ID:-} != "$batch_job" ]] || batch_job+=_$SLURM_ARRAY_TASK_ID
+# An open job that the user has named has a note here, with the id of its batch job. A shell cannot write in a bucket.
+notes=$store/slurm
+[[ $store != *://* ]] || notes=${XDG_STATE_HOME:-${HOME:-}/.local/state}/lockstep/slurm/$store
 read -ra coordinator_options <<<"${LOCKSTEP_COORDINATOR_OPTIONS:-}"
 
 # A step for each process, because Slurm cannot start one task of a step again.
@@ -74,10 +77,15 @@ requeue_without_node() {
 
 # Slurm runs no script for a batch job that is cancelled while it waits after a requeue, so its job is cancelled here.
 cancel_abandoned_jobs() {
-    local status batch_jobs id
-    status=$(lockstep status --store "$store") && batch_jobs=$(squeue --all --noheader --format=slurm-%A) || return
-    for id in $(awk '$1 ~ /^slurm-[0-9]+$/ && !/ s +(done|failed|cancelled)/ { print $1 }' <<<"$status"); do
-        grep -qxF "$id" <<<"$batch_jobs" || [[ $id == "$job" ]] || lockstep cancel "$id" --store "$store" || return
+    local status batch_jobs id owner
+    status=$(lockstep status --store "$store") &&
+        batch_jobs=$(squeue --all --array --noheader --format=slurm-%A) || return
+    for id in $(awk 'jobs && !/ s +(done|failed|cancelled)/ { print $1 } !NF { jobs = 1 }' <<<"$status"); do
+        owner=$(cat "$notes/$id" 2>/dev/null) || owner=$id
+        if [[ $owner =~ ^slurm-[0-9]+$ && $id != "$job" ]] && ! grep -qxF "$owner" <<<"$batch_jobs"; then
+            lockstep cancel "$id" --store "$store" || return
+            rm -f "$notes/$id"
+        fi
     done
 }
 
@@ -101,7 +109,7 @@ cancel_or_requeue() {
         scontrol requeue "$batch_job"
     else
         lockstep coordinator --store "$store" &
-        lockstep cancel "$job" --store "$store"
+        lockstep cancel "$job" --store "$store" && rm -f "$notes/$job"
     fi
 }
 
@@ -130,11 +138,14 @@ done
 
 await_workers
 lockstep submit --store "$store" "$@" >/dev/null || exit
+[[ $job == "slurm-$SLURM_JOB_ID" ]] || { mkdir -p "$notes" && echo "slurm-$SLURM_JOB_ID" >"$notes/$job"; }
 # A signal that ends only `lockstep wait` says nothing about the job.
 while true; do
     lockstep wait "$job" --store "$store" &
     wait $!
     code=$?
-    ((code > 128)) || exit $code
+    ((code > 128)) || break
     sleep 1
 done
+rm -f "$notes/$job"
+exit $code

@@ -376,6 +376,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [On a wide job, a worker that was cut off could cost a second attempt before it was evicted](silent-link-taken-for-reset-on-wide-job.md)
 - [A job outlived the cancellation of a batch job that was waiting after a requeue](slurm-cancelled-while-pending.md)
 - [A batch job whose coordinators started late left an abandoned job running](slurm-late-coordinator-cancels-nothing.md)
+- [A job that its user had named outlived the cancellation of its waiting batch job](slurm-named-job-outlives-scancel.md)
 - [A sound worker was evicted in place of a machine that lost many packets](sound-worker-is-evicted-beside-a-lossy-machine.md)
 - [The status listed donors among a job's workers](status-listed-donors-among-a-jobs-workers.md)
 - [The status named a checkpoint on the peers whose copies had given way to messages](status-named-a-checkpoint-that-had-been-shed.md)

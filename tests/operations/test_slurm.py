@@ -43,11 +43,14 @@ def verify_on_one_thread(monkeypatch):
 class Batch:
     """One run of the script, on every node."""
 
-    def __init__(self, slurm, folder, *job, allocation=("--cpus-per-task=1", "--mem=1000"), script=SCRIPT):
+    def __init__(
+        self, slurm, folder, *job, allocation=("--cpus-per-task=1", "--mem=1000"), script=SCRIPT, scheme=""
+    ):
         self.slurm, self.store, self.output = slurm, folder / "store", folder / "output"
         self.log = folder / "batch.log"
         options = ("--parsable", f"--nodes={len(slurm_cluster.NODES)}", f"--output={self.log}", *allocation)
-        self.id = slurm("sbatch", *options, script, self.store, *job, "--output", self.output).strip()
+        store = f"{scheme}{self.store}"
+        self.id = slurm("sbatch", *options, script, store, *job, "--output", self.output).strip()
         self.job = f"slurm-{self.id}"
 
     def await_checkpoint(self):
@@ -265,6 +268,38 @@ def test_the_next_batch_job_cancels_a_job_whose_batch_job_was_cancelled_while_it
         options.append(f"--export=ALL,PATH={delay_coordinators(tmp_path)}:{os.environ['PATH']}")
     assert Batch(slurm, tmp_path, "wcc", *GRAPH, allocation=options).end() == ("COMPLETED", 0)
     assert abandoned.last_status()["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("scheme", ["", "file://"], ids=["folder", "url"])
+def test_the_next_batch_job_cancels_a_named_job_only_if_its_batch_job_is_gone(slurm, tmp_path, scheme):
+    def start(name, *job):
+        options = ("--cpus-per-task=1", "--mem=1000", f"--export=ALL,XDG_STATE_HOME={tmp_path / 'state'}")
+        batch = Batch(slurm, tmp_path, *job, f"--job-id={name}", allocation=options, scheme=scheme)
+        batch.job = name
+        return batch
+
+    def notes():
+        return [it.name for it in tmp_path.glob("**/slurm/**/*") if it.is_file()]
+
+    abandoned = start("nightly", *ENDLESS_JOB)
+    abandoned.await_checkpoint()
+    slurm("scontrol", "requeuehold", abandoned.id)
+    eventually("it waits", lambda: slurm("squeue", "-h", "-j", abandoned.id, "-o", "%T").strip() == "PENDING")
+    # The script has looked for abandoned jobs by the time that its own is refused.
+    assert start("misused", "sssp", *GRAPH).end() == ("FAILED", 2)
+    assert abandoned.last_status()["state"] != "cancelled"
+
+    slurm("scancel", abandoned.id)
+    assert start("next", "wcc", *GRAPH).end() == ("COMPLETED", 0)
+    assert abandoned.last_status()["state"] == "cancelled"
+    assert not notes()
+
+    with slurm.daemon("desk", "lockstep", "coordinator", "--store", abandoned.store):
+        job = ("--output", tmp_path / "other", "--job-id=by-hand")
+        lockstep("submit", *ENDLESS_JOB, *job, "--store", abandoned.store)
+    assert start("misused", "sssp", *GRAPH).end() == ("FAILED", 2)
+    abandoned.job = "by-hand"
+    assert abandoned.last_status()["state"] != "cancelled"
 
 
 @pytest.mark.parametrize(
