@@ -395,6 +395,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The audit excused rollbacks, moves and freezes that it should have reported, and never dealt several kinds of fault](audit-excused-too-much.md)
 - [A test could freeze the coordinator before it had told the members to stop](test-froze-the-coordinator-before-its-order-to-stop.md)
 - [The test of a lost owner and holder missed a checkpoint that was logged late](test-of-a-lost-holder-misses-a-late-checkpoint.md)
+- [Tests on Slurm lost a port before its daemon had started, or named an end time that had just passed](tests-on-slurm-race-for-a-port-and-a-second.md)
 - [The test of a lost Slurm node sometimes ended the watcher too](test-of-a-lost-slurm-node-races.md)
 - [The test of a rollout on Kubernetes raced the end of its job](test-of-a-rollout-races-the-end-of-its-job.md)
 - [The test of a slow worker sometimes froze it instead](test-of-a-slow-worker-freezes-it.md)

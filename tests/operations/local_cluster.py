@@ -1,5 +1,6 @@
 """A cluster of local processes, whose pages a browser can look at."""
 
+import atexit
 import os
 import signal
 import socket
@@ -14,8 +15,13 @@ FAILURE_TIMEOUT = "20s"
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+    """Reserves a port until the tests end. The kernel gives a bound port to nobody who asks for any, and a
+    server that sets SO_REUSEADDR can still take it, because the reservation does not listen."""
+    reservation = socket.socket()
+    atexit.register(reservation.close)
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation.getsockname()[1]
 
 
 class Cluster:

@@ -11,6 +11,7 @@ import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from local_cluster import free_port
 from support import eventually
 
 COMMANDS = ("munged", "slurmctld", "slurmd", "sbatch")
@@ -87,9 +88,7 @@ def write_configuration(folder: Path):
     (folder / "munge.key-file").touch(mode=0o600)
     (folder / "munge.key-file").write_bytes(os.urandom(128))
     host = socket.gethostname().split(".")[0]
-    with ExitStack() as sockets:
-        listeners = [sockets.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in (host, *NODES)]
-        ports = [listener.getsockname()[1] for listener in listeners]
+    ports = [free_port() for _ in (host, *NODES)]
     settings = SETTINGS.format(host=host, port=ports.pop(), user=getpass.getuser(), folder=folder)
     nodes = (NODE.format(node=node, host=host, port=port) for node, port in zip(NODES, ports, strict=True))
     (folder / "slurm.conf").write_text(settings + "".join(nodes))

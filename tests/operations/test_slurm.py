@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 from contextlib import suppress
 from pathlib import Path
 
@@ -322,7 +323,14 @@ def test_workers_are_as_large_as_the_allocation_and_scancel_cancels_the_job(slur
 def test_the_time_limit_cancels_the_job(slurm, tmp_path):
     batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=("--mem=1000", "--time=10"))
     batch.await_checkpoint()
-    slurm("scontrol", "update", f"JobId={batch.id}", "EndTime=now")
+
+    def end_now():
+        # Slurm refuses a time in the past, and a new second may begin while the request is on its way.
+        with suppress(subprocess.CalledProcessError):
+            slurm("scontrol", "update", f"JobId={batch.id}", "EndTime=now")
+            return True
+
+    eventually("Slurm takes the time limit", end_now)
     assert batch.end() == ("TIMEOUT", 1)
     batch.assert_cancelled()
 
