@@ -6,6 +6,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
+- [A restored job fails on its own parts if its cluster had died while publishing them](restore-during-publication-fails-the-job.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 
 ## Lost data

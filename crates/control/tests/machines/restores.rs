@@ -214,6 +214,49 @@ fn restored_after_the_end(was_running: bool) -> World {
     world
 }
 
+/// Gives a job that has published one of its two parts, and a store that has gone back to when it was running.
+/// No coordinator runs.
+fn restored_during_the_publication() -> World {
+    let mut world = World::running(2, spec("out", 2));
+    let backup = world.storage.objects.clone();
+    world.storage.meddler = Some(|_, call| {
+        matches!(call, StoreCall::Publish { to } if to.ends_with("out/part-00001.tsv"))
+            .then(|| Err(Error::Unavailable("the copy is held".into())))
+    });
+    world.finish();
+    world.kill_coordinator(0);
+    world.storage.meddler = None;
+    assert_eq!(world.storage.under("/data/out").len(), 1);
+    world.storage.delete_under("/store");
+    world.storage.objects.extend(backup.into_iter().filter(|(url, _)| url.starts_with("/store")));
+    world
+}
+
+fn resume_to_the_end(world: &mut World) -> JobStatus {
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    world.finish();
+    world.run(4 * TIMEOUT);
+    world.status()
+}
+
+#[test]
+#[should_panic(expected = "known bug: the job has taken its own part for another's")]
+fn a_job_is_done_although_the_log_has_lost_a_commit_that_was_partly_published() {
+    let status = resume_to_the_end(&mut restored_during_the_publication());
+    let is_in_its_own_way = status.reason.is_some_and(|it| it.contains("is not empty"));
+    assert!(!is_in_its_own_way, "known bug: the job has taken its own part for another's");
+    assert_eq!(status.state, Done);
+}
+
+#[test]
+fn a_job_whose_commit_is_lost_is_done_if_its_unfinished_output_is_emptied_first() {
+    let mut world = restored_during_the_publication();
+    world.storage.delete_under("/data/out");
+    assert_eq!(resume_to_the_end(&mut world).state, Done);
+    assert_eq!(world.storage.under("/data/out").len(), 3);
+}
+
 /// Starts a coordinator without the output's disk, and mounts that once `meanwhile` has returned.
 fn mount_late(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     let disk =
