@@ -54,6 +54,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [On S3, another program's upload was aborted if it lay in a job's output and was named exactly like a part](upload-named-like-a-part-is-aborted.md)
 - [A user's file in a job's folder was deleted if the job could have chosen its name](users-file-in-a-jobs-folder-is-deleted.md)
 - [A user's file was deleted if it came after the cluster and had a hexadecimal name like a client's](users-later-file-is-swept.md)
+- [A file that was out of sight at the instant of its check was removed as the job's own, or was marked as sound](vanished-file-passes-its-check.md)
 - [A committed job failed if its output's mount vanished for a moment](vanished-mount-fails-a-committed-job.md)
 - [When the store's mount vanished on one machine, what that machine wrote was confirmed and then lost](vanished-mount-loses-confirmed-writes.md)
 

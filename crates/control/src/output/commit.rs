@@ -145,10 +145,10 @@ async fn find_flaw(
             find(&commit.marker).map_or(Some(Flaw::NoMarker), |_| commit.parts.iter().find_map(flaw_of));
         for Part { path, seal, .. } in &mut commit.parts {
             let (None, Some(found), Some(seal)) = (&flaw, find(path), seal) else { continue };
-            if outlast(io, output, || is_altered(io, output, found, Some(seal))).await? {
-                flaw = Some(Flaw::Part(path.clone(), altered(output, found)));
-            } else {
-                seal.version = found.version.clone();
+            match outlast(io, output, || is_altered(io, output, found, Some(seal))).await? {
+                Some(false) => seal.version = found.version.clone(),
+                Some(true) => flaw = Some(Flaw::Part(path.clone(), altered(output, found))),
+                None => flaw = Some(Flaw::Part(path.clone(), vanished(output, &found.path).to_string())),
             }
         }
         if flaw.is_none() || std::mem::replace(&mut has_waited, true) {
@@ -158,23 +158,34 @@ async fn find_flaw(
     }
 }
 
-/// Machines may see different versions of one file, so that alone proves nothing. It is false for a part that has
-/// gone since it was listed, which the next listing shows.
-pub(super) async fn is_altered(
+/// Gives `None` if a look has missed a file that was listed. That proves nothing for or against the file, since its disk
+/// may be back by the next listing.
+pub(super) fn unless_vanished<T>(look: Result<T, Error>) -> Result<Option<T>, Error> {
+    match look {
+        Err(Error::NotFound(_)) => Ok(None),
+        look => look.map(Some),
+    }
+}
+
+pub(super) fn vanished(output: &Output, path: &str) -> Error {
+    Error::Unavailable(format!("{} has gone since it was listed", output.url_of(path)))
+}
+
+/// Machines may see different versions of one file, so that alone proves nothing. Gives `None` if the file has vanished.
+async fn is_altered(
     io: &Io,
     output: &Output,
     found: &Object,
     seal: Option<&Seal>,
-) -> Result<bool, Error> {
-    let Some(seal) = seal.filter(|seal| seal.version != found.version) else { return Ok(false) };
-    has_other_checksum(io, output, found, seal).await
+) -> Result<Option<bool>, Error> {
+    let Some(seal) = seal.filter(|seal| seal.version != found.version) else { return Ok(Some(false)) };
+    unless_vanished(has_other_checksum(io, output, found, seal).await)
 }
 
 async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Seal) -> Result<bool, Error> {
     let read = || async {
         match io.store(&output.parent_url).checksum(&found.path).await {
             Err(Error::Changed(why)) => Err(Error::Unavailable(why)),
-            Err(Error::NotFound(_)) => Ok(false),
             checksum => Ok(checksum? != seal.checksum),
         }
     };
@@ -182,17 +193,14 @@ async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Sea
 }
 
 /// Whether a file in the output is the published copy of a part whose staged file is lost. Its content does not prove that,
-/// since another job may have the same answer. Only a part without an origin goes by its checksum.
+/// since another job may have the same answer. Only a part without an origin goes by its checksum. Gives
+/// [`Error::NotFound`] if the file has vanished.
 pub(super) async fn is_copy_of(io: &Io, output: &Output, found: &Object, part: &Part) -> Result<bool, Error> {
     let Some(expected) = &part.origin else { return has_content_of(io, output, found, part).await };
     // On a disk the origin is the version, which the writer and the leader may have seen differently.
     let is_expected =
         |it: String| it == *expected || part.seal.as_ref().is_some_and(|seal| seal.version == it);
-    let has_origin = match io.store(&output.parent_url).origin(&found.path).await {
-        // As for `is_altered`, the next listing shows that it has gone.
-        Err(Error::NotFound(_)) => return Ok(true),
-        origin => origin?.is_some_and(is_expected),
-    };
+    let has_origin = io.store(&output.parent_url).origin(&found.path).await?.is_some_and(is_expected);
     let is_proof = !output.url.starts_with('/') || part.seal.is_none();
     Ok(has_origin && (is_proof || has_content_of(io, output, found, part).await?))
 }
@@ -295,7 +303,10 @@ async fn try_to_publish(
                 };
                 return Ok(own.map(within_output).collect());
             }
-            publication.check_seals(&found).await?;
+            if let Some(part) = publication.check_seals(&found).await? {
+                retries.after(&vanished(output, &part.to)).await;
+                continue;
+            }
             let is_proven = !found.contains_key(&publication.marker.to)
                 && commit.parts.iter().all(|part| part.origin.is_some() || part.seal.is_some());
             match publication.copy_all(std::slice::from_ref(&publication.marker)).await {
@@ -403,8 +414,9 @@ impl<'a> Publication<'a> {
     }
 
     /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is
-    /// sound if its source still is, and if publishing it again finds that it has not been replaced.
-    async fn check_seals(&self, published: &BTreeMap<String, Object>) -> Result<(), Setback> {
+    /// sound if its source still is, and if publishing it again finds that it has not been replaced. Gives a part that
+    /// has vanished before it could be checked.
+    async fn check_seals(&self, published: &BTreeMap<String, Object>) -> Result<Option<&Copy>, Setback> {
         let mut staged = BTreeMap::new();
         if !self.output.url.starts_with('/') {
             self.copy_all(&self.parts).await?;
@@ -415,15 +427,18 @@ impl<'a> Publication<'a> {
                 outlast(self.io, self.output, move || is_altered(self.io, self.output, found, part.seal()))
             };
             let found = &published[&part.to];
-            let has_sound_source = match staged.get(&part.from) {
-                Some(source) => !differs(source).await?,
-                None => false,
-            };
-            if !has_sound_source && differs(found).await? {
-                return Err(Setback::Loss(Error::Corrupt(altered(self.output, found))));
+            if let Some(source) = staged.get(&part.from)
+                && differs(source).await? == Some(false)
+            {
+                continue;
+            }
+            match differs(found).await? {
+                Some(false) => {}
+                Some(true) => return Err(Setback::Loss(Error::Corrupt(altered(self.output, found)))),
+                None => return Ok(Some(part)),
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     async fn list(&self, folder: &str) -> Result<BTreeMap<String, Object>, Error> {
@@ -504,8 +519,12 @@ impl<'a> Publication<'a> {
                     _ => is_copy_of(self.io, self.output, found, part).await,
                 }
             };
-            if !(lacks_source(&error) && outlast(self.io, self.output, is_sound).await?) {
-                unpublished.push((copy, error));
+            let look = || async { unless_vanished(is_sound().await) };
+            match if lacks_source(&error) { outlast(self.io, self.output, look).await? } else { Some(false) }
+            {
+                Some(true) => {}
+                Some(false) => unpublished.push((copy, error)),
+                None => unpublished.push((copy, vanished(self.output, &copy.to))),
             }
         }
         Ok(unpublished)

@@ -16,7 +16,9 @@ use lockstep_store::{Error, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::claim::Tenure;
-use super::commit::{MOST_COPIES_AT_ONCE, confirm, incomplete, intrusion, is_copy_of, outlast};
+use super::commit::{
+    MOST_COPIES_AT_ONCE, confirm, incomplete, intrusion, is_copy_of, outlast, unless_vanished, vanished,
+};
 use super::{Output, published_name, receipt};
 use crate::fingerprint;
 use crate::io::{Io, Pending};
@@ -38,29 +40,45 @@ pub(crate) async fn plan(
     commit: &Commit,
     cause: Cause,
 ) -> Result<Retraction, Error> {
-    let output = &tenure.output;
-    let files = outlast(io, output, || output.visible_files(io)).await?;
-    // This comes before the checks, so it cannot name a file that has taken the place of a checked one.
-    let identities = outlast(io, output, || identify(io, output, commit, &files)).await?;
+    let files = io.persist(|| prove_files(io, tenure, commit, &cause)).await?;
     let reason = match cause {
-        Cause::Loss(loss) => {
-            check_own(io, tenure, commit, &files, Some(&loss)).await?;
-            abridged(format!("{loss}, so the output is written again"))
+        Cause::Loss(loss) => abridged(format!("{loss}, so the output is written again")),
+        Cause::Unfinished(earlier) => earlier.reason,
+    };
+    Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files })
+}
+
+/// Gives the identities of the files in the output. One that vanishes before it is checked gives an outage, since it may come back.
+async fn prove_files(io: &Io, tenure: &Tenure, commit: &Commit, cause: &Cause) -> Result<Vec<u64>, Error> {
+    let output = &tenure.output;
+    let list = || async {
+        let files = output.visible_files(io).await?;
+        if files.is_empty() && output.url.starts_with('/') {
+            check_in_sight(io, tenure).await?;
         }
+        Ok(files)
+    };
+    // A file that is missed here loses its source, which is the only proof of a part that has been altered.
+    let is_empty = |files: &Result<Vec<_>, _>| files.as_ref().is_ok_and(Vec::is_empty);
+    let files = confirm(output, is_empty, || outlast(io, output, list)).await?;
+    // This comes before the checks, so it cannot name a file that has taken the place of a checked one.
+    let look = || async { unless_vanished(identify(io, output, commit, &files).await) };
+    let gone = || Error::Unavailable(format!("a file in {} has gone since it was listed", output.url));
+    let identities = outlast(io, output, look).await?.ok_or_else(gone)?;
+    match cause {
+        Cause::Loss(loss) => check_own(io, tenure, commit, &files, Some(loss)).await?,
         Cause::Unfinished(earlier) => {
             let mut unknown = Vec::new();
             for (file, identity) in files.iter().zip(&identities) {
-                if !earlier.files.contains(identity)
-                    && !outlast(io, output, || is_left_by(io, output, commit, file)).await?
-                {
+                let look = || async { unless_vanished(is_left_by(io, output, commit, file).await) };
+                if !earlier.files.contains(identity) && !outlast(io, output, look).await?.ok_or_else(gone)? {
                     unknown.push(file.clone());
                 }
             }
             check_own(io, tenure, commit, &unknown, None).await?;
-            earlier.reason
         }
-    };
-    Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files: identities })
+    }
+    Ok(identities)
 }
 
 /// Gives a number for each file that no other of its name has. In a bucket, equal files have equal versions.
@@ -76,10 +94,7 @@ async fn identify(io: &Io, output: &Output, commit: &Commit, files: &[Object]) -
         let origins =
             Vec::from_iter(files.iter().map(|it| store.origin(&format!("{}/{}", output.name, it.path))));
         for (origin, identity) in origins.into_iter().zip(identities) {
-            *identity ^= match origin.await {
-                Err(Error::NotFound(_)) => 0,
-                origin => xxh3_64(origin?.unwrap_or_default().as_bytes()),
-            };
+            *identity ^= xxh3_64(origin.await?.unwrap_or_default().as_bytes());
         }
     }
     Ok(identities)
@@ -87,19 +102,13 @@ async fn identify(io: &Io, output: &Output, commit: &Commit, files: &[Object]) -
 
 /// Whether an earlier try has put its eraser in the file's place, or was too late to fence it.
 async fn is_left_by(io: &Io, output: &Output, commit: &Commit, file: &Object) -> Result<bool, Error> {
-    let look = async {
-        if file.path == SUCCESS && file.bytes == 0 {
-            Ok(receipt::read(io, output).await?.is_some_and(|(name, _)| name == commit.marker))
-        } else {
-            let path = format!("{}/{}", output.name, file.path);
-            let is_short = (1..4 * NOTICE.len() as u64).contains(&file.bytes);
-            let store = io.store(&output.parent_url);
-            Ok(is_short && store.peek(&path, NOTICE.len() as u64).await?.starts_with(NOTICE.as_bytes()))
-        }
-    };
-    match look.await {
-        Err(Error::NotFound(_)) => Ok(true),
-        outcome => outcome,
+    if file.path == SUCCESS && file.bytes == 0 {
+        Ok(receipt::read(io, output).await?.is_some_and(|(name, _)| name == commit.marker))
+    } else {
+        let path = format!("{}/{}", output.name, file.path);
+        let is_short = (1..4 * NOTICE.len() as u64).contains(&file.bytes);
+        let store = io.store(&output.parent_url);
+        Ok(is_short && store.peek(&path, NOTICE.len() as u64).await?.starts_with(NOTICE.as_bytes()))
     }
 }
 
@@ -139,19 +148,23 @@ async fn check_own(
                     if matches!(outcome, Err(Error::NotFound(_))) && output.url.starts_with('/') {
                         check_in_sight(io, tenure).await?;
                     }
-                    match (outcome, part) {
+                    unless_vanished(match (outcome, part) {
                         (Ok(_), _) | (Err(Error::Corrupt(_)), None) => Ok(true),
                         (Err(Error::AlreadyExists(_)), _) | (Err(Error::NotFound(_)), None) => Ok(false),
                         // A copy that has failed is empty.
                         (Err(Error::NotFound(_) | Error::Corrupt(_) | Error::Changed(_)), Some(part)) => {
-                            Ok(part.origin.is_none() && file.bytes == 0
-                                || is_copy_of(io, output, &file, part).await?)
+                            match part.origin.is_none() && file.bytes == 0 {
+                                true => Ok(true),
+                                false => is_copy_of(io, output, &file, part).await,
+                            }
                         }
                         (Err(error), _) => Err(error),
-                    }
+                    })
                 }
             };
-            if !confirm(output, |it| *it == Ok(false), || outlast(io, output, &is_own)).await? {
+            let verdict =
+                confirm(output, |it| *it == Ok(Some(false)), || outlast(io, output, &is_own)).await?;
+            if !verdict.ok_or_else(|| vanished(output, &file.path))? {
                 let loss = loss.filter(|_| part.is_none());
                 return Err(loss.map_or_else(|| intrusion(output, &file.path), |it| incomplete(output, it)));
             }
@@ -194,7 +207,7 @@ pub(crate) async fn carry_out(
         let sources = commit.parts.iter().filter_map(|part| Some(part.path.split_once('/')?.0));
         each(BTreeSet::from_iter(sources), |source| staging.delete_folder(source)).await?;
         match erase(io, tenure, commit, retraction).await {
-            // An earlier leader has come further, or somebody has deleted the eraser.
+            // An earlier leader has come further, or somebody has deleted the eraser or a listed file.
             Ok(()) | Err(Error::NotFound(_)) => {}
             Err(error @ Error::Corrupt(_)) => return Ok(Err(incomplete(output, &error))),
             Err(error) => return Err(error),

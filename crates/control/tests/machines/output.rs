@@ -1406,6 +1406,49 @@ fn a_commit_that_has_lost_a_part_is_taken_back_whenever_its_disk_is_remounted() 
     }
 }
 
+/// Each of these has one outage, which lasts for a single operation.
+fn blinks(count: usize) -> impl Iterator<Item = Vec<bool>> {
+    (0..count).map(|start| std::iter::repeat_n(false, start).chain([true]).collect())
+}
+
+#[test]
+fn a_retraction_removes_no_file_of_another_program_whenever_its_disk_is_remounted() {
+    for (is_under_way, remounts) in [false, true].into_iter().flat_map(|it| blinks(70).map(move |r| (it, r)))
+    {
+        let mut world = half_published();
+        world.storage.objects.remove(&staged(&world, "part-00001"));
+        if is_under_way {
+            world.storage.meddler = Some(|_, call| hold_if(matches!(call, StoreCall::Unpublish { .. })));
+            world.run(3 * SECOND);
+        }
+        // It is long enough to be an eraser's copy.
+        world.storage.objects.insert("/data/out/part-00001.tsv".into(), "somebody's own".into());
+        (world.storage.meddler, world.storage.remounts) = (None, remounts.clone().into());
+        world.run(5 * SECOND);
+        let is_kept = world.storage.objects.contains_key("/data/out/part-00001.tsv");
+        assert!(is_kept, "under way: {is_under_way}, after {} operations", remounts.len());
+        world.assert_job(Failed, 1, "was written by another job or program");
+    }
+}
+
+#[test]
+fn an_altered_part_gets_no_marker_whenever_its_disk_is_remounted() {
+    for (is_committed, remounts) in [false, true].into_iter().flat_map(|it| blinks(25).map(move |r| (it, r)))
+    {
+        let mut world = if is_committed { committed() } else { World::running(2, spec("out", 2)) };
+        if !is_committed {
+            (0..2).for_each(|worker| world.write_part(worker));
+        }
+        world.storage.objects.insert(staged(&world, "part-00001"), "jab".into());
+        (world.storage.meddler, world.storage.remounts) = (None, remounts.clone().into());
+        world.run(8 * SECOND);
+        world.storage.remounts.clear();
+        let left = world.storage.under("/data/out");
+        assert_eq!(left, [""; 0], "{is_committed}, {remounts:?}: {:?}", world.status().reason);
+        assert_written_again(&mut world);
+    }
+}
+
 #[test]
 fn an_output_that_takes_no_links_or_no_deletions_is_refused_before_the_job_starts() {
     let mut world = World::with_workers(1);
