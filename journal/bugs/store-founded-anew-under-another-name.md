@@ -8,7 +8,7 @@
 
 **Fix.** Any note counts whose URL now leads to the same real path. `--store` is refused if it has `..` after a folder that does not exist, as the kernel would refuse that path.
 
-That fix failed, as a tester of the fix found, if the link lay on the mount itself, as in `MOUNT/current/store` and `MOUNT/v2/store`. Without the mount nothing shows that these are one store. So a note from this machine now holds for every path in its mount point while that is empty. Holding a point that is in use was rejected, since a container's own `/tmp` would then stop every store in the host's. There, only a line in `/etc/fstab` guards the other name.
+That fix failed, as a tester of the fix found, if the link lay on the mount itself, as in `MOUNT/current/store` and `MOUNT/v2/store`. Without the mount nothing shows that these are one store. So a note from this machine now holds for every path in its mount point while that is empty. [A later fix](store-founded-anew-in-a-mount-point-in-use.md) covers a point that is in use.
 
 **Test.** `a_note_holds_for_every_name_of_its_store`, and two lines in `wrong_usage_exits_with_2_and_names_the_mistake`.
 `no_store_is_founded_in_an_empty_mount_point_whose_links_are_gone_with_the_mount` covers the link on the mount.

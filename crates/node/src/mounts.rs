@@ -22,6 +22,12 @@ const MOST_HOSTS: usize = 16;
 /// A store that has a log waits no longer than this for a home that hangs.
 const NOTE_PATIENCE: Duration = Duration::from_secs(5);
 
+/// A service or a batch job may have a mount of its own at each of these, while the machine has a plain folder.
+const PRIVATE_POINTS: [&str; 2] = ["/tmp", "/var/tmp"];
+
+/// What comes before the identity of a host's root in a note. Earlier releases take that item for a folder that matches none.
+const ROOT_PREFIX: &str = "root=";
+
 /// It is stored as two lines: the points, and then the URL and the hosts. Zero bytes part the items of each.
 struct Note {
     /// The store's own mount comes first.
@@ -30,11 +36,13 @@ struct Note {
     hosts: Vec<Host>,
 }
 
-/// A machine that has written a note. It is stored as its name and its folders, with a slash before each of those.
+/// A machine that has written a note. It is stored as its name, its folders and its root, with a slash before each of those.
 struct Host {
     name: String,
     /// The identities that the store's folder and those above it on its mount had there, innermost first.
     folders: Vec<String>,
+    /// The identity of its root folder, which tells it from a container of the same name.
+    root: Option<String>,
 }
 
 impl Note {
@@ -56,9 +64,12 @@ pub(crate) struct Mounts {
     expected: Vec<PathBuf>,
     /// Whether those may be another machine's, as in a container that was made from its disk.
     is_table_foreign: bool,
+    /// The places at which a mount may have been one process's own.
+    private: Vec<PathBuf>,
     /// The folder of the notes.
     notes: Option<PathBuf>,
     host: String,
+    root: Option<String>,
 }
 
 impl Mounts {
@@ -84,8 +95,11 @@ impl Mounts {
             present: mount_points(mounted),
             expected: mount_points(table),
             is_table_foreign,
+            private: PRIVATE_POINTS.map(PathBuf::from).into(),
             notes,
             host: crate::host::name(),
+            // The device's number may change with a reboot.
+            root: identify("/".as_ref()).and_then(|it| Some(it.split_once(':')?.1.to_owned())),
         }
     }
 
@@ -148,11 +162,14 @@ impl Mounts {
             let is_missing = |it: &&PathBuf| self.is_missing_above(it, real) && !note.is_in_sight(it, real);
             let point = note.points.iter().find(is_missing)?.clone();
             let is_same = real_url(&note.url).is_ok_and(|it| Path::new(&it) == real);
-            // The links on a mount are gone with it, so any path in its empty place may be a name of the store.
+            // The links on a mount are gone with it, so any path in its place may be a name of the store.
+            // A place that is in use counts only if the mount was this machine's, and not a container's.
             let is_uncovered = |host: &Host| {
+                let was_shared =
+                    host.root.is_some() && host.root == self.root && !self.private.contains(&point);
                 host.name == self.host
-                    && is_bare(&point)
-                    && identify(&point).is_some_and(|it| !host.folders.contains(&it))
+                    && ((is_new && was_shared) || is_bare(&point))
+                    && identify(&point).is_none_or(|it| !host.folders.contains(&it))
             };
             // The note of a store that is named through a link lists unrelated mounts too.
             let is_on_its_way = point == note.points[0]
@@ -213,9 +230,12 @@ impl Mounts {
         hosts.retain(|host| host.name != self.host);
         let folders = real.ancestors().take_while(|it| it.starts_with(point));
         let folders = folders.map(|it| identify(it).unwrap_or_default()).collect();
-        hosts.insert(0, Host { name: self.host.clone(), folders });
+        hosts.insert(0, Host { name: self.host.clone(), folders, root: self.root.clone() });
         hosts.truncate(MOST_HOSTS);
-        let hosts = Vec::from_iter(hosts.iter().map(|it| format!("{}/{}", it.name, it.folders.join("/"))));
+        let hosts = Vec::from_iter(hosts.iter().map(|Host { name, folders, root }| {
+            let root = root.as_ref().map_or(String::new(), |it| format!("/{ROOT_PREFIX}{it}"));
+            format!("{name}/{}{root}", folders.join("/"))
+        }));
         let content = format!("{}\n{}\0{}", points.join("\0"), store.url(), hosts.join("\0"));
         Store::open(folder.to_str()?).ok()?.put(note.file_name()?.to_str()?, content.into()).ok()
     }
@@ -251,7 +271,9 @@ fn read_note(note: &Path) -> Option<Note> {
     let mut rest = rest.split('\0').map(str::to_owned);
     let host = |text: String| {
         let (name, folders) = text.split_once('/').unwrap_or((&text, ""));
-        Host { name: name.to_owned(), folders: folders.split('/').map(str::to_owned).collect() }
+        let mut folders = Vec::from_iter(folders.split('/').map(str::to_owned));
+        let root = folders.pop_if(|it| it.starts_with(ROOT_PREFIX)).map(|it| it[ROOT_PREFIX.len()..].into());
+        Host { name: name.to_owned(), folders, root }
     };
     Some(Note {
         points: points.split('\0').map(Into::into).collect(),
@@ -358,8 +380,9 @@ mod tests {
         mounted.note(&store).unwrap();
         let note = mounted.note_of(store.url()).unwrap();
         assert!(outage(gone.check(&store)).ends_with(&format!("delete {}", note.display())));
-        // An emptied store on its mount and another store both work.
-        mounted.check(&store).and(gone.check(&other)).unwrap();
+        // An emptied store on its mount works. Another name may be that of a link on the mount.
+        mounted.check(&store).unwrap();
+        outage(gone.check(&other));
 
         mounted.note(&other).unwrap();
         assert!(!note.exists());
@@ -385,7 +408,8 @@ mod tests {
             assert!(outage(gone.check(&open(second))).ends_with(&remedy));
             open(second).put(&log::path(0), "old".into()).unwrap();
             assert!(outage(gone.check(&open(second))).ends_with(&remedy));
-            mounted.check(&open(second)).and(gone.check(&open("alias/another"))).unwrap();
+            mounted.check(&open(second)).and(gone.check(&open("another"))).unwrap();
+            assert!(outage(gone.check(&open("alias/another"))).ends_with(&remedy));
         }
     }
 
@@ -486,9 +510,32 @@ mod tests {
             fs::create_dir(&point).unwrap();
             assert!(outage(mounts(&[]).check(&open(second))).contains(&format!("at {},", point.display())));
 
-            // Another machine may never have had the mount, and a folder that is in use may have been a container's own `/tmp`.
+            // Another machine may never have had the mount, and a folder that is in use may have been a mount only in a container.
             Mounts { host: "another".into(), ..mounts(&[]) }.check(&open(second)).unwrap();
             fs::write(point.join("in use"), "").unwrap();
+            Mounts { root: Some("another".into()), ..mounts(&[]) }.check(&open("another")).unwrap();
+        }
+    }
+
+    #[test]
+    fn no_store_is_founded_in_a_mount_point_that_is_in_use_or_gone_by_a_link_that_was_on_the_mount() {
+        for (first, second) in [("latest/store", "2027/store"), ("2027/store", "latest/store")] {
+            let site = tempfile::tempdir().unwrap();
+            let (point, notes) =
+                (site.path().canonicalize().unwrap().join("disk"), site.path().join("notes"));
+            fs::create_dir_all(point.join("2027/store")).unwrap();
+            std::os::unix::fs::symlink("2027", point.join("latest")).unwrap();
+            let open = |name| Store::open(point.join(name).to_str().unwrap()).unwrap();
+            let mounts = |present: &[&Path]| Mounts::new(&table(present), "", Some(notes.clone()));
+            mounts(&[&point]).note(&open(first)).unwrap();
+            fs::rename(&point, site.path().join("away")).unwrap();
+            outage(mounts(&[]).check(&open(second)));
+            fs::create_dir_all(point.join("scratch")).unwrap();
+            assert!(outage(mounts(&[]).check(&open(second))).contains(&format!("at {},", point.display())));
+
+            // A service's own `/tmp` says nothing of the machine's, and a store that has a log is not a new one.
+            Mounts { private: vec![point.clone()], ..mounts(&[]) }.check(&open(second)).unwrap();
+            open("another").put(&log::path(0), "first".into()).unwrap();
             mounts(&[]).check(&open("another")).unwrap();
         }
     }

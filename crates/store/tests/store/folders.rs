@@ -221,3 +221,29 @@ fn a_file_that_has_become_a_pipe_has_changed_and_is_not_waited_for() {
     rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
     assert_fails!(store.read_range(&listed, 0..3, &mut Vec::new()), Changed);
 }
+
+#[test]
+fn a_disk_that_vanishes_during_a_publication_leaves_nothing_in_its_mount_point() {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    for _ in 0..100 {
+        let site = tempfile::tempdir().unwrap();
+        let [point, bare] = ["disk", "bare"].map(|name| site.path().join(name));
+        fs::create_dir_all(point.join("results/staging")).unwrap();
+        fs::write(point.join("results/staging/part"), "1 2").unwrap();
+        fs::create_dir(&bare).unwrap();
+        let store = Store::open(point.join("results").to_str().unwrap()).unwrap();
+        let start = std::sync::Barrier::new(9);
+        std::thread::scope(|scope| {
+            for part in 0..8 {
+                let (store, start) = (&store, &start);
+                scope.spawn(move || {
+                    start.wait();
+                    store.publish("staging/part", &format!("out/{part}")).ok();
+                });
+            }
+            start.wait();
+            renameat_with(CWD, &point, CWD, &bare, RenameFlags::EXCHANGE).unwrap();
+        });
+        assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
+    }
+}

@@ -1,0 +1,17 @@
+# A store that was named through a link on a missing mount was founded anew if the mount point was in use
+
+**Harm:** lost data. **Status:** fixed. **Found by:** a reader of the code.
+
+**How it showed.** Found during the fixes. A coordinator had served `MOUNT/v2/store`, and was started as `MOUNT/current/store` while the mount was away, or the other way round. `/etc/fstab` did not list the mount.
+If anything lay in the mount point, such as a worker's scratch folder, or if the point had gone with its mount, the coordinator founded a new store. What it confirmed there was lost when the mount came back.
+
+**Cause.** [A note held for other names](store-founded-anew-under-another-name.md) only in an empty mount point, lest a mount that was a container's own stop every store in the host's folder of that name.
+
+**Fix.** A note now has the identity of its writer's root folder, which tells a container from its host. Under the same root, no new store is founded anywhere in a noted mount point, whatever lies there.
+`/tmp` and `/var/tmp` keep the old rule, since a service may have its own without another root. Noting the links that lead to a store was rejected, since they may lie anywhere on the mount and be made at any time.
+
+No fix is possible for a link on a mount that no note connects with a store, and that `/etc/fstab` does not list. The machine then has nothing by which that path differs from a new store's.
+
+**Test.** `no_store_is_founded_in_a_mount_point_that_is_in_use_or_gone_by_a_link_that_was_on_the_mount`.
+
+**Cost.** Whoever gives a mount up for good, and begins any store in its place, must delete the notes of that mount, which the coordinator names. A note of an earlier release has the old rule until a coordinator writes it anew.
