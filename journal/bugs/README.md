@@ -364,6 +364,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [150,000 sources raised a bare `OSError` in Python](many-sources-raise-a-bare-error.md)
 - [In a bucket, the marker of a subfolder was read as an empty file](marker-of-a-subfolder-is-read-as-a-file.md)
 - [Members that shared their cores were slow to report an outage](outage-makes-members-queue-for-cores.md)
+- [A disk that vanished during a publication left empty folders in its mount point](publication-litters-a-bare-mount-point.md)
 - [The Python client ignored bucket settings that the command follows](python-client-ignores-the-buckets-settings.md)
 - [A Python job that was queued during an upgrade failed for want of its code](queued-program-is-lost-in-an-upgrade.md)
 - [After a restore, a job that was done failed if its output's disk was mounted late](receipt-is-looked-for-only-once.md)

@@ -5,12 +5,14 @@
 //! all the way to the store's root. The directories above the root are synced by a store's first write, and
 //! again after any write that had to make the root.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+
+use rustix::fs::{Mode, OFlags, fstat, mkdirat, open};
 
 use super::{Root, io_error, trust};
 use crate::{Error, Result};
@@ -25,6 +27,8 @@ pub(super) struct Directories {
     /// Those that this write made, outermost first.
     made: Vec<PathBuf>,
     is_parent_private: bool,
+    /// The file that the new one is to be a link to.
+    source: Option<PathBuf>,
 }
 
 impl Directories {
@@ -36,12 +40,18 @@ impl Directories {
             root: root.clone(),
             made: Vec::new(),
             is_parent_private: false,
+            source: None,
         })
     }
 
     /// One that exists already keeps its permissions.
     pub fn with_private_parent(self) -> Directories {
         Directories { is_parent_private: true, ..self }
+    }
+
+    /// None is made while `source` is missing, as it is in a bare mount point.
+    pub fn for_link_to(self, source: &Path) -> Directories {
+        Directories { source: Some(source.into()), ..self }
     }
 
     pub fn parent(&self) -> &Path {
@@ -65,16 +75,18 @@ impl Directories {
     fn make(&mut self) -> io::Result<()> {
         let missing: Vec<&Path> = self.parent.ancestors().take_while(|path| !path.exists()).collect();
         for directory in missing.into_iter().rev() {
-            self.root.check().map_err(io::Error::other)?;
+            let (Some(outer), Some(name)) = (directory.parent(), directory.file_name()) else { continue };
+            // A mount may vanish at any time, so the directory is made in an open one that has been checked before and after.
+            self.check_disk()?;
+            let outer = open(outer, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+            self.check_disk()?;
             if self.root.path.starts_with(directory) {
                 self.root.is_synced.store(false, Ordering::SeqCst);
             }
-            let outer = directory.parent().and_then(|outer| File::open(outer).ok());
-            let outer_is_alive =
-                || outer.and_then(|outer| outer.metadata().ok()).is_some_and(|it| it.nlink() > 0);
+            let outer_is_alive = || fstat(&outer).is_ok_and(|it| it.st_nlink > 0);
             let is_private = self.is_parent_private && directory == self.parent;
             let mode = if is_private { trust::private_mode() } else { self.root.restrict(0o777) };
-            match DirBuilder::new().mode(mode).create(directory) {
+            match mkdirat(&outer, name, Mode::from_raw_mode(mode)).map_err(io::Error::from) {
                 Ok(()) => self.made.push(directory.into()),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
                 // Not a race with a delete, but a file system such as /proc that takes no new names.
@@ -85,6 +97,11 @@ impl Directories {
             }
         }
         Ok(())
+    }
+
+    fn check_disk(&self) -> io::Result<()> {
+        self.root.check().map_err(io::Error::other)?;
+        self.source.iter().try_for_each(|source| fs::metadata(source).map(drop))
     }
 
     /// Takes back the directories that this write made, except those that others have since used.

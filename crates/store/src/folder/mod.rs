@@ -187,7 +187,7 @@ impl Backend for Folder {
     fn publish(&self, from: &str, to: &str) -> Result<()> {
         self.head(from)?;
         let (source, file) = (self.file(from), self.file(to));
-        let mut directories = self.directories_above(&file)?;
+        let mut directories = self.directories_above(&file)?.for_link_to(&source);
         let linked = directories.make_for(|| fs::hard_link(&source, &file));
         // A stranger may have made the folder since it was checked, and could then swap what is in it.
         if output::is_planted(directories.parent(), source.parent().unwrap_or(&source))? {
