@@ -13,7 +13,7 @@ listing fails while the store is down. That alone was not enough: the members' c
 So they are excused once, if the coordinator's look meets an outage or if they would fail the job. That fix failed too, as a tester of the fix showed: a second outage during the load failed the job, since only a superstep renewed the excuse.
 Now the coordinator also asks the store when a member complains, and an outage that it sees there always excuses the members. An outage that is over before the coordinator looks is still excused only once.
 The first listing had a like gap: it was repeated only if the store was found down, and a quick remount was over by then. It is now repeated after any failure.
-An input on a mount of its own still counts as deleted while that is away, since nothing in the log identifies its disk.
+An input on a mount of its own [has a fix of its own](outage-of-the-inputs-mount-fails-the-job.md).
 
 **Test.** `an_input_that_vanishes_and_returns_with_the_store_fails_no_job`, `an_input_that_vanishes_with_the_store_again_and_again_fails_no_job`,
 `a_remount_during_the_first_listing_fails_no_job` and

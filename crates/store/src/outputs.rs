@@ -59,6 +59,13 @@ pub fn identify(folder: &Store) -> Result<String> {
     if folder.is_local() { output::identify(Path::new(folder.url())) } else { Ok(String::new()) }
 }
 
+/// Gives the URL of the mount point under a folder, and what [`is_out_of_sight`] needs to know of it. A bucket has none,
+/// nor has the root file system.
+pub fn identify_mount(folder: &Store) -> Option<(String, String)> {
+    let _call = calls::begin_if_folder(&folder.url().into());
+    folder.is_local().then(|| output::identify_mount(Path::new(folder.url())))?
+}
+
 /// Whether the folder that had this identity may be elsewhere, as it is when its mount has vanished. If not, whatever
 /// is missing at its path has been deleted. Nothing takes a bucket's place.
 pub fn is_out_of_sight(folder: &Store, identity: &str) -> Result<bool> {

@@ -7,6 +7,8 @@ use lockstep_protocol::{InputSpec, PreparedGraph, Reading};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object, Owned};
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::Landmark;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct OperationId(pub u64);
 
@@ -90,6 +92,8 @@ pub enum Answer {
         estimated_edges: u64,
         prepared: Option<PreparedGraph>,
         reading: Box<Reading>,
+        /// The mount points under the files, other than the root.
+        mounts: Vec<Landmark>,
     },
     Gone(bool),
     /// This machine may not look at the input, which says nothing of a change.

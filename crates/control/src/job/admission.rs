@@ -138,6 +138,7 @@ impl Preparation {
                 let start = Start {
                     listing: listed.path,
                     input: listed.fingerprint,
+                    input_mounts: listed.mounts,
                     output_parent,
                     prepared: listed.prepared,
                     reading: listed.reading,

@@ -1,12 +1,16 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
+use std::cell::Cell;
+use std::path::Path;
+use std::rc::Rc;
+
 use lockstep_protocol::{InputSpec, JobKey, JobSpec, MOST_PARTITIONS, PreparedGraph, Reading};
 use lockstep_store::{Bytes, Error, Object};
 
 use crate::coordinator::Config;
-use crate::io::{Answer, Io, Operation};
-use crate::ledger::{Fingerprint, JobRecord};
-use crate::output::commit::PATIENCE;
+use crate::io::{Answer, Io, Operation, Task};
+use crate::ledger::{Fingerprint, JobRecord, Landmark};
+use crate::output::commit::{LOOKS, PATIENCE};
 use crate::{fingerprint, log};
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
@@ -22,6 +26,7 @@ pub(super) struct Listed {
     pub prepared: Option<PreparedGraph>,
     pub reading: Box<Reading>,
     pub estimated_edges: u64,
+    pub mounts: Vec<Landmark>,
 }
 
 impl Listed {
@@ -53,6 +58,7 @@ pub(super) async fn list(
             estimated_edges: 0,
             prepared: None,
             reading: Box::default(),
+            mounts: Vec::new(),
         },
         None => {
             let list = || io.persist(|| io.start(Operation::ListInput(input.clone())));
@@ -65,7 +71,7 @@ pub(super) async fn list(
             }
         }
     };
-    let Answer::Input { listing, files, estimated_edges, prepared, reading } = answer else {
+    let Answer::Input { listing, files, estimated_edges, prepared, reading, mounts } = answer else {
         panic!("the driver answered a listing with {answer:?}")
     };
     if let Some(graph) = prepared.filter(|graph| graph.partitions > MOST_PARTITIONS) {
@@ -87,6 +93,7 @@ pub(super) async fn list(
         prepared,
         reading,
         estimated_edges: estimated_edges.saturating_mul(1 + u64::from(is_undirected)),
+        mounts,
     })
 }
 
@@ -202,9 +209,55 @@ async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
     }
 }
 
+/// The coordinator's own try of an input file that a member cannot read.
+pub(super) struct Trial {
+    /// It gives whether the coordinator cannot read the file either.
+    pub verdict: Task<bool>,
+    has_missed_mount: Rc<Cell<bool>>,
+}
+
+impl Trial {
+    pub fn start(io: &Io, store_url: &str, record: &JobRecord, url: &str) -> Trial {
+        let mounts = record.started().input_mounts.iter().filter(|it| Path::new(url).starts_with(&it.url));
+        let mount = mounts.max_by_key(|it| it.url.len()).cloned();
+        let (store_url, url) = (store_url.to_owned(), url.to_owned());
+        let (has_checkpoint, has_missed_mount) =
+            (record.newest_checkpoint().is_some(), Rc::<Cell<_>>::default());
+        let flag = has_missed_mount.clone();
+        let verdict = Task::start(io, |io| async move {
+            let fails = || is_unreadable(&io, &store_url, &url, has_checkpoint);
+            let Some(mount) = mount else { return fails().await };
+            let why = format!("{url} is missing with the disk at {}; mount it again", mount.url);
+            let (mut retries, mut deadline, mut looks_left) = (io.retries(), None, LOOKS);
+            // The disk may come back between the look for the file and that for the disk, so several must agree.
+            while fails().await {
+                if mount.is_in_sight(&io).await == Ok(false) {
+                    flag.set(true);
+                    if io.now() > *deadline.get_or_insert(io.now() + PATIENCE) {
+                        return true;
+                    }
+                    retries.after(&Error::Unavailable(why.clone())).await;
+                    looks_left = LOOKS;
+                } else if looks_left == 1 {
+                    return true;
+                } else {
+                    looks_left -= 1;
+                }
+            }
+            false
+        });
+        Trial { verdict, has_missed_mount }
+    }
+
+    /// Whether it has found the file gone together with its mount.
+    pub fn has_missed_mount(&self) -> bool {
+        self.has_missed_mount.get()
+    }
+}
+
 /// Whether this coordinator finds the file or folder missing, or may not read it. A refusal may pass, so it does not
 /// count against a job that has a checkpoint.
-pub(super) async fn is_unreadable(io: Io, store_url: String, url: String, has_checkpoint: bool) -> bool {
+async fn is_unreadable(io: &Io, store_url: &str, url: &str, has_checkpoint: bool) -> bool {
     let Some((folder, name)) = url.rsplit_once('/') else { return false };
     let store = io.store(if folder.is_empty() { "/" } else { folder });
     let is_final = |error| !has_checkpoint || !matches!(error, Error::Refused(_));
@@ -215,10 +268,10 @@ pub(super) async fn is_unreadable(io: Io, store_url: String, url: String, has_ch
     if !fails().await {
         return false;
     }
-    if !may_share_a_mount(&store_url, &url) {
+    if !may_share_a_mount(store_url, url) {
         return true;
     }
-    await_store(&io, &store_url).await;
+    await_store(io, store_url).await;
     fails().await
 }
 
@@ -252,6 +305,7 @@ mod tests {
                 prepared: None,
                 reading: Box::default(),
                 estimated_edges,
+                mounts: Vec::new(),
             }
             .partitions(workers)
                 / workers

@@ -32,7 +32,7 @@ pub enum Entry {
     },
 }
 
-/// A folder above a job's output, by which its disk can be told from a bare mount point.
+/// A folder above a job's output or input, by which its disk can be told from a bare mount point.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Landmark {
     pub url: String,
@@ -96,6 +96,9 @@ pub struct Start {
     pub listing: String,
     /// Of the files in that listing, which is itself deleted when the job ends.
     pub input: Fingerprint,
+    /// The mount points under those files, other than the root.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub input_mounts: Vec<Landmark>,
     /// The identity of the folder in which the output was claimed.
     pub output_parent: String,
     /// If the input is one.

@@ -42,7 +42,7 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(15 * 60);
 const LOSS_PATIENCE: Duration = Duration::from_secs(20);
 
 /// How many looks in a row must agree before a job acts on what it misses on a disk.
-const LOOKS: usize = 4;
+pub(crate) const LOOKS: usize = 4;
 
 /// The claim keeps other jobs out, but not other programs, and somebody may have removed it.
 pub(crate) async fn check_still_free(io: Io, tenure: Tenure) -> Result<(), Error> {

@@ -155,7 +155,7 @@ impl Output {
 
 impl Landmark {
     /// Whether its disk is certainly there, so that whatever is missing from it has been deleted.
-    async fn is_in_sight(&self, io: &Io) -> Result<bool, Error> {
+    pub(crate) async fn is_in_sight(&self, io: &Io) -> Result<bool, Error> {
         let Landmark { url, identity } = self.clone();
         Ok(io.start(Operation::ProbeFolder { url, identity }).await? == Answer::Gone(false))
     }

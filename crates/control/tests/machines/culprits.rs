@@ -469,6 +469,49 @@ fn an_input_that_vanishes_with_the_store_again_and_again_fails_no_job() {
     }
 }
 
+/// Gives a job with a checkpoint, whose input lies on a mount of its own.
+fn with_input_on_a_mount() -> World {
+    let mut spec = spec("out", 2);
+    spec.input.edges = "/disk/edges".into();
+    let mut world = World::running(2, spec);
+    world.checkpoint(4);
+    world
+}
+
+fn miss_input_on_a_mount(world: &mut World, seconds: u32) {
+    let trouble = Trouble::Unreadable { url: "/disk/edges/0".into(), why: "it has vanished".into() };
+    keep_complaining(world, &[0, 1], trouble, seconds);
+}
+
+#[test]
+fn an_input_whose_own_mount_vanishes_again_and_again_is_waited_for_by_any_leader() {
+    let mut world = with_input_on_a_mount();
+    for attempt in 1..8 {
+        if attempt == 3 {
+            world.kill_coordinator(0);
+            world.add_coordinator();
+            world.run(3 * TIMEOUT);
+        }
+        world.storage.delete_under("/disk");
+        miss_input_on_a_mount(&mut world, 60);
+        world.assert_job(Paused, attempt, "with the disk at /disk; mount it again");
+        world.storage.objects.insert("/disk/edges/0".into(), "1 2".into());
+        world.run(2 * TIMEOUT);
+        world.assert_job(Running, attempt + 1, "");
+        assert_eq!(world.status().superstep, 4);
+    }
+}
+
+#[test]
+fn an_input_that_is_deleted_from_its_mount_fails_the_job_at_once_and_a_mount_that_stays_away_in_the_end() {
+    for (is_mounted, seconds) in [(true, 1), (false, 16 * 60)] {
+        let mut world = with_input_on_a_mount();
+        world.storage.objects.extend(is_mounted.then(|| ("/disk/other".into(), "".into())));
+        miss_input_on_a_mount(&mut world, seconds);
+        world.assert_job(Failed, 1, "it has vanished");
+    }
+}
+
 #[test]
 fn a_remount_during_the_first_listing_fails_no_job() {
     let mut world = World::with_workers(2);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_control::ledger::Landmark;
 use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, PreparedGraph};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
@@ -101,6 +102,10 @@ impl Storage {
                 estimated_edges: 1000,
                 prepared: (input.edges == "/forged").then(forged_graph),
                 reading: Box::default(),
+                mounts: Vec::from_iter(
+                    (input.edges == "/disk/edges")
+                        .then(|| Landmark { url: "/disk".into(), identity: "disk".into() }),
+                ),
             }),
             Operation::FindInput(_) => Ok(Answer::Objects(self.input_files.clone())),
             Operation::CheckInput(_) if self.denies_input => Ok(Answer::Denied("denied".into())),
@@ -114,6 +119,9 @@ impl Storage {
                 Err(Error::Unavailable("no such directory".into()))
             }
             Operation::IdentifyFolder(url) => Ok(Answer::Identity(url)),
+            Operation::ProbeFolder { url, .. } if url == "/disk" => {
+                Ok(Answer::Gone(self.under(&url).is_empty()))
+            }
             Operation::ProbeFolder { .. } => Ok(Answer::Gone(self.is_unmounted)),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(self.dead_pids.contains(&process.pid))),
             Operation::ProbeAddress(_) => unreachable!("the world answers that"),

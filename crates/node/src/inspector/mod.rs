@@ -5,14 +5,16 @@
 
 mod watch;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Outcome};
+use lockstep_control::ledger::Landmark;
 use lockstep_formats::{Listing, find_files, input_bytes_read, with_strict_versions};
 use lockstep_protocol::{InputSpec, PreparedGraph, Reading, abridged, channel};
-use lockstep_store::{Error, Object};
+use lockstep_store::{Error, Object, Store, outputs};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
@@ -59,6 +61,7 @@ enum Finding {
         estimated_edges: u64,
         prepared: Option<PreparedGraph>,
         reading: Box<Reading>,
+        mounts: Vec<Landmark>,
     },
     Found(Vec<Object>),
     Unchanged,
@@ -87,8 +90,8 @@ pub(crate) fn ask(question: Question) -> Outcome {
         OUTAGES.lock().push(Outage { question: encoded, began: began.unwrap_or(now), last_tried: now });
     }
     match (finding, &question) {
-        (Ok(Finding::Listed { listing, files, estimated_edges, prepared, reading }), _) => {
-            Ok(Answer::Input { listing: listing.into(), files, estimated_edges, prepared, reading })
+        (Ok(Finding::Listed { listing, files, estimated_edges, prepared, reading, mounts }), _) => {
+            Ok(Answer::Input { listing: listing.into(), files, estimated_edges, prepared, reading, mounts })
         }
         (Ok(Finding::Found(files)), _) => Ok(Answer::Objects(files)),
         (Ok(Finding::Unchanged), _) => Ok(Answer::Done),
@@ -138,6 +141,12 @@ pub fn inspect() -> io::Result<()> {
     })))
 }
 
+fn mounts_under(listing: &Listing) -> Vec<Landmark> {
+    let folders = listing.roots().filter(|url| url.starts_with('/')).filter_map(|url| Store::open(url).ok());
+    let mounts = BTreeMap::from_iter(folders.filter_map(|folder| outputs::identify_mount(&folder)));
+    mounts.into_iter().map(|(url, identity)| Landmark { url, identity }).collect()
+}
+
 fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     match question {
         Question::List(input) => Listing::list(input).map(|listing| Finding::Listed {
@@ -146,6 +155,7 @@ fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
             estimated_edges: listing.estimated_edges(),
             prepared: listing.prepared_graph(),
             reading: listing.reading().into(),
+            mounts: mounts_under(&listing),
         }),
         Question::Find(input) => find_files(input).map(with_strict_versions).map(Finding::Found),
         Question::Check(bytes) => match Listing::from_bytes(bytes) {

@@ -273,6 +273,7 @@ impl Request {
                     estimated_edges: 0,
                     prepared,
                     reading: Box::default(),
+                    mounts: Vec::new(),
                 })
             }
             Operation::FindInput(_) => Ok(Answer::Objects(Vec::new())),

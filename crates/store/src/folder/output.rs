@@ -80,6 +80,12 @@ pub(crate) fn identify(folder: &Path) -> Result<String> {
     Ok(identities.join("/"))
 }
 
+/// Gives the mount point under a folder, unless that is the root, with its identity.
+pub(crate) fn identify_mount(folder: &Path) -> Option<(String, String)> {
+    let point = folder.ancestors().take_while(|it| it.parent().is_some()).find(|it| is_mount_point(it))?;
+    Some((point.to_str()?.to_owned(), identity(&fs::metadata(point).ok()?)))
+}
+
 /// A mount that vanishes takes all of its folders with it. So if one that [`identify`] has named is still there, those
 /// inside it have been deleted, unless they have only been moved aside. Or they were made while a mount was away, which
 /// now covers them and is the disk that was meant. An empty mount may be a mere stand-in.
@@ -171,6 +177,15 @@ fn look(path: &Path) -> Result<Option<Metadata>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_mount_under_a_folder_is_known_by_its_point() {
+        let (point, identity) = identify_mount(Path::new("/proc/self/task")).unwrap();
+        assert_eq!(point, "/proc");
+        assert_eq!(is_out_of_sight(Path::new(&point), &identity), Ok(false));
+        assert_eq!(is_out_of_sight(tempfile::tempdir().unwrap().path(), &identity), Ok(true));
+        assert_eq!(identify_mount(Path::new("/")), None);
+    }
 
     #[test]
     fn an_output_that_is_a_file_a_link_a_mount_point_or_holds_a_folder_is_refused() {

@@ -3,7 +3,7 @@
 //! One failure shows in many ways at slightly different times: a killed worker closes its connection, and
 //! its peers find it unreachable. So a verdict waits until the evidence is in, and blames a link only when
 //! nothing else explains it. Invariant: every symptom leads to a verdict within a failure timeout, or once the input
-//! has been listed again or the store searched for a file, and no cause is retried for ever unless the job advances in between.
+//! has been listed again, its mount waited for, or the store searched for a file, and no cause is retried for ever unless the job advances in between.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -65,7 +65,7 @@ pub(super) struct Diagnosis {
     /// The seconds for which the job had computed when a member was last refused.
     computed_at_refusal: f64,
     /// A worker's complaint about an input file in this attempt, and the coordinator's own try of that file.
-    second_opinion: Option<(String, Task<bool>)>,
+    second_opinion: Option<(String, input::Trial)>,
     /// It runs beside that try, and gives whether the file may have vanished with the store's mount.
     shared_outage: Option<Task<bool>>,
     /// It runs once a member of this attempt has found the list of input files damaged.
@@ -125,6 +125,14 @@ impl Diagnosis {
                 Some(Ok(())) => {}
             }
         }
+        // Another attempt would miss the same files.
+        if let Some((complaint, trial)) = &mut self.second_opinion
+            && trial.has_missed_mount()
+            && trial.verdict.poll().is_none()
+        {
+            meter.obstruct(trial.verdict.obstacle());
+            return Health::Failing(complaint.clone());
+        }
         let mistaken = match search {
             Ok(mistaken) => mistaken,
             Err(health) => return health,
@@ -174,9 +182,11 @@ impl Diagnosis {
         }
 
         // An input that members miss in an outage of the coordinator's storage tells against none of them. That holds every
-        // time if the store is down, since no attempt begins before it is back, and otherwise the first time.
-        let is_shared_outage = self.shared_outage.as_mut().and_then(Task::poll) == Some(&true);
-        let is_outage = self.second_opinion.as_ref().is_some_and(|(_, trial)| trial.obstacle().is_some());
+        // time if the store or the input's mount is away, since no attempt begins before it is back, and otherwise the first time.
+        let is_shared_outage = self.shared_outage.as_mut().and_then(Task::poll) == Some(&true)
+            || self.second_opinion.as_ref().is_some_and(|(_, trial)| trial.has_missed_mount());
+        let is_outage =
+            self.second_opinion.as_ref().is_some_and(|(_, trial)| trial.verdict.obstacle().is_some());
         if is_shared_outage || (is_outage && !std::mem::replace(&mut self.has_excused_input, true)) {
             evidence.refusals.clear();
         }
@@ -238,19 +248,16 @@ impl Diagnosis {
         record: &JobRecord,
         attempt: &LiveAttempt,
     ) -> Option<String> {
-        let has_checkpoint = record.newest_checkpoint().is_some();
         let try_file = |(rank, trouble): (_, &Trouble)| {
             let Trouble::Unreadable { url, why } = trouble else { return None };
             let look = |io| input::shares_an_outage(io, store_url.to_owned(), url.clone());
             self.shared_outage = Some(Task::start(io, look));
-            let trial = Task::start(io, |io| {
-                input::is_unreadable(io, store_url.to_owned(), url.clone(), has_checkpoint)
-            });
+            let trial = input::Trial::start(io, store_url, record, url);
             Some((format!("{why} (on worker {})", attempt.name(rank)), trial))
         };
         self.second_opinion = self.second_opinion.take().or_else(|| attempt.troubles().find_map(try_file));
         let (complaint, trial) = self.second_opinion.as_mut()?;
-        trial.poll()?.then(|| complaint.clone())
+        trial.verdict.poll()?.then(|| complaint.clone())
     }
 
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
