@@ -8,6 +8,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [A restored job fails on its own parts if its cluster had died while publishing them](restore-during-publication-fails-the-job.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
+- [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 
 ## Lost data
 
@@ -58,6 +59,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A file that was out of sight at the instant of its check was removed as the job's own, or was marked as sound](vanished-file-passes-its-check.md)
 - [A committed job failed if its output's mount vanished for a moment](vanished-mount-fails-a-committed-job.md)
 - [When the store's mount vanished on one machine, what that machine wrote was confirmed and then lost](vanished-mount-loses-confirmed-writes.md)
+- [A job that waited to claim its output was done in the bare mount point once that disk was unmounted](waiting-claim-lands-in-a-bare-mount-point.md)
 
 ## Wrong answers
 
@@ -228,6 +230,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker whose scratch disk was full was evicted at once, although it had the only copies of its states](unfit-worker-is-evicted-with-the-only-copies.md)
 - [An unfit worker that was kept for its copies kept a reserve out that had them](unfit-worker-keeps-a-reserves-seat.md)
 - [A member that missed the saved graph and was not heard for a failure timeout could still fail the job](unheard-member-that-misses-the-graph-fails-the-job.md)
+- [A worker that saw an old copy of the store was never left out, so no checkpoint reached the store](worker-on-an-old-copy-stops-all-checkpoints.md)
 - [A worker that is stuck in a call to storage as its holder dies was evicted with the only copies of its states](worker-stuck-in-a-write-takes-the-only-copies.md)
 
 ## Security
@@ -251,6 +254,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [One loss paused a renumbered job for good, on as many workers with as much memory as it had run on](one-loss-pauses-a-renumbered-job-for-good.md)
 - [A program with a combiner never gave its spools up to a spill](combining-program-keeps-its-spools-from-a-spill.md)
 - [A Python job on a lasting cluster waited for ever if its output lay under a line of `/etc/fstab` without its disk](python-waits-for-an-outputs-missing-disk.md)
+- [A named pipe in the place of a checkpoint's file paused the job](pipe-passes-for-a-checkpoint-file.md)
 - [A job waited for ever for room that only its own spools took](spools-fill-the-disk-of-the-store-or-the-output.md)
 - [One flipped bit in the spilled messages of a snapshot hung a job that could not spare that worker](spoilt-snapshot-is-restored-for-ever.md)
 - [A job stayed queued for as long as another cluster's store did not answer](a-claim-from-a-dead-mount-keeps-a-job-queued.md)

@@ -10,8 +10,10 @@ If anything lay in the mount point, such as a worker's scratch folder, or if the
 **Fix.** A note now has the identity of its writer's root folder, which tells a container from its host. Under the same root, no new store is founded anywhere in a noted mount point, whatever lies there.
 `/tmp` and `/var/tmp` keep the old rule, since a service may have its own without another root. Noting the links that lead to a store was rejected, since they may lie anywhere on the mount and be made at any time.
 
+A tester also founded a store anew through a chain of links on two mounts that were both missing, since the note's own path then ended at the first. A note now lists just the mounts on which its links lie, and holds each.
+
 No fix is possible for a link on a mount that no note connects with a store, and that `/etc/fstab` does not list. The machine then has nothing by which that path differs from a new store's.
 
-**Test.** `no_store_is_founded_in_a_mount_point_that_is_in_use_or_gone_by_a_link_that_was_on_the_mount`.
+**Test.** `no_store_is_founded_in_a_mount_point_that_is_in_use_or_gone_by_a_link_that_was_on_the_mount` and `a_note_holds_each_mount_of_a_chain_of_links_although_all_are_missing`.
 
 **Cost.** Whoever gives a mount up for good, and begins any store in its place, must delete the notes of that mount, which the coordinator names. A note of an earlier release has the old rule until a coordinator writes it anew.

@@ -171,8 +171,9 @@ impl Mounts {
                     && ((is_new && was_shared) || is_bare(&point))
                     && identify(&point).is_none_or(|it| !host.folders.contains(&it))
             };
-            // The note of a store that is named through a link lists unrelated mounts too.
-            let is_on_its_way = point == note.points[0]
+            // An earlier release, which noted no root, listed unrelated mounts too for a store that is named through a link.
+            let is_on_its_way = note.hosts.first().is_some_and(|it| it.root.is_some())
+                || point == note.points[0]
                 || Path::new(&note.url).starts_with(&point)
                 || real_url(&note.url).is_ok_and(|it| Path::new(&it).starts_with(&point));
             (is_same || (is_on_its_way && note.hosts.iter().any(is_uncovered))).then_some((point, path))
@@ -221,8 +222,10 @@ impl Mounts {
                 fs::remove_file(other).ok();
             }
         }
-        // A link that leads to the store may lie on any mount. Without that mount, the store's path ends under it.
-        let others = self.present.iter().filter(|it| has_link && *it != point);
+        // Without the mount on which a link lies, the store's path ends under that.
+        let links = links_on_the_way(store.url().as_ref());
+        let others =
+            self.present.iter().filter(|it| *it != point && links.iter().any(|link| link.starts_with(it)));
         let others = others.filter_map(|it| it.to_str()).filter(|it| !it.contains('\n'));
         let points = Vec::from_iter([point.to_str()?].into_iter().chain(others));
         let mut hosts =
@@ -257,6 +260,24 @@ pub fn check_mounted(store: &Store) -> Result<()> {
 /// Gives an outage if a job's output belongs on a mount that this machine lists and lacks.
 pub fn check_output_mounted(url: &str) -> Result<()> {
     Mounts::of_this_machine().check_output_on("this machine", &real_url(url)?)
+}
+
+/// Gives the real path of each link that is followed on the way to `path`.
+fn links_on_the_way(path: &Path) -> Vec<PathBuf> {
+    let _call = calls::begin_if_folder(&path.to_string_lossy().into());
+    let (mut links, mut paths) = (Vec::new(), vec![path.to_owned()]);
+    while let Some(path) = paths.pop() {
+        for step in path.ancestors().filter(|it| it.is_symlink()) {
+            let Some(folder) = step.parent().and_then(|it| it.canonicalize().ok()) else { continue };
+            let link = folder.join(step.file_name().unwrap_or_default());
+            if !links.contains(&link) {
+                // Collecting the components drops a final slash, with which a link would not show as one.
+                paths.extend(fs::read_link(&link).map(|target| folder.join(target).components().collect()));
+                links.push(link);
+            }
+        }
+    }
+    links
 }
 
 fn is_bare(point: &Path) -> bool {
@@ -568,6 +589,21 @@ mod tests {
         fs::rename(&near, root.join("away")).unwrap();
         fs::create_dir(&near).unwrap();
         outage(mounts(&[&far]).check(&open("near/current/store")));
+    }
+
+    #[test]
+    fn a_note_holds_each_mount_of_a_chain_of_links_although_all_are_missing() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap();
+        let [first, second, last] = ["first", "second", "last"].map(|name| root.join(name));
+        [&first, &second, &last.join("store")].into_iter().for_each(|it| fs::create_dir_all(it).unwrap());
+        std::os::unix::fs::symlink("../second/link/", first.join("link")).unwrap();
+        std::os::unix::fs::symlink(&last, second.join("link")).unwrap();
+        let open = |name| Store::open(root.join(name).to_str().unwrap()).unwrap();
+        let mounts = |present: &[&Path]| Mounts::new(&table(present), "", Some(root.join("notes")));
+        mounts(&[&first, &second, &last]).note(&open("first/link/store")).unwrap();
+        [&first, &second].into_iter().for_each(|point| uncover(point));
+        outage(mounts(&[&last]).check(&open("second/link/store")));
     }
 
     #[test]

@@ -54,25 +54,17 @@ impl Preparation {
         let claim = Claim::new(config, &record.id);
         let (key, timeout, folder, spec) =
             (record.key, config.failure_timeout, record.folder(), record.spec.clone());
-        let await_disk = |io: Io| {
-            let (output, landmark) = (output.clone(), record.landmark.clone());
-            async move { claim::await_disk(&io, &output, key, landmark).await }
-        };
         Preparation {
             io: io.clone(),
             since: io.now(),
             claim: Task::start(io, |io| {
-                let (disk, output) = (await_disk(io.clone()), output.clone());
-                async move {
-                    disk.await;
-                    claim::acquire(io, output, key, claim, timeout).await
-                }
+                claim::acquire(io, output.clone(), key, claim, record.landmark.clone(), timeout)
             }),
             // The input is often on the same disk, and would seem to have no files without it.
             listing: Task::start(io, |io| {
-                let disk = await_disk(io.clone());
+                let (output, landmark) = (output.clone(), record.landmark.clone());
                 async move {
-                    disk.await;
+                    claim::await_disk(&io, &output, key, landmark.as_ref()).await;
                     input::list(io, store, folder, key, spec).await
                 }
             }),

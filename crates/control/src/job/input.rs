@@ -137,15 +137,16 @@ impl Original {
         }
     }
 
-    /// The same files give the same listing, so it does no harm if a deposed coordinator writes it too.
-    pub async fn restore_listing(self, io: Io) -> Result<(), Error> {
-        let Err(loss) = self.check_by_listing(&io, &self.path).await? else { return Ok(()) };
+    /// The same files give the same listing, so it does no harm if a deposed coordinator writes it too. Gives whether
+    /// the store had lost it.
+    pub async fn restore_listing(self, io: Io) -> Result<bool, Error> {
+        let Err(loss) = self.check_by_listing(&io, &self.path).await? else { return Ok(false) };
         let listing = match self.check_by_listing(&io, &copy_of(&self.path)).await? {
             Ok(copy) => copy,
             Err(_) => self.list_again(&io, &loss).await?,
         };
         let store = io.store(&self.store_url);
-        outlast_refusals(&io, || store.put(&self.path, listing.clone())).await.map(drop)
+        outlast_refusals(&io, || store.put(&self.path, listing.clone())).await.map(|_| true)
     }
 
     async fn list_again(&self, io: &Io, loss: &str) -> Result<Bytes, Error> {

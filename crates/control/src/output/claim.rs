@@ -10,6 +10,7 @@
 //! somebody deleted their records. The winner does away with those before it finds the folder empty, so that no
 //! sleeper can publish one afterwards.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use lockstep_store::Error;
 use lockstep_store::outputs::{CLAIM_PREFIX, STAGING_PREFIX, SUCCESS, if_readable, inside_finished};
 use serde::{Deserialize, Serialize};
 
-use super::commit::outlast;
+use super::commit::{PATIENCE, outlast};
 use super::retraction::each;
 use super::{Output, keys, receipt, witnesses};
 use crate::Tick;
@@ -198,19 +199,24 @@ pub(crate) async fn vet(io: Io, output: Output) -> Result<(), Error> {
     }
 }
 
-/// Waits for the disk that the output of a queued job was on when it was submitted. The job's claim or its staging folder
-/// vouches for any disk. A refusal is left for the claim to report.
-pub(crate) async fn await_disk(io: &Io, output: &Output, key: JobKey, landmark: Option<Landmark>) {
-    let Some(landmark) = landmark else { return };
+/// Waits for the disk that the output of a queued job was on when it was submitted, and gives the landmark if that has
+/// shown it. The job's claim or its staging folder vouches for any disk. A refusal is left for the claim to report.
+pub(crate) async fn await_disk<'a>(
+    io: &Io,
+    output: &Output,
+    key: JobKey,
+    landmark: Option<&'a Landmark>,
+) -> Option<&'a Landmark> {
+    let landmark = landmark?;
     let look = || async {
         if landmark.is_in_sight(io).await? {
-            return Ok(());
+            return Ok(landmark.into());
         }
         let names = output.companions(io).await?;
         let is_vouched_for = [CLAIM_PREFIX, STAGING_PREFIX].iter().any(|it| keys(&names, it).contains(&key));
-        if is_vouched_for { Ok(()) } else { Err(output.out_of_sight(key)) }
+        if is_vouched_for { Ok(None) } else { Err(output.out_of_sight(key)) }
     };
-    io.persist(look).await.ok();
+    io.persist(look).await.ok()?
 }
 
 /// A loser leaves its claim in place until its failure is in the log. It may be a deposed coordinator,
@@ -220,34 +226,68 @@ pub(crate) async fn acquire(
     output: Output,
     key: JobKey,
     claim: Claim,
+    landmark: Option<Landmark>,
     failure_timeout: Duration,
 ) -> Result<String, Error> {
-    // The claim itself would be a change to a finished output that it lay in.
-    check_not_nested(&io, &output).await?;
-    output.check_folder(&io).await?;
-    let turn_ends = io.now() + failure_timeout * STANDBY_TIMEOUTS;
+    let turn_ends = OnceCell::new();
+    let is_turn_over =
+        || io.now() >= *turn_ends.get_or_init(|| io.now() + failure_timeout * STANDBY_TIMEOUTS);
+    // A disk may be unmounted at any step, above all for the very error that holds that step up. So each try begins with the disk.
     io.persist(|| async {
-        match claim.write(&io, &output, key).await {
+        let landmark = await_disk(&io, &output, key, landmark.as_ref()).await;
+        let has_lost_disk = || async {
+            match landmark {
+                Some(landmark) => io.persist(|| landmark.is_in_sight(&io)).await == Ok(false),
+                None => false,
+            }
+        };
+        // The claim itself would be a change to a finished output that it lay in.
+        check_not_nested(&io, &output).await?;
+        output.check_folder(&io).await?;
+        if has_lost_disk().await {
+            return Err(output.out_of_sight(key));
+        }
+        let written = claim.write(&io, &output, key).await;
+        if has_lost_disk().await {
+            // A claim in the bare mount point would vouch for that.
+            let store = io.store(&output.parent_url);
+            io.persist(|| store.delete(&output.claim(key))).await?;
+            store.remove_folder_if_empty(&output.claims()).await.ok();
+            return Err(output.out_of_sight(key));
+        }
+        match written {
             // The mount may be read-only on this machine alone, and an obstacle makes a standby try.
             Err(error) if error.is_read_only() => {
                 let why = format!("on the leading coordinator's machine, {error}");
-                let may_pass = io.now() < turn_ends && has_standby(&io, &claim.store).await;
-                Err(if may_pass { Error::Unavailable(why) } else { Error::Refused(why) })
+                let may_pass = !is_turn_over() && has_standby(&io, &claim.store).await;
+                return Err(if may_pass { Error::Unavailable(why) } else { Error::Refused(why) });
             }
-            result => result,
+            written => written?,
         }
+        let outcome = win(&io, &output, key, &claim).await;
+        if has_lost_disk().await { Err(output.out_of_sight(key)) } else { outcome }
     })
-    .await?;
-    check_unrivalled(&io, &output, key).await?;
-    check_not_nested(&io, &output).await?;
-    delete_unclaimed_staging(&io, &output, key).await?;
-    abort_orphans(&io, &output, key, &claim).await?;
-    witnesses::dismiss(&io, &output).await;
+    .await
+}
+
+/// Goes on from the writing of the claim. Gives an outage if that must be done again.
+async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<String, Error> {
+    check_unrivalled(io, output, key).await?;
+    check_not_nested(io, output).await?;
+    delete_unclaimed_staging(io, output, key).await?;
+    abort_orphans(io, output, key, claim).await?;
+    witnesses::dismiss(io, output).await;
     // Only now is it certain that no earlier holder is still publishing.
-    output.check_empty(&io).await?;
-    output.make_staging(&io, key).await?;
-    let trouble = match rehearse(&io, &output, key).await {
-        Ok(true) => return io.persist(|| output.identify_parent(&io)).await,
+    output.check_empty(io).await?;
+    let make_staging = || async {
+        let Err(error) = output.try_to_make_staging(io, key).await else { return Ok(Ok(())) };
+        let is_unclaimed =
+            output.url.starts_with('/') && !keys(&output.companions(io).await?, CLAIM_PREFIX).contains(&key);
+        if is_unclaimed { Ok(Err(error)) } else { Err(error) }
+    };
+    io.persist(make_staging).await??;
+    let trouble = match rehearse(io, output, key).await {
+        Ok(true) => return io.persist(|| output.identify_parent(io)).await,
         Ok(false) => "its storage does not list files under that name; choose another".to_owned(),
         Err(error) => {
             format!("{error}; a disk must have hard links, and a bucket must allow copies and deletions")
@@ -289,12 +329,16 @@ async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<bool, Error> 
 /// Makes the staging folder again whenever somebody has deleted it. The claim beside it shows that its disk is there.
 /// It ends only if the claim has gone too, and the output cannot be claimed again.
 pub(crate) async fn keep_staging(io: Io, tenure: Tenure) -> Error {
+    let mut read_only_since = None;
     loop {
         io.sleep(STAGING_RECHECK).await;
         let Ok(has_claim) = tenure.has_claim(&io).await else { continue };
         if has_claim {
+            read_only_since = None;
             tenure.output.make_staging(&io, tenure.key).await.ok();
-        } else if let Err(refusal @ Error::Refused(_)) = reclaim(&io, &tenure).await {
+        } else if let Err(refusal @ Error::Refused(_)) = reclaim(&io, &tenure).await
+            && (!refusal.is_read_only() || io.now() > *read_only_since.get_or_insert(io.now()) + PATIENCE)
+        {
             return refusal;
         }
     }

@@ -91,8 +91,13 @@ impl Output {
     }
 
     async fn make_staging(&self, io: &Io, key: JobKey) -> Result<(), Error> {
-        let make = Operation::MakeStaging { url: self.staging_url(key), output_url: self.url.clone() };
-        io.persist(|| io.start(make.clone())).await.map(drop)
+        io.persist(|| self.try_to_make_staging(io, key)).await
+    }
+
+    async fn try_to_make_staging(&self, io: &Io, key: JobKey) -> Result<(), Error> {
+        io.start(Operation::MakeStaging { url: self.staging_url(key), output_url: self.url.clone() })
+            .await
+            .map(drop)
     }
 
     async fn identify_parent(&self, io: &Io) -> Result<String, Error> {

@@ -127,6 +127,71 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
 }
 
 #[test]
+fn a_pipe_in_the_place_of_a_checkpoint_file_costs_that_checkpoint_and_no_worker() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.checkpoint(4);
+    world.kill_executor(0);
+    world.run(SECOND);
+    // A pipe is listed as an empty file, but is not found when it is asked for.
+    let file = world.storage.objects.keys().find(|url| url.contains("/checkpoints/")).unwrap().clone();
+    world.storage.objects.insert(file, "".into());
+    world.storage.meddler = Some(|url, call| {
+        (*call == lockstep_control::io::StoreCall::Head && url.contains("/checkpoints/"))
+            .then(|| Err(lockstep_store::Error::NotFound(url.into())))
+    });
+    world.complain(0, Trouble::CheckpointMissing("it is not a regular file".into()));
+    world.run(2 * TIMEOUT);
+    world.assert_job(JobState::Running, 3, "");
+    assert_eq!(world.plan().restore, None);
+}
+
+#[test]
+fn a_member_whose_saved_files_alone_never_reach_the_store_is_left_out() {
+    for (ranks, members) in [(&["/1."][..], ["w0", "w2"]), (&["/0.", "/1."], ["w0", "w1"])] {
+        let mut world = World::running(3, spec("out", 2));
+        world.checkpoint(1);
+        for superstep in 2..5 {
+            assert_eq!(world.member_names(), ["w0", "w1"]);
+            (0..2).for_each(|worker| world.save_snapshot(worker, superstep));
+            let is_astray = |url: &str| url.contains("/checkpoints/") && !url.contains("/1-1/");
+            world
+                .storage
+                .objects
+                .retain(|url, _| !(is_astray(url) && ranks.iter().any(|it| url.contains(it))));
+            world.advance_to(superstep);
+        }
+        world.run(SECOND);
+        assert_eq!(world.member_names(), members);
+    }
+}
+
+#[test]
+fn members_that_miss_a_list_of_input_files_that_is_in_the_store_never_fail_the_job() {
+    let mut world = World::running(6, spec("out", 6));
+    for _ in 0..60 {
+        for (_, executor) in world.executors.range_mut(2..) {
+            executor.progress.trouble = Some(Trouble::ListingDamaged("it is gone".into()));
+        }
+        world.run(SECOND);
+    }
+    assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a worker of a copy has joined the live cluster")]
+fn a_worker_that_is_given_a_copy_of_the_store_does_not_join_the_live_cluster() {
+    let mut world = World::with_workers(0);
+    let copy =
+        world.storage.objects.clone().into_iter().map(|(url, it)| (url.replace("/store", "/backup"), it));
+    world.storage.objects.extend(copy);
+    world.run(2 * TIMEOUT);
+    world.add_worker_with(|config| config.store_url = "/backup".into());
+    world.submit("job", spec("out", 1));
+    world.run(2 * TIMEOUT);
+    assert!(world.executors.is_empty(), "known bug: a worker of a copy has joined the live cluster");
+}
+
+#[test]
 fn a_rebuild_that_only_a_mistaken_member_needs_never_fails_the_job() {
     let changed = Trouble::Fatal("the input has changed".into());
     let refused = Trouble::Refused("the input may not be read".into());

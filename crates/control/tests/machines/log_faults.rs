@@ -26,6 +26,30 @@ fn log_of(world: &World) -> Vec<(String, Bytes)> {
     objects.filter(|(url, _)| url.starts_with("/store/log/")).collect()
 }
 
+#[test]
+#[should_panic(expected = "known bug: the older release would refuse the log")]
+fn a_release_whose_job_is_open_can_still_read_the_log_after_a_newer_one_has_taken_a_job() {
+    const OLDER_FIELDS: [&str; 5] = ["id", "key", "submission", "spec", "unix_seconds"];
+    let mut world = World::running(2, spec("out", 2));
+    world.checkpoint(4);
+    world.kill_coordinator(0);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    let (older_length, build) = (length(&world), lockstep_protocol::Build { source: 1, dependencies: 1 });
+    world.add_coordinator_with(|config| config.build = build);
+    world.add_worker_with(|config| config.build = build);
+    world.run(4 * TIMEOUT);
+    world.submit("newer", spec("newer", 1));
+    assert!(!world.status().state.has_ended());
+    for position in older_length..length(&world) {
+        for entry in log::decode(position, &world.storage.objects[&url(position)]).unwrap() {
+            let (kind, fields) = Value::serialized(&entry).unwrap().into_map().unwrap().remove(0);
+            let mut names = fields.as_map().unwrap().iter().filter_map(|(name, _)| name.as_text());
+            let is_known = kind.as_text() != Some("Submitted") || names.all(|it| OLDER_FIELDS.contains(&it));
+            assert!(is_known, "known bug: the older release would refuse the log");
+        }
+    }
+}
+
 fn with_finished_job() -> World {
     with_finished_job_at(UNIX_TIME_AT_ZERO)
 }

@@ -1,7 +1,7 @@
 //! Claiming the output folder, and committing to it.
 
 use lockstep_control::io::{Answer, Operation, Outcome, ProcessName, StoreCall};
-use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Running};
+use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Queued, Running};
 use lockstep_protocol::{CheckupSpec, JobSpec, Part, Phase, Reply, Request};
 use lockstep_store::Error;
 use lockstep_store::outputs::WITNESS_PREFIX;
@@ -1447,6 +1447,41 @@ fn an_altered_part_gets_no_marker_whenever_its_disk_is_remounted() {
         assert_eq!(left, [""; 0], "{is_committed}, {remounts:?}: {:?}", world.status().reason);
         assert_written_again(&mut world);
     }
+}
+
+#[test]
+fn a_claim_that_a_full_disk_holds_up_is_not_made_in_the_bare_mount_point() {
+    for operations in 0..12 {
+        let mut world = World::with_workers(2);
+        world.storage.meddler =
+            Some(|url, call| hold_if(url.starts_with("/data") && matches!(call, StoreCall::Put(_))));
+        world.submit("job", spec("out", 2));
+        // The disk goes just before this operation of the coordinator's.
+        world.freeze_after = Some(operations);
+        world.run(2 * SECOND);
+        (world.storage.meddler, world.storage.is_unmounted, world.freeze_after) = (None, true, None);
+        world.wake_coordinator(0);
+        world.run(3 * TIMEOUT);
+        world.assert_job(Queued, 1, "mount its disk again");
+        assert_eq!(world.storage.under("/data"), [""; 0], "after {operations} operations");
+        world.storage.is_unmounted = false;
+        world.run(2 * TIMEOUT);
+        world.finish();
+        world.assert_job(Done, 1, "");
+    }
+}
+
+#[test]
+fn a_job_that_has_lost_its_claim_outlasts_a_disk_that_is_read_only_for_a_while() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.delete_under("/data");
+    world.read_only_mounts.push(0);
+    world.write_part(0);
+    world.run(60 * SECOND);
+    world.read_only_mounts.clear();
+    world.run(5 * SECOND);
+    world.finish();
+    world.assert_job(Done, 1, "");
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod briefing;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub(crate) struct LiveAttempt {
     rejected: Option<(Rank, String)>,
     /// The paths of files that members have saved and the store no longer has.
     lost_files: FxHashSet<String>,
+    /// For each member, how many roll calls have missed a file of its own.
+    missed_calls: BTreeMap<Rank, u32>,
     /// See [`Assignment::needs_its_executor`].
     pub(super) counted_on: FxHashSet<Incarnation>,
     /// Those of them that lost their executors while this attempt was being logged. The attempt before has blamed them for that.
@@ -128,6 +131,7 @@ impl LiveAttempt {
             dismissed: FxHashSet::default(),
             rejected: None,
             lost_files: FxHashSet::default(),
+            missed_calls: BTreeMap::new(),
             counted_on: FxHashSet::default(),
             lost_meanwhile: FxHashSet::default(),
             known_since: io.now(),
@@ -280,6 +284,15 @@ impl LiveAttempt {
             "{first} and {} other saved files are gone from the store, as after a restore; the job saves anew",
             paths.len() - 1
         );
+        let paths = FxHashSet::from_iter(paths);
+        let is_among_them = |progress: &Progress| {
+            let snapshot = progress.checkpoint.iter().flat_map(|part| &part.files);
+            progress.graph.iter().chain(snapshot).any(|file| paths.contains(&file.path))
+        };
+        let writers = self.reports().filter(|(_, work)| is_among_them(&work.progress));
+        for rank in Vec::from_iter(writers.map(|(rank, _)| rank)) {
+            *self.missed_calls.entry(rank).or_default() += 1;
+        }
         self.lost_files.extend(paths);
         let parts = self.reports().filter_map(|(_, work)| work.progress.checkpoint.as_ref());
         let lost = parts.filter(|part| part.files.iter().any(|file| self.has_lost(file))).map(|part| part.id);
@@ -299,6 +312,18 @@ impl LiveAttempt {
 impl LiveAttempt {
     pub(super) fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    /// The members whose saved files keep being missing while another's are not, as when they see an old copy of the store.
+    pub(super) fn savers_elsewhere(&self) -> impl Iterator<Item = Rank> {
+        /// A restore takes everybody's files, and one or two roll calls may miss those of a single member.
+        const EXCUSED_CALLS: u32 = 2;
+        let missed = self.missed_calls.values().copied().min();
+        let fewest = missed.filter(|_| self.missed_calls.len() >= self.owner_seats().len()).unwrap_or(0);
+        self.missed_calls
+            .iter()
+            .filter(move |(_, calls)| **calls > fewest + EXCUSED_CALLS)
+            .map(|(rank, _)| *rank)
     }
 
     /// The number by which users know this attempt.

@@ -80,7 +80,9 @@ pub(crate) async fn look(io: Io, store_url: String, paths: Vec<String>) -> Findi
     let mut listed = FxHashSet::default();
     for folder in BTreeSet::from_iter(paths.iter().filter_map(|path| Some(path.rsplit_once('/')?.0))) {
         let listing = io.within(LISTING_PATIENCE, store.list(folder)).await;
-        listed.extend(listing.and_then(Result::ok).into_iter().flatten().map(|it| it.path));
+        // A named pipe is listed as an empty file, and only a request for it shows that it is none.
+        let files = listing.and_then(Result::ok).into_iter().flatten().filter(|it| it.bytes > 0);
+        listed.extend(files.map(|it| it.path));
     }
     let (listed, unlisted): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| listed.contains(path));
     let mut findings = Findings::from_iter(listed.into_iter().map(|path| (path, true)));

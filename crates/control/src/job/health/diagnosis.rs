@@ -69,7 +69,7 @@ pub(super) struct Diagnosis {
     /// It runs beside that try, and gives whether the file may have vanished with the store's mount.
     shared_outage: Option<Task<bool>>,
     /// It runs once a member of this attempt has found the list of input files damaged.
-    relisting: Option<Task<Result<(), Error>>>,
+    relisting: Option<Task<Result<bool, Error>>>,
     /// It runs once a member of this attempt has missed a file in the store.
     search: Option<Task<Findings>>,
     pub lacks_checkpoint_files: bool,
@@ -113,7 +113,9 @@ impl Diagnosis {
         if let Some(reason) = record.paused_for() {
             return Health::Over(reason.clone());
         }
-        if attempt.troubles().any(|(_, it)| matches!(it, Trouble::ListingDamaged(_))) {
+        let lack_listing = attempt.troubles().filter(|(_, it)| matches!(it, Trouble::ListingDamaged(_)));
+        let mut lack_listing = Vec::from_iter(lack_listing.map(|(rank, _)| rank));
+        if !lack_listing.is_empty() {
             let restore = |io| input::Original::of(context.config, record).restore_listing(io);
             let relisting = self.relisting.get_or_insert_with(|| Task::start(io, restore));
             match relisting.poll() {
@@ -122,7 +124,8 @@ impl Diagnosis {
                     return Health::Failing("the job's list of input files is being made again".to_owned());
                 }
                 Some(Err(error)) => return Health::Hopeless(error.to_string()),
-                Some(Ok(())) => {}
+                Some(Ok(true)) => lack_listing.clear(),
+                Some(Ok(false)) => {}
             }
         }
         // Another attempt would miss the same files.
@@ -133,10 +136,12 @@ impl Diagnosis {
             meter.obstruct(trial.verdict.obstacle());
             return Health::Failing(complaint.clone());
         }
-        let mistaken = match search {
+        let mut mistaken = match search {
             Ok(mistaken) => mistaken,
             Err(health) => return health,
         };
+        let what = "is unfit: it cannot read the job's list of input files, which is sound in the store";
+        mistaken.extend(lack_listing.into_iter().map(|rank| (rank, what.to_owned())));
         let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
         let mut evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
         evidence.own_trouble = mistaken

@@ -45,6 +45,10 @@ impl Evidence {
         for &rank in cut_off_from_store {
             evidence.add_trouble(attempt, rank, &Trouble::Unfit("it cannot reach the store".to_owned()));
         }
+        for rank in attempt.savers_elsewhere() {
+            let why = "what it saves does not reach the store, so it may see an old copy of that";
+            evidence.add_trouble(attempt, rank, &Trouble::Unfit(why.to_owned()));
+        }
         if let Some((rank, progress)) = attempt.unreconciled() {
             let (sent, received) = (progress.totals.messages_sent, progress.totals.messages_received);
             let mismatch = format!("{sent} messages were sent, but {received} received");
