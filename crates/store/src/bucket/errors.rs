@@ -15,21 +15,28 @@ pub(super) const LIST: &str = "list";
 pub(super) const WRITE: &str = "write";
 
 /// Codes whose status misleads: a 409 that wrote nothing, a 403 for a wrong clock, and a 400 for a request that
-/// was cut short or damaged, or for an upload that must be begun again.
-const PASSING: [&str; 12] = [
+/// was cut short, damaged or throttled, or for an upload that must be begun again.
+const PASSING: [&str; 17] = [
     "ConditionalRequestConflict",
+    "OperationAborted",
     "RequestTimeTooSkewed",
     "BadDigest",
     "Crc64Mismatch",
     "IncompleteBody",
+    "IDPCommunicationError",
     "InvalidBlockList",
     "InvalidDigest",
     "InvalidPart",
+    "KMS.ThrottlingException",
     "MalformedXML",
     "Md5Mismatch",
     "RequestTimeout",
+    "Throttling",
+    "ThrottlingException",
     "XAmzContentSHA256Mismatch",
 ];
+/// Ceph says with a 403 that a bucket is over its quota, and MinIO with a 400.
+const FULL: [&str; 3] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"];
 const EXPIRED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 const DENIED: [&str; 2] = ["AccessDenied", "403"];
@@ -76,6 +83,8 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         _ if matches!(status, Some(402 | 407 | 451)) => {
             Error::wrong_server(&message, "check the proxy in the environment")
         }
+        // By these words, which a full disk has too, the coordinator knows that no worker is to blame.
+        _ if is_one_of(&FULL) => Error::Unavailable(format!("{message}; the bucket has no space left")),
         _ if is_one_of(&PASSING) => Error::Unavailable(message),
         _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
         _ if is_one_of(&EXPIRED) => Error::Unavailable(message),

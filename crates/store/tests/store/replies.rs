@@ -72,6 +72,22 @@ fn a_denial_is_an_outage_only_if_the_clock_is_wrong() {
 }
 
 #[test]
+fn a_bucket_that_is_over_its_quota_or_throttles_is_an_outage() {
+    for (head, code, words) in [
+        ("400 Bad Request", "XMinioAdminBucketQuotaExceeded", "no space left"),
+        ("403 Forbidden", "QuotaExceeded", "no space left"),
+        ("400 Bad Request", "KMS.ThrottlingException", "Throttling"),
+        ("400 Bad Request", "ThrottlingException", "Throttling"),
+        ("409 Conflict", "OperationAborted", "OperationAborted"),
+    ] {
+        let outcome = s3(&always(head, code), &[]).unwrap().put("a", "b".into());
+        let is_outage =
+            matches!(&outcome, Err(lockstep_store::Error::Unavailable(why)) if why.contains(words));
+        assert!(is_outage, "{code}: {outcome:?}");
+    }
+}
+
+#[test]
 fn a_mistake_that_no_waiting_mends_is_refused() {
     let expired = always("400 Bad Request", "ExpiredToken");
     assert_fails!(s3("localhost:9000", &[]), Refused, "AWS_ENDPOINT_URL does not begin with");
