@@ -14,6 +14,7 @@ from .progress import Progress
 from .storage import Scratch
 
 POLL_SECONDS = 0.05
+COMMIT_POLL_SECONDS = 0.5
 ENDED = "done", "failed", "cancelled"
 
 
@@ -117,9 +118,20 @@ class RunningCluster:
             if _is_refused(submit) or not is_own_name:
                 return _is_refused(submit)
         try:
-            call("cancel", self._store, "--", job)
+            while not self._try_to_cancel(job):
+                time.sleep(COMMIT_POLL_SECONDS)
         except Error as error:
             return "too late to cancel" in str(error)
+        return True
+
+    def _try_to_cancel(self, job: str) -> bool:
+        """Tells whether the job has ended. A committed one needs its folders until then, and may reopen."""
+        try:
+            call("cancel", self._store, "--", job)
+        except Error as error:
+            if "its output is committed" not in str(error):
+                raise
+            return json.loads(call("status", self._store, "--json", "--", job))["state"] in ENDED
         return True
 
 

@@ -11,6 +11,7 @@ from support import await_progress, endless_job, interrupt, wait_until
 
 import lockstep
 from lockstep import Messages, Vertex, VertexId
+from lockstep.command import Command
 from lockstep.storage import locate
 
 EDGES = polars.DataFrame({"src": [1, 2, 5], "dst": [2, 3, 4]})
@@ -86,6 +87,29 @@ def test_ctrl_c_cancels_the_job(store, temporary):
         interrupt(python, temporary)
         assert state_of("endless", cluster) == "cancelled"
     assert files_of_clients(store) == []
+
+
+def test_ctrl_c_after_the_commit_removes_the_files_once_the_job_has_ended(store, monkeypatch):
+    finish, call, seen = Command.finish, lockstep.cluster.call, []
+
+    def finish_and_interrupt(command, progress=None):
+        printed = finish(command, progress)
+        if command._words[0] == "wait":
+            raise KeyboardInterrupt
+        return printed
+
+    def seem_to_publish_at_first(*words):
+        if words[0] == "status":
+            seen.append("edges.parquet" in files_of_clients(store))
+        return '{"state": "writing"}' if words[0] == "status" and len(seen) == 1 else call(*words)
+
+    with lockstep.connect(store) as cluster:
+        monkeypatch.setattr(Command, "finish", finish_and_interrupt)
+        monkeypatch.setattr(lockstep.cluster, "call", seem_to_publish_at_first)
+        with pytest.raises(KeyboardInterrupt) as interruption:
+            cluster.wcc(EDGES)
+    assert not hasattr(interruption.value, "__notes__")
+    assert (seen, files_of_clients(store)) == ([True, True], [])
 
 
 def test_a_result_is_renewed_for_as_long_as_it_is_held(store):
