@@ -148,6 +148,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [One flipped bit in a survivor's own snapshot stopped a salvage, although every state was sound somewhere](a-spoilt-snapshot-stops-a-salvage.md)
 - [One worker that could not find the checkpoints had both discarded, or failed the job for want of its code](one-worker-discards-sound-checkpoints.md)
 - [A move that was logged late lost the checkpoint under a new leader, and cost a rollback when nothing was missing](a-late-move-is-misjudged.md)
+- [A bucket that was over its quota failed the job](bucket-over-its-quota-fails-the-job.md)
 - [A worker that was evicted in the first superstep was let go with copies that the members had made meanwhile](a-worker-evicted-in-the-first-superstep-is-no-reserve.md)
 - [A worker that was evicted while the job loaded was let go with copies that the members had made meanwhile](a-worker-evicted-while-loading-is-no-reserve.md)
 - [An older paused job took a worker that alone had part of a younger job's checkpoint](an-older-job-takes-a-needed-reserve.md)
@@ -345,6 +346,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A list of Arrow's durations was refused](listed-arrow-durations-are-refused.md)
 - [A store named by a `file://` URL with `..` was refused](file-url-with-dots-is-refused-as-a-store.md)
 - [A backup of a busy store could have a hole in its log](backup-of-a-busy-store-has-a-hole.md)
+- [A new leader failed a queued job, since it did not know that the cluster had grown](new-leader-forgets-that-the-cluster-has-grown.md)
+- [Ctrl-C in Python after the commit left the job's temporary files in the store](ctrl-c-after-the-commit-leaves-the-tables.md)
 - [Python said that no job was started if its id began with a dash](job-id-with-a-dash-is-taken-for-an-option.md)
 - [A job showed as paused for a move that waited for the store, although its members computed on](a-move-that-awaits-saved-files-shows-a-pause.md)
 - [A notice that came while a move was being logged made the move redo a superstep](a-further-notice-spoils-a-move-that-is-being-logged.md)

@@ -191,6 +191,7 @@ impl Leader {
             younger_needs_workers: self.jobs.iter().any(Job::asks_older_jobs_to_yield),
             has_several_jobs: self.jobs.len() > 1,
             has_queue: ledger.open_records().any(|job| job.start.is_none() && job.spec.checkup.is_none()),
+            unlogged_size: membership.unlogged_size(ledger),
             log_obstacle: log.obstacle(),
             is_log_ready: log.is_ready(),
             store_transfers: self.permits.limit() as u32,

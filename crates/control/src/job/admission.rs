@@ -26,7 +26,7 @@ use crate::output::Output;
 use crate::output::claim::{self, Claim};
 
 /// How long after the last arrival a job that takes every worker believes that it has them all.
-const ARRIVAL_GAP: Duration = Duration::from_millis(500);
+pub(super) const ARRIVAL_GAP: Duration = Duration::from_millis(500);
 
 /// How long after the last arrival a job gives up on workers that the cluster does not have.
 const SHORTFALL_GRACE: Duration = WAVE_GAP;

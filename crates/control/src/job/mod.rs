@@ -38,7 +38,7 @@ use lockstep_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-use self::admission::{Admission, Preparation};
+use self::admission::{ARRIVAL_GAP, Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
 use self::checkpoints::{Pacer, RollCall, Salvager, Sweeper};
 use self::ending::{Ending, Precommit, Recognition};
@@ -96,6 +96,8 @@ pub(crate) struct Context<'a> {
     pub several_wait: bool,
     /// Whether any job has yet to start.
     pub has_queue: bool,
+    /// See [`Membership::unlogged_size`]. The first queued job that logs it takes it.
+    pub unlogged_size: Option<u32>,
     pub log_obstacle: Option<String>,
     /// Whether the entries of this step will be appended. Otherwise an earlier append is still on its way.
     pub is_log_ready: bool,
@@ -500,7 +502,9 @@ impl Job {
                     context.ahead.get_or_insert_with(|| self.id.clone());
                 }
                 self.meter.show(JobState::Queued, Some(reason));
-                Vec::new()
+                // The next leader will judge the job by the cluster's size. One entry serves for a whole wave of workers.
+                let is_due = context.is_log_ready && context.membership.arrivals_have_stopped(ARRIVAL_GAP);
+                Vec::from_iter(context.unlogged_size.take_if(|_| is_due).map(JobEvent::ClusterGrew))
             }
             Admission::Fail(reason) => vec![failure(reason)],
         }

@@ -24,6 +24,9 @@ pub enum Entry {
         /// A bucket has none, nor has a disk that did not answer in time.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         landmark: Option<Landmark>,
+        /// The most workers that the cluster has had at once, if that is more than the log has.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        cluster_workers: Option<u32>,
     },
     Job {
         id: JobId,
@@ -88,6 +91,8 @@ pub enum JobEvent {
         reason: Option<String>,
     },
     Ended,
+    /// While the job was queued, the cluster has come to have this many workers, which is more than the log had.
+    ClusterGrew(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -170,7 +170,8 @@ impl Ledger {
                 self.predecessors.extend(before.map(|leader| (leader.coordinator, self.length)));
                 self.predecessors.drain(..self.predecessors.len().saturating_sub(PREDECESSORS_KEPT));
             }
-            Entry::Submitted { id, key, submission, spec, unix_seconds, landmark } => {
+            Entry::Submitted { id, key, submission, spec, unix_seconds, landmark, cluster_workers } => {
+                self.most_workers = self.most_workers.max(cluster_workers.unwrap_or(0));
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.jobs.len());
                 (record.submitted_at_position, record.landmark) = (self.length, landmark);
                 record.tally.status.submitted_unix_seconds = unix_seconds;
@@ -181,9 +182,13 @@ impl Ledger {
                 let record = self.jobs.get_mut(&id).expect("a job is submitted before anything else");
                 record.tally = *tally;
                 let author = self.leader.as_ref().map(|leader| leader.coordinator).unwrap_or_default();
-                events.into_iter().for_each(|event| record.apply(event, author));
-                if let Some(start) = &record.start {
-                    self.most_workers = self.most_workers.max(start.cluster_workers);
+                for event in events {
+                    if let JobEvent::Started(Start { cluster_workers, .. })
+                    | JobEvent::ClusterGrew(cluster_workers) = event
+                    {
+                        self.most_workers = self.most_workers.max(cluster_workers);
+                    }
+                    record.apply(event, author);
                 }
                 if record.stage == Stage::Ended {
                     record.ended_at_position = Some(self.length);
@@ -273,6 +278,7 @@ impl JobRecord {
 
     fn apply(&mut self, event: JobEvent, author: CoordinatorId) {
         match event {
+            JobEvent::ClusterGrew(_) => {}
             JobEvent::Started(start) => self.start = Some(start),
             JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason, None, author),
             JobEvent::Move { roster, reason, superstep } => {

@@ -52,6 +52,7 @@ mod tests {
             spec,
             unix_seconds: 0.0,
             landmark: None,
+            cluster_workers: None,
         }]);
 
         let roster =

@@ -56,6 +56,32 @@ fn a_job_larger_than_the_cluster_has_ever_been_fails_but_a_shrunken_one_runs_it(
 }
 
 #[test]
+fn a_new_leader_does_not_fail_a_queued_job_that_the_cluster_has_grown_enough_for() {
+    for grows_first in [true, false] {
+        let mut world = World::running(1, spec("out", 1));
+        let wide = JobSpec { min_workers: None, ..spec("wide", 3) };
+        if !grows_first {
+            assert_eq!(world.submit("wide", wide.clone()), Reply::Submitted);
+        }
+        (0..2).for_each(|_| world.add_worker());
+        world.run(if grows_first { MOMENT } else { SECOND });
+        if grows_first {
+            assert_eq!(world.submit("wide", wide), Reply::Submitted);
+        }
+        world.kill_coordinator(0);
+        world.kill_worker(2);
+        world.add_coordinator();
+        world.run(12 * TIMEOUT);
+        let status = world.status_of("wide");
+        assert_eq!(status.state, Queued, "{:?}", status.reason);
+        world.add_worker();
+        world.finish();
+        let status = world.status_of("wide");
+        assert_eq!((status.state, status.workers.len()), (Running, 3));
+    }
+}
+
+#[test]
 fn a_missing_input_fails_the_job_and_frees_its_output() {
     let mut world = World::with_workers(1);
     let mut bad = spec("out", 1);

@@ -100,6 +100,9 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
     let is_of_ending = is_of_ending || (is_of_commit && job.commit.is_some() && !job.is_stopping);
     ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
     match event {
+        JobEvent::ClusterGrew(_) => {
+            ensure!(job.start.is_none(), "a job that has started logs the cluster's size");
+        }
         JobEvent::Started(start) => {
             let graph =
                 Graph { job: job.key, vertices: start.partitions, last_superstep: plan.last_superstep };

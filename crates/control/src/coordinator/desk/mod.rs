@@ -173,14 +173,9 @@ impl Caller {
             Request::Submit(id, spec, key) => {
                 return match ledger.jobs.get(id) {
                     Some(record) => Ruling::Tell(submission::rule_again(view, record, spec, *key)),
-                    None => submission::rule(
-                        io,
-                        view.config,
-                        ledger,
-                        (id, spec, *key),
-                        self.since,
-                        &mut self.vetting,
-                    ),
+                    None => {
+                        submission::rule(io, view, ledger, (id, spec, *key), self.since, &mut self.vetting)
+                    }
                 };
             }
             Request::Beat(_) => unreachable!("the coordinator answers for its beacon"),
@@ -210,6 +205,7 @@ impl Caller {
             Request::History(_) => self.rule_history(io, view, record),
             Request::CheckOutput(_) => self.rule_check(|| fingerprint::check_output(io, record)),
             Request::CheckInput(_) => self.rule_check(|| fingerprint::check_input(io, record)),
+            // The Python package looks for "its output is committed", and then waits for the job's end.
             Request::Cancel(_) if is_too_late() => {
                 Ruling::Tell(Reply::Refused(format!("job {id} cannot be cancelled: its output is committed")))
             }

@@ -42,7 +42,7 @@ pub(super) fn rule_again(
 /// For an id that is not in the log.
 pub(super) fn rule(
     io: &Io,
-    config: &Config,
+    &View { config, membership, .. }: &View,
     ledger: &Ledger,
     (id, spec, submission): (&JobId, &JobSpec, SubmissionKey),
     since: Tick,
@@ -71,6 +71,7 @@ pub(super) fn rule(
                 spec: Box::new(spec.clone()),
                 unix_seconds: config.unix_seconds(io),
                 landmark: landmark.cloned().flatten(),
+                cluster_workers: membership.unlogged_size(ledger),
             };
             match check_readable(&entry) {
                 Ok(()) => Ruling::Log(entry),

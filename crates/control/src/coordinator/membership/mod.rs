@@ -362,6 +362,11 @@ impl Membership {
         self.most_workers
     }
 
+    /// Gives the most workers that the cluster has had at once, if the next leader would not learn that from the log.
+    pub fn unlogged_size(&self, ledger: &Ledger) -> Option<u32> {
+        Some(self.most_workers).filter(|&most| most > ledger.most_workers)
+    }
+
     /// Workers find a leader through the store, so the wait for them begins again while it seems to be down.
     pub fn expect_anew(&mut self) {
         let later = self.search_deadline();
