@@ -19,6 +19,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A leader that was replaced while awake could confirm a submission in the place of its successor's deleted entry](awake-leader-fills-a-hole.md)
 - [A coordinator that started while its mount was gone founded a new store in the bare mount point](coordinator-founds-a-store-in-a-bare-mount-point.md)
 - [Ctrl-C during a submission cancelled another job that had the same name](ctrl-c-cancels-another-job-of-the-same-name.md)
+- [A coordinator on the file server deleted the note of its clients, and one of those then founded a new store](file-server-deletes-the-note-of-its-clients.md)
 - [On S3, a job was done without `_SUCCESS` if the server gave its copy up after saying 200](done-without-success.md)
 - [A Python that exited while a thread's job ran deleted that job's input](exiting-driver-deletes-a-running-jobs-table.md)
 - [A value with a field named `id` made a result that could not be read](field-named-id-makes-the-result-unreadable.md)

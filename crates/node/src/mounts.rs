@@ -203,6 +203,13 @@ impl Mounts {
         let (real, folder) = (PathBuf::from(real_url(store.url()).ok()?), note.parent()?);
         let point = self.present.iter().filter(|it| real.starts_with(it)).max()?;
         let _call = calls::begin_if_folder(&folder.to_string_lossy().into());
+        // Machines that share the home may have the store on another mount, and their note must stay.
+        let is_of_others =
+            |it: Note| it.points[0] != *point && it.hosts.iter().any(|it| it.name != self.host);
+        let note = match read_note(&note).is_some_and(is_of_others) {
+            true => self.note_of(&format!("{}\0{}", store.url(), point.display()))?,
+            false => note.clone(),
+        };
         let has_link = real != Path::new(store.url());
         if point == Path::new("/") && !has_link {
             return fs::remove_file(note).ok();
@@ -462,6 +469,29 @@ mod tests {
         fs::remove_file(note).unwrap();
         assert!(outage(Mounts::new(&gone, &mounted, None).check(&store)).contains("/etc/fstab"));
         on("one", &gone).check(&store).unwrap();
+    }
+
+    #[test]
+    fn a_file_server_that_shares_the_home_leaves_the_note_of_its_clients_alone() {
+        for has_own_disk in [false, true] {
+            let site = tempfile::tempdir().unwrap();
+            let root = site.path().canonicalize().unwrap();
+            let point = root.join("share");
+            let store = Store::open(point.join("store").to_str().unwrap()).unwrap();
+            store.put(&log::path(0), "first".into()).unwrap();
+            let on = |host: &str, present: &[&Path]| Mounts {
+                host: host.into(),
+                ..Mounts::new(&table(present), "", Some(root.join("notes")))
+            };
+            on("client", &[&root, &point]).note(&store).unwrap();
+            on("server", &Vec::from_iter(has_own_disk.then_some(&*root))).note(&store);
+            assert_eq!(fs::read_dir(root.join("notes")).unwrap().count(), 1 + usize::from(has_own_disk));
+            uncover(&point);
+            let store = Store::open(store.url()).unwrap();
+            assert!(
+                outage(on("client", &[&root]).check(&store)).contains(&format!("at {},", point.display()))
+            );
+        }
     }
 
     #[test]
