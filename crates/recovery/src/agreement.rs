@@ -194,10 +194,11 @@ fn review_uploads<'a>(
 }
 
 /// Whether every partition's state in a checkpoint is on two machines, or on two members if there is only one machine.
+/// Donors do not count, since they are about to go.
 fn survives_a_loss(plan: &AttemptPlan, inventories: &[Inventory], id: CheckpointId) -> bool {
     let is_one_machine = plan.machines.iter().all(|&machine| machine == 0);
     let mut keepers = vec![(None, false); plan.owners.len()];
-    for (rank, inventory) in inventories.iter().enumerate() {
+    for (rank, inventory) in inventories.iter().enumerate().take(count_owners(&plan.owners)) {
         let place = if is_one_machine { rank } else { plan.machines[rank] as usize };
         for partition in inventory.states.iter().filter(|(held, _)| *held == id).flat_map(|(_, it)| it) {
             if let Some((first, has_second)) = keepers.get_mut(partition.index()) {
@@ -309,6 +310,17 @@ mod tests {
         };
         let current = Inventory { lineage: lineage(4), ..holding(&[(id(4, 2), &[0, 1])]) };
         assert_eq!(agree(&plan(&[0, 1], None), &[stale, current]).unfinished_upload, None);
+    }
+
+    #[test]
+    fn what_only_donors_have_a_second_copy_of_does_not_replace_the_last_complete_checkpoint() {
+        let plan = AttemptPlan { owners: [Rank(0); 2].into(), ..plan(&[0, 1, 2], None) };
+        let donor = |own| Inventory {
+            complete: Some(id(1, 1)),
+            ..holding(&[(id(1, 1), &[0, 1]), (id(1, 2), &[own])])
+        };
+        let agreement = agree(&plan, &[holding(&[(id(1, 2), &[0, 1])]), donor(0), donor(1)]);
+        assert_eq!((agreement.checkpoint, agreement.fallback), (Some(id(1, 2)), Some(id(1, 1))));
     }
 
     #[test]

@@ -319,3 +319,17 @@ fn a_leaver_in_reserve_saves_the_checkpoint_if_no_worker_is_left_to_take_it() {
         assert_eq!(world.status().checkpoint_superstep, Some(50));
     }
 }
+
+#[test]
+fn a_leaver_in_reserve_hands_on_a_first_checkpoint_that_nobody_has_reported() {
+    let mut world = World::running(5, JobSpec { min_workers: Some(3), ..spec("out", 5) });
+    world.advance_to(1);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.give_notice(3);
+    world.kill_worker(0);
+    world.run(MOMENT);
+    assert_eq!(world.member_names().len(), 3);
+    world.kill_worker(2);
+    world.run(SECOND);
+    assert_donates(&mut world, 3);
+}

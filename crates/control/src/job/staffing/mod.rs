@@ -147,7 +147,13 @@ impl<'a> Prospects<'a> {
         };
         let has_any = reserves.has_leavers()
             || leavers.iter().any(|&rank| !(attempt.is_donor(rank) && attempt.has_gathered()));
-        let is_at_risk = || attempt.risks_checkpoint_without(record, is_gone) && !self.has_all_in_store();
+        // Until the members have resumed, they may have a first checkpoint that none of them has reported.
+        let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
+        let may_have_first = attempt.resumed_superstep().is_none()
+            && record.attempt.as_ref().is_some_and(|logged| logged.superstep_before > stored);
+        let is_at_risk = || {
+            attempt.risks_checkpoint_without(record, is_gone) && (may_have_first || !self.has_all_in_store())
+        };
         has_any && !record.seats().is_empty() && (attempt.may_need_leavers() || is_at_risk())
     }
 
