@@ -12,6 +12,8 @@
 #SBATCH --requeue
 #SBATCH --open-mode=append
 set -u
+# These are the user's defaults for looking at the queue, and could hide a batch job or a node from this script.
+unset "${!SQUEUE_@}" "${!SINFO_@}"
 
 if (($# < 2)); then
     echo "usage: sbatch [OPTIONS] lockstep.sbatch STORE PROGRAM --input URL --output URL [JOB-OPTIONS]" >&2

@@ -222,6 +222,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A second SIGTERM during a move started the job over](second-sigterm-during-a-move-starts-over.md)
 - [A short outage of the mount that held both the store and the input failed a job that was loading](shared-mount-outage-fails-a-loading-job.md)
 - [A worker that got SIGTERM left although nobody had kept what it handed over](sigterm-without-room-for-copies-started-over.md)
+- [A user's filter for `squeue` made the next batch job cancel a job whose batch job only waited](slurm-filter-hides-a-waiting-batch-job.md)
 - [A shutdown of a Slurm job's first node cancelled the job and deleted its checkpoints](slurm-first-node-shut-down.md)
 - [One worker's breakdowns failed a job whose only spare was too small and on another machine](small-spare-lets-one-worker-fail-the-job.md)
 - [Beside a spare that was too small, one worker still failed the job if its neighbour had broken down once, or by filling its disk](small-spare-still-let-one-worker-fail-the-job.md)

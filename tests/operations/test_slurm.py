@@ -303,6 +303,17 @@ def test_the_next_batch_job_cancels_a_named_job_only_if_its_batch_job_is_gone(sl
     assert abandoned.last_status()["state"] != "cancelled"
 
 
+def test_the_users_filter_for_the_queue_does_not_make_a_waiting_batch_job_seem_gone(slurm, tmp_path):
+    waiting = Batch(slurm, tmp_path, *ENDLESS_JOB)
+    waiting.await_checkpoint()
+    slurm("scontrol", "requeuehold", waiting.id)
+    eventually("it waits", lambda: slurm("squeue", "-h", "-j", waiting.id, "-o", "%T").strip() == "PENDING")
+    options = ("--cpus-per-task=1", "--mem=1000", "--export=ALL,SQUEUE_STATES=running")
+    assert Batch(slurm, tmp_path, "sssp", *GRAPH, allocation=options).end() == ("FAILED", 2)
+    slurm("scancel", waiting.id)
+    assert waiting.last_status()["state"] != "cancelled"
+
+
 @pytest.mark.parametrize(
     "allocation",
     [("--cpus-per-task=2", "--mem=1000"), ("--cpus-per-task=2", "--mem-per-cpu=500")],
