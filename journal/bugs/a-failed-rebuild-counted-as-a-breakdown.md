@@ -11,6 +11,9 @@ nor its memory. But the coordinator counts those as breakdowns, against both the
 **Fix.** Such a member reports `Trouble::RebuildFailed`. The first of those since the job last advanced only ends its attempt. Further ones are still breakdowns,
 since the note that the rebuild has failed is lost with the executor that has it, and the attempts must have an end.
 
-**Test.** `a_failed_rebuild_is_no_breakdown_unless_it_recurs`
+That fix was not enough, as `--peers --trace 100029139` showed. Four executors were killed, and one of them had that note, so a second rebuild failed and counted as the fifth breakdown.
+Each breakdown now allows one more failed rebuild. The attempts still have an end, since the breakdowns themselves are counted.
 
-**Cost.** One more kind of trouble in the protocol. A job that keeps breaking down may take one more attempt to fail.
+**Test.** `a_failed_rebuild_is_no_breakdown_unless_it_recurs` and `a_rebuild_that_fails_again_after_a_breakdown_is_not_a_further_one`.
+
+**Cost.** One more kind of trouble in the protocol. A job that keeps breaking down may take twice as many attempts to fail.

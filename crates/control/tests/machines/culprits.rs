@@ -118,6 +118,23 @@ fn a_failed_rebuild_is_no_breakdown_unless_it_recurs() {
     }
 }
 
+#[test]
+fn a_rebuild_that_fails_again_after_a_breakdown_is_not_a_further_one() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(2), ..spec("out", 4) });
+    for is_killed in [true, false, true, true, false, true] {
+        let worker = world.owner_of_last_partition();
+        match is_killed {
+            true => world.kill_executor(worker),
+            false => world.complain(worker, Trouble::RebuildFailed("its scratch disk is full".into())),
+        }
+        world.run(MOMENT);
+    }
+    world.assert_job(Running, 7, "");
+    world.kill_executor(world.owner_of_last_partition());
+    world.run(MOMENT);
+    world.assert_job(Failed, 7, "attempts broke down without progress");
+}
+
 fn crash() -> Trouble {
     Trouble::Crashed("the program crashed with an illegal instruction at vertex 7".into())
 }

@@ -199,6 +199,8 @@ impl Diagnosis {
             self.computed_at_refusal = computed;
         }
         self.troubled_attempts += u32::from(evidence.own_trouble.is_some());
+        // A breakdown may take the members' note of a failed rebuild with it, and must not count twice for that.
+        self.has_failed_to_rebuild &= evidence.breakdowns.is_empty();
         // The next attempt avoids what a rebuild has failed on, so that is a breakdown only if it recurs.
         if !evidence.failed_rebuilds.is_empty() && std::mem::replace(&mut self.has_failed_to_rebuild, true) {
             evidence.breakdowns.append(&mut evidence.failed_rebuilds);
