@@ -12,6 +12,8 @@ If anything lay in the mount point, such as a worker's scratch folder, or if the
 
 A tester also founded a store anew through a chain of links on two mounts that were both missing, since the note's own path then ended at the first. A note now lists just the mounts on which its links lie, and holds each.
 
+The fix at first also held up every new store on another disk that is mounted below the noted point. Such a store is now served, as `a_note_does_not_hold_up_a_new_store_on_another_mount_below_its_point` shows.
+
 No fix is possible for a link on a mount that no note connects with a store, and that `/etc/fstab` does not list. The machine then has nothing by which that path differs from a new store's.
 
 **Test.** `no_store_is_founded_in_a_mount_point_that_is_in_use_or_gone_by_a_link_that_was_on_the_mount` and `a_note_holds_each_mount_of_a_chain_of_links_although_all_are_missing`.

@@ -168,6 +168,7 @@ impl Mounts {
                 let was_shared =
                     host.root.is_some() && host.root == self.root && !self.private.contains(&point);
                 host.name == self.host
+                    && !self.is_covered(&point, real)
                     && ((is_new && was_shared) || is_bare(&point))
                     && identify(&point).is_none_or(|it| !host.folders.contains(&it))
             };
@@ -190,10 +191,12 @@ impl Mounts {
         // Any program may write into a mount point while its mount is away, so what lies there counts only against a foreign table.
         let mut missing =
             self.expected.iter().filter(|it| !self.present.is_empty() && self.is_missing_above(it, path));
-        // A path that lies on a further mount below the point does not belong on the missing one.
-        let is_covered =
-            |point: &Path| self.present.iter().any(|it| it.starts_with(point) && path.starts_with(it));
-        missing.find(|it| !is_covered(it) && (!self.is_table_foreign || is_bare(it)))
+        missing.find(|it| !self.is_covered(it, path) && (!self.is_table_foreign || is_bare(it)))
+    }
+
+    /// A path that lies on a further mount below the point does not belong on the missing one.
+    fn is_covered(&self, point: &Path, path: &Path) -> bool {
+        self.present.iter().any(|it| it.starts_with(point) && path.starts_with(it))
     }
 
     /// Notes the mount point under a store that is there, and drops the notes of that mount's stores that have been deleted.
@@ -691,6 +694,20 @@ mod tests {
         let (folder, listed) = (outputs::open(point.to_str().unwrap()).unwrap(), table(&[&point]));
         outage(Mounts::new(&table(&[]), &listed, None).identify_on_its_disk(&folder).map(drop));
         Mounts::new(&listed, &listed, None).identify_on_its_disk(&folder).unwrap();
+    }
+
+    #[test]
+    fn a_note_does_not_hold_up_a_new_store_on_another_mount_below_its_point() {
+        let site = tempfile::tempdir().unwrap();
+        let point = site.path().canonicalize().unwrap().join("disk");
+        let open = |name| Store::open(point.join(name).to_str().unwrap()).unwrap();
+        let mounts = |present: &Path| Mounts::new(&table(&[present]), "", Some(site.path().join("notes")));
+        fs::create_dir_all(point.join("store")).unwrap();
+        mounts(&point).note(&open("store")).unwrap();
+        fs::rename(&point, site.path().join("away")).unwrap();
+        fs::create_dir_all(point.join("data")).unwrap();
+        mounts(&point.join("data")).check(&open("data/new")).unwrap();
+        outage(mounts(&point.join("data")).check(&open("new")));
     }
 
     #[test]
