@@ -65,7 +65,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Wrong answers
 
 - [`verify --cache` used the answers of another build](cached-answer-outlives-its-build.md)
+- [Between spaces, empty weights hid pandas' numbered header, or a later empty cell](empty-weights-hide-a-header-or-a-gap.md)
 - [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
+- [A 3 x 3 adjacency matrix in a DuckDB relation or an Arrow reader was read as three edges](matrix-in-a-stream-is-read-as-edges.md)
 - [A restored job was done again although a part had been overwritten](receipt-accepts-an-altered-part.md)
 - [A dictionary of neighbours with numbered keys was read as columns](dictionary-of-neighbours-is-read-as-columns.md)
 - [An Arrow table whose ids were an index that is a range gave another column as the vertices](arrow-table-loses-its-range-index.md)
@@ -341,6 +343,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [Three new checks of input refused good edges](checks-of-input-refuse-good-tables.md)
 - [An input that had crashed its listing was listed a second time](input-that-crashes-its-listing-is-listed-twice.md)
 - [A new leader did not count the supersteps that a late move had undone](late-move-under-a-new-leader-counts-no-rollback.md)
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)

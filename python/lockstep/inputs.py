@@ -9,6 +9,7 @@ import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 from datetime import timedelta
+from itertools import chain
 from numbers import Number
 from typing import Any, Protocol
 
@@ -63,15 +64,12 @@ def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
             _check_shape(data.height, data.width, role)
         if not set(columns or ()) & set(data.columns):
             return _unnamed(data.get_columns(), role, columns)
-    is_frame = is_a(data, "polars", "DataFrame")
-    if not columns and (is_frame or isinstance(data, pa.Table | pa.RecordBatch)):
-        _check_shape_if_numbered(len(data), data.columns if is_frame else data.column_names, role)
     if is_a(data, "polars", "Series") or isinstance(data, pa.Array | pa.ChunkedArray):
         return _unnamed([data], role, columns)
     if is_a(data, "pandas", "MultiIndex"):
         return _from_frame(data.to_frame(index=False), role, columns)
     if hasattr(data, "__arrow_c_stream__"):
-        return data
+        return data if columns else _from_stream(data, role)
     if isinstance(data, Mapping) and not is_networkx_view(data):
         return _from_mapping(data, role, columns)
     if hasattr(data, "__array__"):
@@ -222,10 +220,24 @@ def _check_shape(rows: int, width: int, role: Role) -> None:
     raise ValueError(f"it is {rows} x {width}, which can mean more than one graph: {advice}")
 
 
-def _check_shape_if_numbered(rows: int, names: list[Any], role: Role) -> None:
+def _are_numbers_as_text(names: list[Any]) -> bool:
     """pandas' numbers for columns without names become text in a file or another library."""
-    if names == [str(nth) for nth in range(len(names))]:
-        _check_shape(rows, len(names), role)
+    return names == [str(nth) for nth in range(len(names))]
+
+
+def _from_stream(data: ArrowStream, role: Role) -> pa.RecordBatchReader:
+    """If the columns are only numbered, this reads ahead until the shape cannot be a matrix's."""
+    reader = pa.RecordBatchReader.from_stream(data)
+    if not _are_numbers_as_text(reader.schema.names):
+        return reader
+    batches, rows, width = [], 0, len(reader.schema)
+    for batch in reader:
+        batches.append(batch)
+        rows += batch.num_rows
+        if rows > width:
+            return pa.RecordBatchReader.from_batches(reader.schema, chain(batches, reader))
+    _check_shape(rows, width, role)
+    return pa.RecordBatchReader.from_batches(reader.schema, batches)
 
 
 def _from_array(array: Any, role: Role, columns: Columns) -> pa.Table:
@@ -326,7 +338,7 @@ def _may_have_ids_as_keys(data: Mapping[str, pa.Array | pa.ChunkedArray]) -> boo
     """Names that only count, such as "0" and "1" or "v1" and "v2", would be read by position."""
     if not data or not all(key[-1:].isdigit() for key in data):
         return False
-    if not any(letter.isalpha() for key in data for letter in key):
+    if not any(key.isidentifier() or any(map(str.isalpha, key)) for key in data):
         return True
     keys = pa.array(map(str, data), pa.large_string())
     return any(pc.any(pc.is_in(text, keys)).as_py() for it in data.values() for text in _texts(it))
@@ -351,9 +363,9 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
             f"{list(frame.columns)}"
         )
     if not columns and (index.names == [None] if role is EDGES else has_default_index(frame)):
-        _check_shape_if_numbered(len(frame), list(frame.columns), role)
-        if is_numbered:
+        if is_numbered or _are_numbers_as_text(list(frame.columns)):
             _check_shape(len(frame), len(values), role)
+        if is_numbered:
             return _unnamed(values, role, None)
     named = list(zip(frame.columns, values, strict=True))
     for level, name in enumerate(index.names):

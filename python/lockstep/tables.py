@@ -27,9 +27,9 @@ def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
     with _reading(table, role):
         reader = _open(table, role, columns)
         schema = pa.schema(map(_plain, map(reader.schema.field, columns) if columns else reader.schema))
-        if not columns and reader.schema.metadata:
+        if not columns and (of_pandas := (reader.schema.metadata or {}).get(b"pandas")):
             # pandas keeps an index that is a range only here, and it could hold the ids.
-            schema = schema.with_metadata(reader.schema.metadata)
+            schema = schema.with_metadata({b"pandas": of_pandas})
         try:
             if isinstance(files, fs.LocalFileSystem):
                 files.create_dir(path.rpartition("/")[0])

@@ -279,6 +279,24 @@ def test_numpys_floats_keep_their_fractions_beside_pythons_numbers(kind):
         assert column(weights).to_pylist()[:2] == [2.5, other]
 
 
+def test_a_stream_with_numbered_columns_is_refused_only_if_it_could_be_a_matrix(cluster):
+    def stream(rows):
+        return pa.Table.from_pandas(pandas.DataFrame(rows)).to_reader(max_chunksize=1)
+
+    with pytest.raises(lockstep.UsageError, match="csr_array"):
+        cluster.wcc(stream(ADJACENCY))
+    assert cluster.wcc(stream([(id, id + 1, 1) for id in range(9)])).to_dict() == dict.fromkeys(range(10), 0)
+
+
+def test_an_arrow_table_may_have_binary_metadata(cluster):
+    table = pa.table(ENDS).replace_schema_metadata({b"digest": b"\xff"})
+    assert cluster.wcc(table).to_dict().keys() == {1, 2, 3}
+
+
+def test_a_dictionary_may_have_sparks_names_for_the_fields_of_a_tuple(cluster):
+    assert cluster.wcc({"_1": [1, 2, 3], "_2": [2, 3, 4]}).to_dict().keys() == {1, 2, 3, 4}
+
+
 def test_a_named_index_counts_beside_numbered_columns():
     frame = FRAME.set_index("src").set_axis([0, 1], axis=1)
     with pytest.raises(lockstep.UsageError, match=r"from \['0', '1', 'src'\]"):

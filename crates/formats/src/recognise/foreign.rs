@@ -123,7 +123,12 @@ fn is_checksum(line: &str) -> bool {
     let is_hash = |word: &str| {
         [32, 40, 56, 64, 96, 128].contains(&word.len()) && word.bytes().all(|byte| byte.is_ascii_hexdigit())
     };
-    let is_name = |word: &str| !word.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b' ');
+    // What follows a source is a target and a weight if it begins with a hash or is aligned in columns.
+    let is_name = |rest: &str| {
+        !rest.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b' ')
+            && !rest.split_whitespace().next().is_some_and(is_hash)
+            && !rest.trim().contains("  ")
+    };
     let mut cuts = ["  ", " *"].into_iter().filter_map(|gap| line.split_once(gap));
     cuts.any(|(hash, name)| is_hash(hash) && is_name(name))
         || line.rsplit_once(") = ").is_some_and(|(_, hash)| is_hash(hash))

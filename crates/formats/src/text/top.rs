@@ -86,7 +86,7 @@ impl FirstLine<'_> {
         let below = below.filter(|line| !line.trim_ascii().is_empty() && (has_strings || !is_comment(line)));
         let below = Vec::from_iter(below.filter_map(|line| as_header.names(checked_line(line).ok()?).ok()));
         if self.is_header(&borrowed(&header), &below, comments)? {
-            self.check_no_index_is_hidden(dialect, header.len())?;
+            self.check_no_index_is_hidden(header.len())?;
             let columns = request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
                 let is_a_guess =
                     !has_strings && request.header.is_none() && !request.is_named_by(&borrowed(&header));
@@ -121,24 +121,37 @@ impl FirstLine<'_> {
         let mut grammar = Grammar::new(request, dialect, columns, fields.len(), in_comment.map(Vec::from));
         if request.table == Table::Edges {
             let widths = below.iter().map(Vec::len).filter(|width| grammar.widths.contains(width));
-            grammar.full_width = widths.fold(fields.len(), usize::max);
+            let ends_with_empty_cell = self.first_rows().chain([line]).all(|row| {
+                possible_delimiters(row) == b"  " && row.strip_suffix(b"\r").unwrap_or(row).ends_with(b" ")
+            });
+            let empty_weight = Some(3).filter(|width| ends_with_empty_cell && grammar.widths.contains(width));
+            grammar.full_width = widths.chain(empty_weight).fold(fields.len(), usize::max);
         }
         comments.check_none_is_a_row(&grammar)?;
         Ok((grammar, false))
     }
 
+    /// Gives the first whole lines below this one that are not blank, without their newlines.
+    fn first_rows(&self) -> impl Iterator<Item = &[u8]> {
+        let rows =
+            self.below.split_inclusive(|&byte| byte == b'\n').filter_map(|row| row.strip_suffix(b"\n"));
+        rows.filter(|row| !row.trim_ascii().is_empty()).take(MOST_ROWS_BELOW)
+    }
+
     /// Between spaces, pandas' index has an empty name, which does not count among the `width` columns of this header.
     /// That shows in the width of the rows, unless each has an empty cell too.
-    fn check_no_index_is_hidden(&self, dialect: Dialect, width: usize) -> Result<(), Problem> {
+    fn may_hide_an_index(&self, width: usize) -> bool {
         let has_one_more = |line: &[u8]| possible_delimiters(line).len() == width;
-        let rows = self.below.split_inclusive(|&byte| byte == b'\n').filter(|row| row.ends_with(b"\n"));
-        let mut rows = rows.filter(|row| !row.trim_ascii().is_empty()).take(MOST_ROWS_BELOW).peekable();
-        if dialect.delimiter == b' '
+        let mut rows = self.first_rows().peekable();
+        self.dialect_of(self.line).delimiter == b' '
             && self.line.starts_with(b" ")
             && has_one_more(self.line)
             && rows.peek().is_some()
             && rows.all(|row| !row.starts_with(b" ") && has_one_more(row))
-        {
+    }
+
+    fn check_no_index_is_hidden(&self, width: usize) -> Result<(), Problem> {
+        if self.may_hide_an_index(width) {
             return Err(Problem::Columns(format!(
                 "the space before {:?} could be the empty name of pandas' index; write the file with index=False, or \
                  remove the space if there is no index",
@@ -339,9 +352,10 @@ impl FirstLine<'_> {
         if numbers.len() < fields.len().clamp(1, 2) || !(0..numbers.len()).all(has_number) {
             return false;
         }
-        // The index has an empty name, which between spaces shows only in the width of the rows.
+        // The index has an empty name, which between spaces shows only in the rows below.
         if fields[0].is_empty()
             || self.line.starts_with(b" ") && below.first().is_some_and(|row| row.len() > fields.len())
+            || self.may_hide_an_index(fields.len())
         {
             return true;
         }

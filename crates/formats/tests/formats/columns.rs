@@ -114,6 +114,18 @@ fn between_spaces_an_empty_cell_in_the_first_line_does_not_shift_the_columns() {
 }
 
 #[test]
+fn between_spaces_empty_weights_hide_neither_a_numbered_header_nor_a_later_gap() {
+    let folder = Folder::new();
+    let numbered = folder.write("edges", " 0 1 2\n0 10 20 \n1 20 30 \n");
+    assert_bad_input(read(&numbered, Weights::Ignored, 1), &["pandas"]);
+    let with_a_late_gap = |row: &str| folder.write("edges", format!("{}30  4\n", row.repeat(3000)));
+    assert_bad_input(read(&with_a_late_gap("1 2 \n"), Weights::Ignored, 3), &["empty cell"]);
+    for row in ["1 2\n", "1  2 \n"] {
+        assert_eq!(edges(&with_a_late_gap(row)).len(), 3001, "{row}");
+    }
+}
+
+#[test]
 fn given_names_are_not_looked_up_in_a_comment_that_may_be_prose() {
     let folder = Folder::new();
     let under = |comment: &str, columns| {

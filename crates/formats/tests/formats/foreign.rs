@@ -39,6 +39,14 @@ fn a_list_of_checksums_is_refused_whatever_its_name() {
 }
 
 #[test]
+fn aligned_edges_between_hashes_are_no_list_of_checksums() {
+    let (folder, [one, other]) = (Folder::new(), ["0a".repeat(16), "b1".repeat(16)]);
+    for rest in [format!("{other}  0.5"), format!("{other} 0.5"), "page  0.5".to_owned()] {
+        read_strings(&folder.write("edges", format!("{one}  {rest}\n"))).unwrap();
+    }
+}
+
+#[test]
 fn files_that_other_tools_wrote_are_refused_by_the_name_of_their_format() {
     let folder = Folder::new();
     folder.python(
