@@ -257,6 +257,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [A job that had paused in a recovery kept an older job waiting for 24 failure timeouts after it had saved its checkpoint](a-salvaged-job-keeps-its-workers.md)
 - [The note of a store that was named through a link stopped new stores in unrelated mount points](note-of-a-linked-store-holds-unrelated-mount-points.md)
+- [A resumed `run` gave its workers to an older job that had been stopped](resumed-run-gives-its-workers-to-a-stopped-job.md)
 - [One slow read of the beacon made a command give its own leader up](slow-read-makes-a-client-give-its-leader-up.md)
 - [One loss paused a renumbered job for good, on as many workers with as much memory as it had run on](one-loss-pauses-a-renumbered-job-for-good.md)
 - [A program with a combiner never gave its spools up to a spill](combining-program-keeps-its-spools-from-a-spill.md)

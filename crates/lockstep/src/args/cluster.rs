@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
-use lockstep_protocol::Tls;
+use lockstep_protocol::{JobId, Tls};
 
 use super::values;
 
@@ -41,6 +41,10 @@ pub struct CoordinatorArgs {
     // store turns it on. journal/local-cluster.md describes that cluster, though not this option.
     #[arg(long, hide = true)]
     pub ephemeral: bool,
+    /// Give workers to this job before all others
+    // Only `run` and `prepare` pass this, since their store may hold jobs that earlier runs have left open.
+    #[arg(long, hide = true, value_parser = values::job_id)]
+    pub first_job: Option<JobId>,
     #[command(flatten)]
     pub policy: PolicyArgs,
 }

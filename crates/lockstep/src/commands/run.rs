@@ -55,8 +55,11 @@ pub fn run_locally(
     let spec = &mut submission.spec;
     let fitting = || local::workers_that_fit(&resources).max(spec.min_workers.unwrap_or(1));
     let workers = *spec.workers.get_or_insert_with(fitting);
-    let plan =
-        ClusterPlan { store_url, workers, resources, coordinator_options: policy.to_words(), quiet: true };
+    let mut coordinator_options = policy.to_words();
+    if let (Some(_), Some(id)) = (&store_url, &submission.id) {
+        coordinator_options.push(format!("--first-job={id}").into());
+    }
+    let plan = ClusterPlan { store_url, workers, resources, coordinator_options, quiet: true };
     Ok(Runner::start(plan)?.run(submission))
 }
 

@@ -25,6 +25,7 @@ pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
         store_bytes_per_second: args.policy.store_bytes_per_second,
         retention: args.policy.retention,
         ephemeral: args.ephemeral,
+        first_job: args.first_job,
     })?)
 }
 

@@ -90,6 +90,7 @@ impl World {
             store_bytes_per_second: Some(1000),
             retention: 30 * DAY,
             ephemeral: None,
+            first_job: None,
             unix_time_at_zero: UNIX_TIME_AT_ZERO,
         };
         adjust(&mut config);

@@ -156,6 +156,27 @@ fn run_on_a_kept_store_leaves_its_job_open_until_ctrl_c() {
 }
 
 #[test]
+fn run_on_a_kept_store_gives_its_workers_to_its_own_job_before_older_ones_that_were_left_open() {
+    let site = Site::new();
+    site.write("edges", "1\t2\n");
+    let cluster = Cluster::new(&site, "store");
+    for job in ["monday", "tuesday", "tuesday"] {
+        let run = site.spawn(&format!(
+            "run {ENDLESS} --input edges --output {job} --workers 1 --store store --job-id {job} --checkpoint-every 20"
+        ));
+        run.await_log("superstep");
+        let saved = cluster.await_status(job, |_| true).checkpoint_superstep;
+        cluster.await_status(job, |status| status.checkpoint_superstep > saved);
+        if job != "monday" {
+            // A job that is paused takes the next worker at once, while one that has just stopped waits for its own.
+            cluster.await_status("monday", |status| status.state == JobState::Paused);
+        }
+        run.signal_group(Signal::TERM);
+        run.finish().exited_with(1, &["same command resumes it"]);
+    }
+}
+
+#[test]
 fn the_status_and_the_report_show_the_input_the_output_and_the_options() {
     let site = Site::new();
     let cluster = with_finished_job(&site);
