@@ -19,7 +19,8 @@ use crate::storage::failure;
 const PART_VERTICES: u64 = 1 << 23;
 /// A bucket copies so many ranks in about the time of any other request.
 const QUICKLY_COPIED_VERTICES: u64 = 1 << 18;
-const BATCH_VERTICES: usize = 1 << 14;
+/// A batch holds its string ids at their full length.
+const BATCH_VERTICES: usize = 1 << 10;
 
 /// Returns once all parts are durable.
 pub fn write(

@@ -9,7 +9,7 @@ use lockstep_program::Column;
 use super::exchange::{Letter, exchange};
 use super::{Bounds, runs};
 use crate::member::Assignment;
-use crate::memory::Budget;
+use crate::memory::{Budget, return_code_pages};
 
 const IDS_A_LETTER: usize = 1 << 14;
 
@@ -28,6 +28,8 @@ impl<'a> Spellings<'a> {
         computation: &dyn Computation,
         id_columns: &'a [&'a str],
     ) -> Result<Self> {
+        // The strings may fill the limit, which has no room for the code that has computed.
+        return_code_pages();
         let bounds = Bounds::agree(&assignment.mesh, runs(plan))?;
         let asked = exchange(assignment, budget, (0..plan.shards.len()).collect(), |shard, send| {
             let ids = ids_in_results(plan, computation, shard, id_columns)?;

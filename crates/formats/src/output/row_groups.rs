@@ -15,8 +15,9 @@ use super::{Column, ColumnKind};
 use crate::Integer;
 
 const GROUP_ROWS: usize = 128 << 10;
-/// A group of long texts ends early, at the first row that takes it past this size.
-const GROUP_TEXT_BYTES: usize = 16 << 20;
+/// A group of long texts ends early, at the first row that takes it past this size. Each thread holds a group, and must
+/// encode it within [`lockstep_protocol::Footprint::THREAD_BYTES`].
+const GROUP_TEXT_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct Field {

@@ -175,3 +175,18 @@ fn strings_come_back_from_the_saved_graph_or_are_sorted_again_to_fit_a_checkpoin
         assert_eq!(job.finish().phases.survey > before.phases.survey, loses_graph);
     });
 }
+
+#[test]
+fn long_ids_are_written_within_the_memory_limit() {
+    const LIMIT_MIB: u64 = 72;
+    let (site, prefix) = (Site::new(), "p".repeat(1000));
+    // The ids take little memory until they are written, because they share their prefix.
+    let edge = |nth: u32| format!("{prefix}{nth}\t{prefix}{}\n", nth + 20_000);
+    site.write("edges.tsv", String::from_iter((0..20_000).map(edge)));
+    let options = format!("--threads 1 --memory {LIMIT_MIB}MiB");
+    let cluster = Cluster::new(&site, "store").with_processes(1, &options);
+    let job = cluster.submit("wcc --ids string --input edges.tsv --output out");
+    let status = cluster.await_status(&job, |status| status.state.has_ended());
+    assert_eq!((status.state, status.workers.len()), (JobState::Done, 1), "{status:?}");
+    assert!(status.workers[0].peak_memory_bytes <= LIMIT_MIB << 20, "{status:?}");
+}
