@@ -6,7 +6,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A restored job fails on its own parts if its cluster had died while publishing them](restore-during-publication-fails-the-job.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 
@@ -238,6 +237,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [An unfit worker that was kept for its copies kept a reserve out that had them](unfit-worker-keeps-a-reserves-seat.md)
 - [A member that missed the saved graph and was not heard for a failure timeout could still fail the job](unheard-member-that-misses-the-graph-fails-the-job.md)
 - [A worker that saw an old copy of the store was never left out, so no checkpoint reached the store](worker-on-an-old-copy-stops-all-checkpoints.md)
+- [A restored job failed on its own parts if its cluster had died while publishing them](restore-during-publication-fails-the-job.md)
 - [A worker that is stuck in a call to storage as its holder dies was evicted with the only copies of its states](worker-stuck-in-a-write-takes-the-only-copies.md)
 
 ## Security

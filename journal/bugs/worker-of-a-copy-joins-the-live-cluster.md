@@ -7,9 +7,13 @@ A live job [leaves such a worker out](worker-on-an-old-copy-stops-all-checkpoint
 
 **Cause.** A backup has the secret and the live leader's beacon, and a worker obeys the first leader that it hears.
 
-**Fix.** None has been made. A worker could ask whether its beacon is the leader's latest, as [a client does](command-on-a-copy-reaches-the-live-cluster.md), but it must still join through a mount that caches, and while the store is down.
+**Fix.** Only a part is fixed. A worker reads its leader's beacon again after a failure timeout. Until it has seen one change, it says so and keeps searching its store, and it goes over to a leader that it finds there.
+So the drill's coordinator now gets its workers. They still serve the live cluster until then, and for good if no coordinator is started on the copy.
+
+Two ways to keep such a worker out from the start were rejected. It could wait until its beacon is the leader's latest, as [a client does](command-on-a-copy-reaches-the-live-cluster.md), or until its store has the log entry that a directive names.
+But a mount that caches gives the same answers as a copy, for a time that the worker cannot know, so either would keep sound workers out. A file that the worker writes for the leader to find has the same flaw, and fails on a full store too.
 Deleting `coordinators/` from the copy avoids the case.
 
-**Test.** `a_worker_that_is_given_a_copy_of_the_store_does_not_join_the_live_cluster` is expected to fail.
+**Test.** `a_worker_that_is_given_a_copy_of_the_store_does_not_join_the_live_cluster` is expected to fail. `workers_that_are_given_a_copy_of_the_store_go_over_to_the_copys_own_coordinator` shows the part that is fixed.
 
-**Cost.** None.
+**Cost.** Each worker reads one more beacon in its life. One that sees no change searches the store as if it had no leader.

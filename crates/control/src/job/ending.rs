@@ -49,7 +49,8 @@ const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) struct Precommit {
     output: Output,
     keeper: Task<Error>,
-    folder: Task<Result<(), Error>>,
+    /// It gives a commit that the log has lost, if that has begun to fill the folder.
+    folder: Task<Result<Option<Commit>, Error>>,
     staging: Option<Task<Result<Result<Commit, Flaw>, Error>>>,
     input: Option<Task<Result<(), Error>>>,
 }
@@ -97,6 +98,9 @@ impl Precommit {
         meter.obstruct(self.folder.obstacle().or(self.input.as_ref().and_then(Task::obstacle)));
         if !is_folder_checked {
             return ControlFlow::Break(None);
+        }
+        if let Some(Ok(Some(lost))) = self.folder.poll() {
+            return ControlFlow::Break(is_input_checked.then(|| JobEvent::Committed(lost.clone())));
         }
         let staging = self.staging.get_or_insert_with(|| {
             let receipt = Receipt::new(record, &parts, meter.counters());

@@ -21,11 +21,11 @@ use serde::{Deserialize, Serialize};
 
 use super::commit::{PATIENCE, outlast};
 use super::retraction::each;
-use super::{Output, keys, receipt, witnesses};
+use super::{Output, keys, lost_commit, receipt, witnesses};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Io, Operation, ProcessName};
-use crate::ledger::{JobRecord, Landmark};
+use crate::ledger::{Fingerprint, JobRecord, Landmark};
 use crate::log::foreign::{self, Fate};
 use crate::log::{self, read_ledger};
 
@@ -77,6 +77,8 @@ pub(crate) struct Tenure {
     claim: Claim,
     /// The identity of the folder in which the output was claimed.
     parent: String,
+    /// Of the files that the job reads.
+    pub(super) input: Fingerprint,
     retracted_files: BTreeSet<String>,
 }
 
@@ -88,6 +90,7 @@ impl Tenure {
             key: record.key,
             claim,
             parent,
+            input: record.started().input,
             retracted_files: record.retracted_files.clone(),
         }
     }
@@ -274,11 +277,17 @@ pub(crate) async fn acquire(
 async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<String, Error> {
     check_unrivalled(io, output, key).await?;
     check_not_nested(io, output).await?;
-    delete_unclaimed_staging(io, output, key).await?;
-    abort_orphans(io, output, key, claim).await?;
-    witnesses::dismiss(io, output).await;
-    // Only now is it certain that no earlier holder is still publishing.
-    output.check_empty(io).await?;
+    let clear = async {
+        delete_unclaimed_staging(io, output, key).await?;
+        abort_orphans(io, output, key, claim).await?;
+        witnesses::dismiss(io, output).await;
+        // Only now is it certain that no earlier holder is still publishing.
+        output.check_empty(io).await
+    };
+    // A job that has published parts has won before, in entries that the log has lost.
+    if let Err(refusal) = clear.await {
+        lost_commit::find(io, output, key).await.ok_or(refusal)?;
+    }
     let make_staging = || async {
         let Err(error) = output.try_to_make_staging(io, key).await else { return Ok(Ok(())) };
         let is_unclaimed =

@@ -20,6 +20,7 @@ use lockstep_store::outputs::{CLAIM_PREFIX, SUCCESS, is_upload_record};
 use lockstep_store::{Error, Object};
 
 use super::claim::{self, Tenure};
+use super::lost_commit::{self, StagedCommit};
 use super::receipt::{self, Receipt};
 use super::retraction::in_staging;
 use super::{Output, keys, published_name};
@@ -44,15 +45,18 @@ const LOSS_PATIENCE: Duration = Duration::from_secs(20);
 /// How many looks in a row must agree before a job acts on what it misses on a disk.
 pub(crate) const LOOKS: usize = 4;
 
-/// The claim keeps other jobs out, but not other programs, and somebody may have removed it.
-pub(crate) async fn check_still_free(io: Io, tenure: Tenure) -> Result<(), Error> {
+/// The claim keeps other jobs out, but not other programs, and somebody may have removed it. If the output holds
+/// the job's own parts, from the same input, it gives their [lost commit](lost_commit), which is to be logged in place of a new one.
+pub(crate) async fn check_still_free(io: Io, tenure: Tenure) -> Result<Option<Commit>, Error> {
     claim::check_still_held(&io, &tenure.output, tenure.key).await?;
     if tenure.check_empty(&io).await.is_ok() {
-        return Ok(());
+        return Ok(None);
     }
     // The refusal may be that of a mount which has turned read-only, and is worth waiting out.
     stage_marker(&io, &tenure.output, tenure.key, None).await?;
-    tenure.check_empty(&io).await
+    let Err(refusal) = tenure.check_empty(&io).await else { return Ok(None) };
+    let lost = lost_commit::find(&io, &tenure.output, tenure.key).await;
+    lost.filter(|it| it.input == Some(tenure.input)).map(|it| Some(it.commit)).ok_or(refusal)
 }
 
 /// Stages a file that can become `_SUCCESS`, and gives its name.
@@ -88,7 +92,12 @@ pub(crate) async fn prepare(
     parts: Vec<Part>,
 ) -> Result<Result<Commit, Flaw>, Error> {
     let mut commit = Commit { parts, marker: stage_marker(&io, &output, receipt.key, Some(&receipt)).await? };
-    Ok(find_flaw(&io, &output, receipt.key, &mut commit).await?.map_or(Ok(commit), Err))
+    if let Some(flaw) = find_flaw(&io, &output, receipt.key, &mut commit).await? {
+        return Ok(Err(flaw));
+    }
+    let staged = StagedCommit { commit, input: receipt.input };
+    staged.write(&io, &output, receipt.key).await;
+    Ok(Ok(staged.commit))
 }
 
 /// Gives a commit of the same parts with a new marker, to log in place of one that has lost its own.

@@ -17,6 +17,7 @@
 
 pub(crate) mod claim;
 pub(crate) mod commit;
+mod lost_commit;
 pub(crate) mod receipt;
 pub(crate) mod retraction;
 mod witnesses;

@@ -2,6 +2,9 @@
 //!
 //! A worker that lacks a sure leader dials every coordinator that has a beacon, and stays connected to
 //! the standbys, so whichever takes over has it at once. Each is a [`Contact`], which outlasts its connections.
+//!
+//! A backup names the live cluster's leader too. So a worker that sees its leader's beacon stand still, and has never seen it
+//! change, is not sure of that leader. It obeys, since its mount may only be caching, but goes over to a leader of its own store.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -49,6 +52,9 @@ pub(super) struct Coordinators {
     /// Of the last directive that was obeyed.
     lineage: Option<Lineage>,
     leader: Option<Leader>,
+    view: View,
+    /// Gives whether the leader's beacon has changed since it was first read, unless the store does not answer.
+    beat_check: Option<(CoordinatorId, Task<Option<bool>>)>,
     /// Whether the leader should have a report now.
     has_news: bool,
     is_leaving: bool,
@@ -59,6 +65,14 @@ pub(super) struct Coordinators {
 struct Leader {
     coordinator: CoordinatorId,
     in_doubt: bool,
+}
+
+/// What is known of whether this worker reads the store that its leaders write to.
+#[derive(Clone, Copy, PartialEq)]
+enum View {
+    Unknown,
+    MayBeCopy,
+    Live,
 }
 
 impl Coordinators {
@@ -77,6 +91,8 @@ impl Coordinators {
             contacts: BTreeMap::new(),
             lineage: None,
             leader: None,
+            view: View::Unknown,
+            beat_check: None,
             has_news: false,
             is_leaving: false,
             last_complaint: None,
@@ -106,6 +122,10 @@ impl Coordinators {
         })
     }
 
+    fn has_sure_leader(&self) -> bool {
+        self.view != View::MayBeCopy && self.lately_heard_leader().is_some_and(|leader| !leader.in_doubt)
+    }
+
     pub fn report_soon(&mut self) {
         self.has_news = true;
     }
@@ -122,7 +142,7 @@ impl Coordinators {
         message: FromCoordinator,
         outbox: &mut Outbox,
     ) -> Option<Directive> {
-        let has_sure_leader = self.lately_heard_leader().is_some_and(|leader| !leader.in_doubt);
+        let has_sure_leader = self.has_sure_leader();
         let contact = self.contacts.values_mut().find(|contact| contact.has(connection))?;
         contact.hear(self.io.now(), connection, &message, outbox);
         let coordinator = contact.coordinator;
@@ -215,8 +235,42 @@ impl Coordinators {
         });
         self.leader.take_if(|leader| !self.contacts.contains_key(&leader.coordinator));
         let leader = self.lately_heard_leader();
-        self.search(leader.is_none_or(|leader| leader.in_doubt), outbox);
+        self.check_view(leader.map(|leader| leader.coordinator));
+        self.search(!self.has_sure_leader(), outbox);
         self.report(leader.and(self.lineage).map(|lineage| lineage.term), work, outbox);
+    }
+
+    fn check_view(&mut self, leader: Option<CoordinatorId>) {
+        self.beat_check.take_if(|(checked, _)| Some(*checked) != leader);
+        let Some(leader) = leader.filter(|_| self.view != View::Live) else { return };
+        let (_, check) = self.beat_check.get_or_insert_with(|| {
+            let (store, path) = (self.io.store(&self.store_url), Beacon::path(leader));
+            let first_beat = self.beacons.get(&path).map(|beacon| beacon.beat);
+            let spread = search_spread(self.failure_timeout, self.workers);
+            let pause = self.failure_timeout + self.io.jitter(spread);
+            let check = |io: Io| async move {
+                io.sleep(pause).await;
+                match store.get(&path).await {
+                    Err(Error::NotFound(_)) => Some(false),
+                    content => Some(Some(Beacon::decode(&content.ok()?)?.beat) != first_beat),
+                }
+            };
+            (leader, Task::start(&self.io, check))
+        });
+        let Some(&has_changed) = check.poll() else { return };
+        self.beat_check = None;
+        match has_changed {
+            Some(true) => self.view = View::Live,
+            Some(false) => {
+                self.view = View::MayBeCopy;
+                self.complain(format!(
+                    "the leader's beacon does not change in {}, so this may be a copy of its store; this worker \
+                     follows that leader until it finds another there",
+                    self.store_url
+                ));
+            }
+            None => {}
+        }
     }
 
     fn search(&mut self, is_wanted: bool, outbox: &mut Outbox) {

@@ -214,11 +214,15 @@ fn restored_after_the_end(was_running: bool) -> World {
     world
 }
 
-/// Gives a job that has published one of its two parts, and a store that has gone back to when it was running.
+/// Gives a job that has published one of its two parts, and a store that has gone back to when it was queued or running.
 /// No coordinator runs.
-fn restored_during_the_publication() -> World {
-    let mut world = World::running(2, spec("out", 2));
-    let backup = world.storage.objects.clone();
+fn restored_during_the_publication(was_running: bool) -> World {
+    let mut world = World::with_workers(0);
+    world.submit("job", spec("out", 2));
+    let queued = world.storage.objects.clone();
+    (0..2).for_each(|_| world.add_worker());
+    world.run(2 * SECOND);
+    let backup = if was_running { world.storage.objects.clone() } else { queued };
     world.storage.meddler = Some(|_, call| {
         matches!(call, StoreCall::Publish { to } if to.ends_with("out/part-00001.tsv"))
             .then(|| Err(Error::Unavailable("the copy is held".into())))
@@ -232,26 +236,69 @@ fn restored_during_the_publication() -> World {
     world
 }
 
+/// The new parts are staged beside the old ones, and differ from them.
 fn resume_to_the_end(world: &mut World) -> JobStatus {
     world.add_coordinator();
     world.run(4 * TIMEOUT);
-    world.finish();
+    for (worker, rank) in Vec::from_iter(world.executors.iter().map(|(worker, it)| (*worker, it.rank.0))) {
+        world.write_part_as(worker, &format!("anew/part-{rank:05}.tsv"), "anew".into());
+    }
     world.run(4 * TIMEOUT);
     world.status()
 }
 
 #[test]
-#[should_panic(expected = "known bug: the job has taken its own part for another's")]
 fn a_job_is_done_although_the_log_has_lost_a_commit_that_was_partly_published() {
-    let status = resume_to_the_end(&mut restored_during_the_publication());
-    let is_in_its_own_way = status.reason.is_some_and(|it| it.contains("is not empty"));
-    assert!(!is_in_its_own_way, "known bug: the job has taken its own part for another's");
-    assert_eq!(status.state, Done);
+    for was_running in [true, false] {
+        let mut world = restored_during_the_publication(was_running);
+        let status = resume_to_the_end(&mut world);
+        assert_eq!(status.state, Done, "{:?}", status.reason);
+        assert_eq!((world.storage.under("/data/out").len(), world.storage.under("/data").len()), (3, 3));
+        assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "job");
+    }
+}
+
+#[test]
+fn a_lost_commit_that_has_also_lost_a_part_is_retracted_and_written_again() {
+    let mut world = restored_during_the_publication(false);
+    world.storage.objects.retain(|url, _| !url.ends_with("/part-00001.tsv"));
+    assert!(!resume_to_the_end(&mut world).state.has_ended());
+    assert_eq!(world.storage.under("/data/out"), [""; 0]);
+    world.finish();
+    assert_eq!((world.status().state, world.storage.under("/data/out").len()), (Done, 3));
+
+    // These members have still finished, so the commit is taken up and retracted before they write again.
+    let mut world = restored_during_the_publication(true);
+    world.storage.objects.retain(|url, _| !url.ends_with("/part-00001.tsv"));
+    assert_eq!(resume_to_the_end(&mut world).state, Done);
+    (0..2).for_each(|it| assert_eq!(world.storage.objects[&format!("/data/out/part-0000{it}.tsv")], "anew"));
+}
+
+#[test]
+fn a_lost_commit_is_not_taken_up_beside_a_strangers_file_or_for_another_input() {
+    let add = |world: &mut World| drop(world.storage.objects.insert("/data/out/notes".into(), "mine".into()));
+    let replace = |world: &mut World| {
+        world.storage.sources.clear();
+        world.storage.objects.insert("/data/out/part-00000.tsv".into(), "bob".into());
+    };
+    let change_input = |world: &mut World| {
+        let file = Object { path: "edges".into(), bytes: 4, version: "new".into(), modified_unix_seconds: 0 };
+        world.storage.input_files = vec![file];
+    };
+    let cases: [(fn(&mut World), _); 4] = [(add, true), (add, false), (replace, true), (change_input, false)];
+    for (meddle, was_running) in cases {
+        let mut world = restored_during_the_publication(was_running);
+        meddle(&mut world);
+        let before = world.storage.under("/data/out");
+        let status = resume_to_the_end(&mut world);
+        assert!(status.state == Failed && status.reason.unwrap().contains("is not empty"));
+        assert_eq!(world.storage.under("/data/out"), before);
+    }
 }
 
 #[test]
 fn a_job_whose_commit_is_lost_is_done_if_its_unfinished_output_is_emptied_first() {
-    let mut world = restored_during_the_publication();
+    let mut world = restored_during_the_publication(true);
     world.storage.delete_under("/data/out");
     assert_eq!(resume_to_the_end(&mut world).state, Done);
     assert_eq!(world.storage.under("/data/out").len(), 3);
@@ -373,5 +420,25 @@ fn a_new_leader_does_not_claim_a_queued_jobs_output_in_a_bare_mount_point() {
             world.finish();
             world.assert_job(Done, 1, "");
         }
+    }
+}
+
+#[test]
+fn workers_that_are_given_a_copy_of_the_store_go_over_to_the_copys_own_coordinator() {
+    let mut world = World::with_workers(0);
+    let copy =
+        world.storage.objects.clone().into_iter().map(|(url, it)| (url.replace("/store", "/backup"), it));
+    world.storage.objects.extend(copy);
+    world.add_worker_with(|config| config.store_url = "/backup".into());
+    world.add_worker();
+    // The live log grows, so the copy's leader is no successor of the live one.
+    world.submit("job", spec("out", 2));
+    world.run(2 * TIMEOUT);
+    let drill = world.add_coordinator_with(|config| config.store_url = "/backup".into());
+    world.run(4 * TIMEOUT);
+    for (coordinator, name) in [(0, "w1"), (drill, "w0")] {
+        let request = world.send(coordinator, Request::Cluster);
+        let Some(Reply::Cluster { status, .. }) = world.reply(request) else { panic!("it does not lead") };
+        assert_eq!(Vec::from_iter(status.workers.iter().map(|it| &it.name)), [name]);
     }
 }

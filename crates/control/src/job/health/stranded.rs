@@ -124,6 +124,6 @@ fn try_storage(
     let tenure = Tenure::of(config, record, output);
     Task::start(io, |io| async move {
         commit::stage_marker(&io, &tenure.output, tenure.key, None).await?;
-        commit::check_still_free(io, tenure).await
+        commit::check_still_free(io, tenure).await.map(drop)
     })
 }
