@@ -26,6 +26,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A new cluster deleted old files in its store's folder that were named like a client's](files-older-than-the-cluster-are-swept.md)
 - [`generate --share` replaced files that it had not written](generate-share-overwrites-users-files.md)
 - [A job on S3 aborted other programs' uploads below its output](job-aborts-other-programs-uploads.md)
+- [A job that was submitted while its output's mount was dead or hung was done in the bare mount point](job-submitted-on-a-dead-mount-lands-in-the-bare-point.md)
 - [A marker that a bucket finished copying after its commit was retracted stayed on an empty or a damaged output](late-marker-of-a-retracted-commit.md)
 - [A `run` whose coordinator had been replaced lost its output to a second job](live-run-loses-its-claim.md)
 - [A committed job that had lost only its marker deleted all of its sound parts](lost-marker-retracts-sound-parts.md)

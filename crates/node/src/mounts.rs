@@ -272,6 +272,21 @@ pub fn check_output_mounted(url: &str) -> Result<()> {
     Mounts::of_this_machine().check_output_on("this machine", &real_url(url)?)
 }
 
+/// Gives the point of the mount that a real path lies on, unless that is the root. It asks no disk, since that may hang.
+pub(crate) fn point_above(path: &str) -> Option<String> {
+    let points = mount_points(&String::from_utf8_lossy(&fs::read("/proc/self/mounts").ok()?));
+    let point =
+        points.into_iter().filter(|it| Path::new(path).starts_with(it) && it.parent().is_some()).max()?;
+    point.into_os_string().into_string().ok()
+}
+
+/// Whether anything is mounted at this folder, be it sound or not.
+pub(crate) fn is_mounted(folder: &Store) -> bool {
+    let is_listed = || point_above(folder.url()).as_deref() == Some(folder.url());
+    // An automounter mounts a disk only once somebody looks at it.
+    is_listed() || (folder.sample_names("", 1).is_ok() && is_listed())
+}
+
 /// Gives the real path of each link that is followed on the way to `path`.
 fn links_on_the_way(path: &Path) -> Vec<PathBuf> {
     let _call = calls::begin_if_folder(&path.to_string_lossy().into());
@@ -637,6 +652,14 @@ mod tests {
         mounts(&[&first, &second, &last]).note(&open("first/link/store")).unwrap();
         [&first, &second].into_iter().for_each(|point| uncover(point));
         outage(mounts(&[&last]).check(&open("second/link/store")));
+    }
+
+    #[test]
+    fn the_point_above_a_path_is_found_whether_or_not_the_path_exists() {
+        assert_eq!(point_above("/proc/no/such/folder").as_deref(), Some("/proc"));
+        assert_eq!(point_above("/procession"), None);
+        assert!(is_mounted(&Store::open("/proc").unwrap()));
+        assert!(!is_mounted(&Store::open("/proc/self").unwrap()));
     }
 
     #[test]

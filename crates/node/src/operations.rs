@@ -8,12 +8,13 @@ use std::thread;
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_control::ledger::Landmark;
 use lockstep_security::Secret;
 use lockstep_store::{Error, Store, calls, cluster, outputs, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
-use crate::mounts::{Mounts, check_mounted};
+use crate::mounts::{self, Mounts, check_mounted};
 use crate::{connection, host};
 
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -108,6 +109,10 @@ impl Operations {
             }
             Operation::IdentifyFolder(url) => {
                 Mounts::of_this_machine().identify_on_its_disk(&self.store(&url)?).map(Answer::Identity)
+            }
+            Operation::FindMount(url) => Ok(Answer::Names(Vec::from_iter(mounts::point_above(&url)))),
+            Operation::ProbeFolder { url, identity } if identity == Landmark::ANY_MOUNT => {
+                Ok(Answer::Gone(!mounts::is_mounted(&self.store(&url)?)))
             }
             Operation::ProbeFolder { url, identity } => {
                 outputs::is_out_of_sight(&self.store(&url)?, &identity).map(Answer::Gone)

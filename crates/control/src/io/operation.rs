@@ -29,7 +29,10 @@ pub enum Operation {
     CheckOutputFolder(String),
     /// Gives [`Answer::Identity`], from [`lockstep_store::outputs::identify`].
     IdentifyFolder(String),
-    /// Gives [`Answer::Gone`], from [`lockstep_store::outputs::is_out_of_sight`].
+    /// Gives [`Answer::Names`]: the point of the mount that this folder lies on, unless that is the root. It asks no disk.
+    FindMount(String),
+    /// Gives [`Answer::Gone`], from [`lockstep_store::outputs::is_out_of_sight`]. For [`Landmark::ANY_MOUNT`], it gives
+    /// whether nothing is mounted there.
     ProbeFolder { url: String, identity: String },
     /// Calls [`lockstep_store::outputs::make_staging`].
     MakeStaging { url: String, output_url: String },

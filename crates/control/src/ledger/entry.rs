@@ -21,7 +21,7 @@ pub enum Entry {
         submission: SubmissionKey,
         spec: Box<JobSpec>,
         unix_seconds: f64,
-        /// A bucket has none, nor has a disk that did not answer in time.
+        /// A bucket has none, nor has a root file system that did not answer in time.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         landmark: Option<Landmark>,
         /// The most workers that the cluster has had at once, if that is more than the log has.
@@ -40,6 +40,11 @@ pub enum Entry {
 pub struct Landmark {
     pub url: String,
     pub identity: String,
+}
+
+impl Landmark {
+    /// The identity of a mount point whose disk could not be asked for its own. Whatever is mounted there matches it.
+    pub const ANY_MOUNT: &str = "mounted";
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

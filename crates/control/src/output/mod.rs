@@ -23,6 +23,8 @@ pub(crate) mod retraction;
 mod witnesses;
 
 use std::iter::successors;
+use std::path::Path;
+use std::time::Duration;
 
 use lockstep_protocol::JobKey;
 use lockstep_store::outputs::{CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
@@ -108,11 +110,28 @@ impl Output {
         }
     }
 
-    /// Gives the nearest folder above an output on a disk that can be identified. The nearer ones may not exist yet.
-    pub async fn find_landmark(self, io: Io) -> Option<Landmark> {
-        let mut inner = Some(self).filter(|output| output.url.starts_with('/'))?;
+    /// Gives a folder above an output on a disk. That is the mount point if the disk fails, or does not answer within `patience`.
+    pub async fn find_landmark(self, io: Io, patience: Duration) -> Option<Landmark> {
+        if !self.url.starts_with('/') {
+            return None;
+        }
+        let nearest = io.within(patience, self.identify_nearest(&io)).await.flatten();
+        let lies_in =
+            |folder: &str| nearest.as_ref().is_some_and(|it| Path::new(&it.url).starts_with(folder));
+        if !lies_in(&self.parent_url)
+            && let Ok(Answer::Names(points)) = io.start(Operation::FindMount(self.parent_url)).await
+            && let Some(url) = points.into_iter().find(|point| !lies_in(point))
+        {
+            return Some(Landmark { url, identity: Landmark::ANY_MOUNT.to_owned() });
+        }
+        nearest
+    }
+
+    /// Gives the nearest folder above the output that can be identified. The nearer ones may not exist yet.
+    async fn identify_nearest(&self, io: &Io) -> Option<Landmark> {
+        let mut inner = self.clone();
         loop {
-            match inner.identify_parent(&io).await {
+            match inner.identify_parent(io).await {
                 Ok(identity) => return Some(Landmark { url: inner.parent_url, identity }),
                 Err(_) => inner = Output::at(&inner.parent_url).ok()?,
             }

@@ -1472,6 +1472,25 @@ fn a_claim_that_a_full_disk_holds_up_is_not_made_in_the_bare_mount_point() {
 }
 
 #[test]
+fn a_job_that_is_submitted_while_its_mount_is_dead_or_hangs_is_not_done_in_the_bare_mount_point() {
+    for hanging_prefix in [None, Some("/data")] {
+        let mut world = World::with_workers(2);
+        (world.storage.is_mount_dead, world.hanging_prefix) = (true, hanging_prefix);
+        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+        world.run(3 * SECOND);
+        (world.storage.is_mount_dead, world.storage.is_unmounted) = (false, true);
+        world.answer_late();
+        world.run(3 * TIMEOUT);
+        world.assert_job(Queued, 1, "mount its disk again");
+        assert_eq!(world.storage.under("/data"), [""; 0]);
+        world.storage.is_unmounted = false;
+        world.run(2 * TIMEOUT);
+        world.finish();
+        world.assert_job(Done, 1, "");
+    }
+}
+
+#[test]
 fn a_job_that_has_lost_its_claim_outlasts_a_disk_that_is_read_only_for_a_while() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.delete_under("/data");

@@ -40,6 +40,8 @@ pub struct Storage {
     labels: BTreeMap<String, String>,
     /// The outputs' disk has gone, if the test also takes its objects away.
     pub is_unmounted: bool,
+    /// It is mounted at `/data`, and every look at it fails.
+    pub is_mount_dead: bool,
     /// For each of the next operations on `/data`, whether it finds a bare mount point there.
     pub remounts: VecDeque<bool>,
     /// Staged parts whose upload somebody has aborted, so that only their records are left.
@@ -87,6 +89,16 @@ impl Storage {
             };
         }
         match operation {
+            Operation::Store { url, .. } | Operation::IdentifyFolder(url)
+                if self.is_mount_dead && url.starts_with("/data") =>
+            {
+                Err(Error::Unavailable("the mount is dead".into()))
+            }
+            Operation::FindMount(_) => {
+                Ok(Answer::Names(Vec::from_iter(self.is_mount_dead.then(|| "/data".into()))))
+            }
+            // The root is in sight without the outputs' disk.
+            Operation::ProbeFolder { url, .. } if url == "/" => Ok(Answer::Gone(false)),
             Operation::Store { url, .. } if self.is_down || self.down_url == Some(&url) => {
                 Err(Error::Unavailable("the store is down".into()))
             }

@@ -241,7 +241,7 @@ impl Request {
             Operation::ListInput(_) | Operation::FindInput(_) | Operation::CheckInput(_) => {
                 crate::scenario::INPUTS
             }
-            Operation::ProbeAddress(_) | Operation::ProbeProcess(_) => return None,
+            Operation::FindMount(_) | Operation::ProbeAddress(_) | Operation::ProbeProcess(_) => return None,
         };
         let affects = |ailment: &&Ailment| {
             url.starts_with(ailment.prefix) && ailment.host.is_none_or(|host| host == self.caller.host)
@@ -283,6 +283,7 @@ impl Request {
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
             }
             Operation::IdentifyFolder(url) => Ok(Answer::Identity(url.clone())),
+            Operation::FindMount(_) => Ok(Answer::Names(Vec::new())),
             Operation::ProbeFolder { .. } => Ok(Answer::Gone(false)),
             Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => Ok(Answer::Done),
             Operation::ProbeAddress(address) => {

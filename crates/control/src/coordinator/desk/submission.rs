@@ -57,20 +57,21 @@ pub(super) fn rule(
         return Ruling::TellIfStillLeading(Reply::Refused(reason));
     }
     let vetting = vetting.get_or_insert_with(|| Vetting {
-        landmark: Task::start(io, |io| output.clone().find_landmark(io)),
+        landmark: Task::start(io, |io| output.clone().find_landmark(io, VETTING_PATIENCE)),
         verdict: Task::start(io, |io| claim::vet(io, output)),
     });
     match (vetting.verdict.poll(), vetting.landmark.poll()) {
         (Some(Err(error)), _) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
-        (None, _) | (_, None) if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
-        (_, landmark) => {
+        (None, _) if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
+        (_, None) => Ruling::Wait,
+        (_, Some(landmark)) => {
             let entry = Entry::Submitted {
                 id: id.clone(),
                 key: JobKey(io.nonce()),
                 submission,
                 spec: Box::new(spec.clone()),
                 unix_seconds: config.unix_seconds(io),
-                landmark: landmark.cloned().flatten(),
+                landmark: landmark.clone(),
                 cluster_workers: membership.unlogged_size(ledger),
             };
             match check_readable(&entry) {

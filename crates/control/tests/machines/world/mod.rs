@@ -295,6 +295,9 @@ impl World {
             _ if self.cut_from_stores.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("cut off".into()))
             }
+            Operation::IdentifyFolder(url) if self.hanging_prefix == Some(&url) => {
+                return self.hanging.push((index, id, Operation::IdentifyFolder(url)));
+            }
             operation => self.storage.perform(operation),
         };
         self.coordinators[index].inbox.push_back(coordinator::Event::Answered(id, outcome));
