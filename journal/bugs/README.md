@@ -206,6 +206,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [One worker whose executors kept dying failed the job, although a spare stood by](one-unfit-worker-fails-the-job.md)
 - [One worker's word, or a want of memory in superstep 0, still failed some jobs that could have gone on](one-workers-word-still-fails-some-jobs.md)
 - [A job failed if its input's own mount was away for a moment](outage-of-the-inputs-mount-fails-the-job.md)
+- [A job failed during an outage of its input's mount if a link or a glob led there](input-behind-a-link-does-not-wait-for-its-mount.md)
 - [A part that was lost between the commit and `_SUCCESS` failed the job](part-lost-after-the-commit-fails-the-job.md)
 - [A job that had checkpoints failed at once if its input was denied for a moment during a rebuild](passing-denial-of-the-input-fails-a-rebuild.md)
 - [A job that had computed its whole answer failed if its bucket refused the coordinator for a moment](passing-refusal-of-the-store-fails-a-finished-job.md)

@@ -95,7 +95,7 @@ pub enum Answer {
         estimated_edges: u64,
         prepared: Option<PreparedGraph>,
         reading: Box<Reading>,
-        /// The mount points under the files, other than the root.
+        /// The mount points under the files and the links to them, other than the root.
         mounts: Vec<Landmark>,
     },
     Gone(bool),

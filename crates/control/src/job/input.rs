@@ -1,7 +1,6 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
 use std::cell::Cell;
-use std::path::Path;
 use std::rc::Rc;
 
 use lockstep_protocol::{InputSpec, JobKey, JobSpec, MOST_PARTITIONS, PreparedGraph, Reading};
@@ -219,25 +218,27 @@ pub(super) struct Trial {
 
 impl Trial {
     pub fn start(io: &Io, store_url: &str, record: &JobRecord, url: &str) -> Trial {
-        let mounts = record.started().input_mounts.iter().filter(|it| Path::new(url).starts_with(&it.url));
-        let mount = mounts.max_by_key(|it| it.url.len()).cloned();
+        // A link may lead from any file on a disk to any of the mounts.
+        let mounts = if url.starts_with('/') { record.started().input_mounts.clone() } else { Vec::new() };
         let (store_url, url) = (store_url.to_owned(), url.to_owned());
         let (has_checkpoint, has_missed_mount) =
             (record.newest_checkpoint().is_some(), Rc::<Cell<_>>::default());
         let flag = has_missed_mount.clone();
         let verdict = Task::start(io, |io| async move {
             let fails = || is_unreadable(&io, &store_url, &url, has_checkpoint);
-            let Some(mount) = mount else { return fails().await };
-            let why = format!("{url} is missing with the disk at {}; mount it again", mount.url);
+            if mounts.is_empty() {
+                return fails().await;
+            }
             let (mut retries, mut deadline, mut looks_left) = (io.retries(), None, LOOKS);
             // The disk may come back between the look for the file and that for the disk, so several must agree.
             while fails().await {
-                if mount.is_in_sight(&io).await == Ok(false) {
+                if let Some(point) = first_out_of_sight(&io, &mounts).await {
                     flag.set(true);
                     if io.now() > *deadline.get_or_insert(io.now() + PATIENCE) {
                         return true;
                     }
-                    retries.after(&Error::Unavailable(why.clone())).await;
+                    let why = format!("{url} is missing with the disk at {point}; mount it again");
+                    retries.after(&Error::Unavailable(why)).await;
                     looks_left = LOOKS;
                 } else if looks_left == 1 {
                     return true;
@@ -254,6 +255,15 @@ impl Trial {
     pub fn has_missed_mount(&self) -> bool {
         self.has_missed_mount.get()
     }
+}
+
+async fn first_out_of_sight<'a>(io: &Io, mounts: &'a [Landmark]) -> Option<&'a str> {
+    for mount in mounts {
+        if mount.is_in_sight(io).await == Ok(false) {
+            return Some(&mount.url);
+        }
+    }
+    None
 }
 
 /// Whether this coordinator finds the file or folder missing, or may not read it. A refusal may pass, so it does not

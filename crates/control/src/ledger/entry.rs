@@ -106,7 +106,7 @@ pub struct Start {
     pub listing: String,
     /// Of the files in that listing, which is itself deleted when the job ends.
     pub input: Fingerprint,
-    /// The mount points under those files, other than the root.
+    /// The mount points under those files and the links to them, other than the root.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub input_mounts: Vec<Landmark>,
     /// The identity of the folder in which the output was claimed.

@@ -501,6 +501,20 @@ fn miss_input_on_a_mount(world: &mut World, seconds: u32) {
 }
 
 #[test]
+fn an_input_file_that_is_a_link_into_a_missing_mount_is_waited_for() {
+    let mut world = with_input_on_a_mount();
+    world.storage.delete_under("/disk");
+    let trouble = Trouble::Unreadable { url: "/links/0".into(), why: "it has vanished".into() };
+    keep_complaining(&mut world, &[0, 1], trouble, 60);
+    world.assert_job(Paused, 1, "/links/0 is missing with the disk at /disk; mount it again");
+    for url in ["/disk/edges/0", "/links/0"] {
+        world.storage.objects.insert(url.into(), "1 2".into());
+    }
+    world.run(2 * TIMEOUT);
+    world.assert_job(Running, 2, "");
+}
+
+#[test]
 fn an_input_whose_own_mount_vanishes_again_and_again_is_waited_for_by_any_leader() {
     let mut world = with_input_on_a_mount();
     for attempt in 1..8 {

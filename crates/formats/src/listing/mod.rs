@@ -192,11 +192,6 @@ impl Listing {
         self.all_sets().flat_map(FileSet::with_whole_urls).collect()
     }
 
-    /// The URLs of the folders that the files were found under.
-    pub fn roots(&self) -> impl Iterator<Item = &str> {
-        self.all_sets().map(|set| set.root.as_str())
-    }
-
     /// Reads every file, and gives a hash of their names and contents. Unlike a version, it is the same for a copy.
     pub(crate) fn checksum(&self) -> Result<u64> {
         let mut hashes = Vec::new();

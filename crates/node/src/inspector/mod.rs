@@ -5,8 +5,9 @@
 
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use self::watch::{Fault, Limits};
+use crate::mounts::links_on_the_way;
 use crate::own_program;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -141,8 +143,19 @@ pub fn inspect() -> io::Result<()> {
     })))
 }
 
-fn mounts_under(listing: &Listing) -> Vec<Landmark> {
-    let folders = listing.roots().filter(|url| url.starts_with('/')).filter_map(|url| Store::open(url).ok());
+/// Gives the mounts on which these files lie, and those of the links that lead to them.
+fn mounts_under(files: &[Object]) -> Vec<Landmark> {
+    let files = files.iter().map(|file| Path::new(&file.path)).filter(|file| file.is_absolute());
+    // A folder stands for all of its files that are no links.
+    let paths =
+        BTreeSet::from_iter(files.filter_map(|it| if it.is_symlink() { Some(it) } else { it.parent() }));
+    let mut folders = BTreeSet::new();
+    for path in paths {
+        let real = path.canonicalize().ok();
+        let real = real.map(|it| if it.is_dir() { it } else { it.with_file_name("") });
+        folders.extend(links_on_the_way(path).into_iter().map(|link| link.with_file_name("")).chain(real));
+    }
+    let folders = folders.iter().filter_map(|folder| Store::open(folder.to_str()?).ok());
     let mounts = BTreeMap::from_iter(folders.filter_map(|folder| outputs::identify_mount(&folder)));
     mounts.into_iter().map(|(url, identity)| Landmark { url, identity }).collect()
 }
@@ -155,12 +168,41 @@ fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
             estimated_edges: listing.estimated_edges(),
             prepared: listing.prepared_graph(),
             reading: listing.reading().into(),
-            mounts: mounts_under(&listing),
+            mounts: mounts_under(&listing.files()),
         }),
         Question::Find(input) => find_files(input).map(with_strict_versions).map(Finding::Found),
         Question::Check(bytes) => match Listing::from_bytes(bytes) {
             Ok(listing) => listing.check_unchanged().map(|()| Finding::Unchanged),
             Err(error) => Ok(Finding::Corrupt(error.to_string())),
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn the_mounts_of_an_input_are_those_of_its_real_files_and_of_the_links_to_them() {
+        let site = tempfile::tempdir().unwrap();
+        let points = |path: &Path| {
+            let file = Object {
+                path: path.to_str().unwrap().into(),
+                bytes: 0,
+                version: String::new(),
+                modified_unix_seconds: 0,
+            };
+            Vec::from_iter(mounts_under(&[file]).into_iter().map(|it| it.url))
+        };
+        symlink("/proc/version", site.path().join("file")).unwrap();
+        symlink("/proc/self", site.path().join("folder")).unwrap();
+        symlink(format!("/proc/self/root{}", site.path().display()), site.path().join("detour")).unwrap();
+        std::fs::write(site.path().join("plain"), "1 2").unwrap();
+        assert!(!points(&site.path().join("plain")).contains(&"/proc".into()));
+        for name in ["file", "folder/status", "detour/plain"] {
+            assert!(points(&site.path().join(name)).contains(&"/proc".into()), "{name}");
+        }
     }
 }
