@@ -6,6 +6,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
+- [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
+- [A restored job fails on its own parts if its cluster had died while publishing them](restore-during-publication-fails-the-job.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 
@@ -141,6 +143,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [Workers with notice were let go unsaved as soon as their attempt began to compute](leavers-are-let-go-at-their-first-superstep.md)
+- [The hand-over from a survivor that could not save was not tried again if it was interrupted](an-interrupted-hand-over-is-not-tried-again.md)
 - [A worker that had notice and was in reserve left with the only copies, if no other worker could take them](a-leaver-in-reserve-cannot-salvage.md)
 - [A pause sent a leaver in reserve away with part of a first checkpoint that no member had reported](a-pause-dismisses-the-leaver-with-a-first-checkpoint.md)
 - [A paused job yielded its checkpoint if the store refused one survivor, although another could have saved it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
@@ -348,6 +352,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Other broken promises
 
 - [Three new checks of input refused good edges](checks-of-input-refuse-good-tables.md)
+- [Of two machines that could not reach each other, the larger was evicted](the-larger-of-two-machines-is-evicted.md)
 - [An input that had crashed its listing was listed a second time](input-that-crashes-its-listing-is-listed-twice.md)
 - [A new leader did not count the supersteps that a late move had undone](late-move-under-a-new-leader-counts-no-rollback.md)
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)

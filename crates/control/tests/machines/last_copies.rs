@@ -320,6 +320,61 @@ fn a_leaver_in_reserve_saves_the_checkpoint_if_no_worker_is_left_to_take_it() {
     }
 }
 
+/// The members have resumed at superstep 50 and compute. Each has timed so many supersteps, of a tenth of a second.
+fn compute_from_50(world: &mut World, timed: u64) {
+    for progress in world.executors.values_mut().map(|executor| &mut executor.progress) {
+        (progress.phase, progress.resumed_superstep) = (Phase::Running, Some(50));
+        progress.superstep = 50 + timed;
+        (progress.own.timing.supersteps, progress.own.timing.superstep_micros) = (timed, timed * 100_000);
+    }
+}
+
+#[test]
+fn a_leaver_that_is_seated_again_saves_what_it_has_resumed_from_however_long_it_has_loaded() {
+    for loading in [MOMENT, 6 * SECOND] {
+        let mut world = World::running(2, JobSpec { min_workers: Some(1), ..spec("out", 2) });
+        world.checkpoint(10);
+        world.checkpoint_on_peers(50);
+        (world.begins_by_loading, world.never_resumes) = (true, true);
+        world.give_notice(1);
+        world.run(SECOND);
+        world.kill_worker(0);
+        world.run(loading);
+        compute_from_50(&mut world, 1);
+        world.run(3 * SECOND);
+        assert!(!world.workers[1].is_dead, "the leaver has gone with the only copies");
+        assert!(world.executor(1).orders.checkpoint_due);
+        world.checkpoint(52);
+        assert!(world.workers[1].is_dead);
+    }
+}
+
+#[test]
+fn leavers_are_not_let_go_because_a_new_leader_has_yet_to_learn_how_long_a_superstep_takes() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 3) });
+    world.add_coordinator();
+    world.checkpoint(10);
+    world.checkpoint_on_peers(50);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.kill_coordinator(0);
+    world.kill_worker(2);
+    while world.plan().attempt.0 == 1 {
+        world.run(MOMENT);
+    }
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(MOMENT);
+    for timed in 0..2 {
+        compute_from_50(&mut world, timed);
+        world.run(SECOND);
+        assert!(
+            world.executors.len() == 2 && world.executor(0).orders.checkpoint_due,
+            "the leavers have gone"
+        );
+    }
+    world.checkpoint(52);
+    assert!(world.workers[0].is_dead && world.workers[1].is_dead);
+}
+
 #[test]
 fn a_leaver_in_reserve_hands_on_a_first_checkpoint_that_nobody_has_reported() {
     let mut world = World::running(5, JobSpec { min_workers: Some(3), ..spec("out", 5) });

@@ -161,6 +161,37 @@ fn a_survivor_that_the_store_refuses_hands_its_states_to_one_that_can_save_them(
     assert_younger_has_yielded(&mut world, Some(50));
 }
 
+#[test]
+fn a_hand_over_from_a_refused_survivor_is_tried_again_if_it_is_interrupted_but_not_for_ever() {
+    for (interruptions, saved) in [(2, Some(50)), (3, None)] {
+        let mut world = rivals(3);
+        let holder = world.executor(3).id;
+        let is_kept = |world: &World| world.executors.get(&3).is_some_and(|it| it.id == holder);
+        let await_hand_over = |world: &mut World| {
+            let attempt = world.executor(3).progress.attempt;
+            world.executor(3).progress.cannot_save = Some("it is refused".into());
+            while is_kept(world) && world.executor(3).progress.attempt == attempt {
+                world.run(MOMENT);
+            }
+        };
+        await_hand_over(&mut world);
+        for _ in 0..interruptions {
+            assert!(is_kept(&world), "the younger job has given up its only checkpoint");
+            world.workers[3].is_frozen = true;
+            world.run(2 * TIMEOUT);
+            world.workers[3].is_frozen = false;
+            await_hand_over(&mut world);
+        }
+        assert_eq!(is_kept(&world), saved.is_some());
+        if saved.is_some() {
+            gather_at_worker_2(&mut world);
+            world.executor(3).progress.cannot_save = Some("it is refused".into());
+        }
+        world.run(5 * TIMEOUT);
+        assert_younger_has_yielded(&mut world, saved);
+    }
+}
+
 /// It is the only owner of an attempt with donors.
 fn gather_at_worker_2(world: &mut World) {
     let whole = world.executor(2).partitions();

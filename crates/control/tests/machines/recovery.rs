@@ -106,6 +106,20 @@ fn losing_a_worker_that_has_written_its_part_costs_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: the last checkpoint is left with single copies")]
+fn the_copies_of_a_worker_that_is_lost_after_writing_its_part_are_made_again_if_the_others_write_for_long() {
+    let mut world = World::running(4, JobSpec { checkpoint_every: Some(100), ..spec("out", 3) });
+    world.checkpoint_on_peers(50);
+    world.executors.values_mut().for_each(|executor| executor.progress.phase = Phase::Writing);
+    world.write_part(1);
+    world.run(MOMENT);
+    world.kill_worker(1);
+    world.run(24 * TIMEOUT);
+    let is_remedied = world.plan().attempt.0 > 1 || world.executor(0).orders.checkpoint_due;
+    assert!(is_remedied, "known bug: the last checkpoint is left with single copies");
+}
+
+#[test]
 fn below_the_minimum_the_job_halts_and_resumes_by_itself() {
     let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
     world.kill_worker(0);

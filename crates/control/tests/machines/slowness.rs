@@ -232,6 +232,16 @@ fn a_machine_that_is_cut_off_goes_whole_and_the_worker_that_it_accuses_stays() {
 }
 
 #[test]
+fn of_two_machines_that_miss_only_each_other_the_one_with_fewer_members_goes() {
+    // Workers 0 and 3 share a machine, and the others have one each.
+    for complaints in [[(0, 1), (3, 1), (1, 0)], [(0, 2), (3, 2), (2, 3)]] {
+        let mut world = World::on_machines(3, 4, spec("out", 4));
+        break_links(&mut world, complaints);
+        assert_eq!((world.plan().members, world.executors.contains_key(&complaints[0].1)), (3, false));
+    }
+}
+
+#[test]
 fn one_broken_link_does_not_take_a_machine_that_has_just_lost_a_worker() {
     let mut world = World::on_machines(4, 12, spec("out", 12));
     break_links(&mut world, [0, 1, 2, 4, 5].map(|worker| (worker, 3)));

@@ -7,7 +7,8 @@
 //! of an earlier one may still be deleting the folder of an older attempt's.
 //!
 //! Invariant: the job gives up a checkpoint that it could save only after no member has got on with that for a long time, and
-//! those that are stuck have handed their states to any that are not. Each worker is the cause of one such hand-over at most.
+//! those that are stuck have handed their states to any that are not. Each worker is the cause of one such hand-over at most,
+//! which is tried a few times if it is interrupted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,11 +25,14 @@ use crate::ledger::JobRecord;
 /// An older job waits so many failure timeouts for members that cannot save. It waits for those that can as long as they take.
 const STUCK_TIMEOUTS: u32 = 24;
 
+/// A hand-over from a member that cannot save is tried this often, if it ends before the owners have got the states.
+const MOST_HAND_OVERS: usize = 3;
+
 #[derive(Default)]
 pub(crate) struct Salvager {
     stuck_since: Option<Tick>,
-    /// The workers that have been waited for in vain since the job last computed, each with the first attempt in which it was.
-    unable: BTreeMap<Incarnation, Attempt>,
+    /// The workers that have been waited for in vain since the job last computed, each with the attempts in which that has called for a hand-over.
+    unable: BTreeMap<Incarnation, BTreeSet<Attempt>>,
 }
 
 impl Salvager {
@@ -37,12 +41,12 @@ impl Salvager {
         self.unable.clear();
     }
 
-    /// Gives the workers that cannot save, if this attempt has found more of them and still has a checkpoint to save.
+    /// Gives the workers that cannot save, if this attempt calls for a hand-over from any of them and still has a checkpoint to save.
     pub fn newly_unable(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<BTreeSet<Incarnation>> {
-        let has_found_more = self.unable.values().any(|&it| it == attempt.plan().attempt);
+        let is_called_for = self.unable.values().any(|it| it.contains(&attempt.plan().attempt));
         let is_unsaved =
             || newest_held(record, attempt, |_| true).is_some() && salvaged(record, attempt).is_none();
-        (has_found_more && is_unsaved()).then(|| self.unable.keys().copied().collect())
+        (is_called_for && is_unsaved()).then(|| self.unable.keys().copied().collect())
     }
 
     /// For a step in which nobody waits for the job's workers. What the members have been ordered to do, they finish.
@@ -89,7 +93,11 @@ impl Salvager {
             is_overdue && Some(part.id) == wanted && part.file.is_none() && is_able(rank)
         };
         for (rank, _) in parts(attempt).filter(is_stuck) {
-            self.unable.entry(attempt.worker(rank).incarnation).or_insert(attempt.plan().attempt);
+            let attempts = self.unable.entry(attempt.worker(rank).incarnation).or_default();
+            let was_interrupted = attempt.is_donor(rank) && !attempt.has_gathered();
+            if attempts.is_empty() || (was_interrupted && attempts.len() < MOST_HAND_OVERS) {
+                attempts.insert(attempt.plan().attempt);
+            }
         }
         attempt.order_salvage(wanted.map_or(Salvage::Report, Salvage::Save));
         is_pending && !is_overdue

@@ -85,7 +85,10 @@ impl Handover {
             || attempt.risks_checkpoint_without(record, |rank| leavers.contains(&rank));
         let has_barrier_ahead = is_under_way && attempt.furthest_phase() <= Phase::Running;
         let is_by_move = has_barrier_ahead && prospects.can_move_without(&leavers);
-        let superstep_time = attempt.furthest().and_then(mean_superstep).or(pace.usual()).unwrap_or_default();
+        let timed_superstep = attempt.furthest().and_then(mean_superstep).or(pace.usual());
+        let superstep_time = timed_superstep.unwrap_or_default();
+        // Until the members have resumed, the status has only the superstep that the log was certain of.
+        let supersteps = supersteps.max(attempt.resumed_superstep().unwrap_or(0));
         // Loading may outlast the notice, and a salvage needs no graph.
         let is_to_salvage = attempt.furthest().is_none()
             && attempt.resumed_superstep().is_some()
@@ -98,7 +101,10 @@ impl Handover {
             Some(progress) if !is_by_move => {
                 let longest = longest_wait_for_store(prospects, &leavers, superstep_time)
                     .max(time_that_store_needs(attempt, status, since, superstep_time));
-                patience_to_save(record, progress, status, supersteps, superstep_time).min(longest)
+                // No checkpoint could be taken while the members were loading.
+                let loading = pace.computing_since().map_or(Duration::ZERO, |began| began.max(since) - since);
+                (loading + patience_to_save(record, progress, status, supersteps, timed_superstep))
+                    .min(longest)
             }
             None if is_to_salvage => BRIEF_WAIT,
             // Donors need no barrier.
@@ -165,25 +171,26 @@ fn usual_upload_time(JobStatus { saving, .. }: &JobStatus) -> Option<Duration> {
     Duration::try_from_secs_f64(saving.checkpoint_seconds / f64::from(saving.checkpoints)).ok()
 }
 
-/// From a notice that came with `supersteps` behind.
+/// From a notice that came with `supersteps` behind. Until one has been timed, those that are unsaved may be worth any wait.
 fn patience_to_save(
     record: &JobRecord,
     progress: &Progress,
     status: &JobStatus,
     supersteps: u64,
-    superstep_time: Duration,
+    superstep_time: Option<Duration>,
 ) -> Duration {
     let timing = &progress.own.timing;
     let start_time =
         Duration::from_micros(timing.activity_micros[..Activity::Supersteps as usize].iter().sum());
     let saved = record.newest_checkpoint().map(|id| id.superstep);
-    let redo_time = superstep_time.mul_f64(supersteps.saturating_sub(saved.unwrap_or(0)) as f64);
+    let unsaved = supersteps.saturating_sub(saved.unwrap_or(0));
+    let redo_time = superstep_time.unwrap_or(LONGEST_WAIT).mul_f64(unsaved as f64);
     // Until the first checkpoint, the loading is at stake too. That may have been an earlier attempt's.
     let load_time = start_time.max(Duration::from_secs_f64(status.seconds.load));
     let at_stake = if saved.is_some() { redo_time } else { load_time + redo_time };
     let upload_time = usual_upload_time(status).unwrap_or_default();
     let patience = LONGEST_WAIT.min(at_stake);
-    let can_save_in_time =
-        record.spec.checkpoint_every != Some(0) && superstep_time + upload_time <= patience;
+    let can_save_in_time = record.spec.checkpoint_every != Some(0)
+        && superstep_time.unwrap_or_default() + upload_time <= patience;
     if can_save_in_time { patience } else { Duration::ZERO }
 }

@@ -134,6 +134,11 @@ impl BrokenLinks {
             self.lossy.extend(lossy.map(|nth| end([reporter, named][nth]).worker));
             match (is_suspect, witnesses((reporter, named), complaints, attempt)) {
                 ([false, true], _) => (end(reporter), end(named)),
+                ([false, false] | [true, true], (1, 2..))
+                    if names_smaller_accuser((reporter, named), complaints, attempt) =>
+                {
+                    (end(reporter), end(named))
+                }
                 ([true, false], _) | (_, (1, 2..)) => (end(named), end(reporter)),
                 _ => (end(reporter), end(named)),
             }
@@ -198,6 +203,21 @@ fn witnesses(
     }
     let alike = links.filter(|link| machine(link.1) == machine(named));
     (BTreeSet::from_iter(alike.map(|link| machine(link.0))).len(), machines - 1)
+}
+
+/// Whether the complaint is of a machine with fewer members, which alone complains of the reporter's machine in turn.
+/// Nothing then tells which of the two is at fault, and the job loses less without the smaller.
+fn names_smaller_accuser(
+    (reporter, named): Complaint,
+    complaints: &[Complaint],
+    attempt: &LiveAttempt,
+) -> bool {
+    let machine = |rank: Rank| attempt.machines()[rank.index()];
+    let members = |rank| attempt.machines().iter().filter(|&&it| it == machine(rank)).count();
+    let is_reverse =
+        |link: &&Complaint| (machine(link.0), machine(link.1)) == (machine(named), machine(reporter));
+    members(named) < members(reporter)
+        && complaints.iter().find(is_reverse).is_some_and(|&link| witnesses(link, complaints, attempt).0 == 1)
 }
 
 /// The machines that explain the links which cross the network, and that have several workers at fault. If those have
