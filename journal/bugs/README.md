@@ -143,6 +143,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [A donor with notice was sent away although an owner that had got its states had died](a-donor-is-let-go-after-its-heir-has-died.md)
 - [Workers with notice were let go unsaved as soon as their attempt began to compute](leavers-are-let-go-at-their-first-superstep.md)
 - [The hand-over from a survivor that could not save was not tried again if it was interrupted](an-interrupted-hand-over-is-not-tried-again.md)
 - [A worker that had notice and was in reserve left with the only copies, if no other worker could take them](a-leaver-in-reserve-cannot-salvage.md)

@@ -388,3 +388,21 @@ fn a_leaver_in_reserve_hands_on_a_first_checkpoint_that_nobody_has_reported() {
     world.run(SECOND);
     assert_donates(&mut world, 3);
 }
+
+#[test]
+fn a_donor_with_notice_hands_on_again_if_an_owner_is_lost_just_after_it_has_got_the_states() {
+    let mut world = unsaved(4, 4, 4);
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.give_notice(1);
+    world.run(MOMENT);
+    assert_donates(&mut world, 1);
+    let attempt = world.plan().attempt;
+    world.never_resumes = false;
+    world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
+    world.kill_worker(2);
+    world.run(MOMENT);
+    assert_donates(&mut world, 1);
+    assert!(world.plan().attempt > attempt);
+    assert_pauses_after_hand_over(&mut world, &[1]);
+}

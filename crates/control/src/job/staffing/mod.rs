@@ -145,8 +145,11 @@ impl<'a> Prospects<'a> {
             context.membership.standing(attempt.worker(rank)) != Standing::Present
                 || attempt.has_broken_down(rank)
         };
+        // An owner may take what it has got from the donors with it.
+        let are_donors_done =
+            attempt.has_gathered() && attempt.ranks().all(|rank| attempt.is_donor(rank) || !is_gone(rank));
         let has_any = reserves.has_leavers()
-            || leavers.iter().any(|&rank| !(attempt.is_donor(rank) && attempt.has_gathered()));
+            || leavers.iter().any(|&rank| !(attempt.is_donor(rank) && are_donors_done));
         // Until the members have resumed, they may have a first checkpoint that none of them has reported.
         let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
         let may_have_first = attempt.resumed_superstep().is_none()
