@@ -7,7 +7,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Open
 
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
-- [A restored job fails on its own parts if its cluster had died while publishing them](restore-during-publication-fails-the-job.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 
