@@ -174,6 +174,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A standby that took over during a late move sent its leavers away with the only copies](a-new-leader-sends-the-leavers-away.md)
 - [Workers that had notice waited so long for a slow store that they had no time left to hand on to spares](donors-get-their-turn-too-late.md)
 - [A cluster that was shut down worker after worker lost a checkpoint that the store could have had](a-staggered-shutdown-loses-the-checkpoint.md)
+- [A new leader sent a paused job's leaver away with the only copies, because the other survivors had yet to find it](a-leaver-does-not-wait-for-a-late-heir.md)
+- [Under a new leader or during a recovery, a job waited for the silent holders of its checkpoint as if little were at stake](silent-holders-are-given-up-too-soon.md)
 - [A new leader let go of evicted workers that still held part of the newest checkpoint](a-new-leader-lets-the-reserves-go.md)
 - [A store that was read-only for all workers for a moment failed the job and deleted its checkpoints](a-passing-refusal-of-all-workers-fails-the-job.md)
 - [A job from the queue could take an evicted worker whose copies another job still needed](a-queued-job-takes-a-reserve.md)

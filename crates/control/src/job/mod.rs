@@ -687,7 +687,10 @@ impl Job {
             && self.vacancies.need_only_busy_workers(&self.io, &prospects, &self.meter);
         let has_all_in_store = prospects.has_all_in_store();
         let needs_leavers = prospects.needs_leavers(&self.reserves);
-        let awaits_donors = needs_leavers && prospects.has_heirs();
+        // A worker that is out of touch may yet be an heir, or have the rest of the checkpoint.
+        let awaits_donors = needs_leavers
+            && (prospects.has_heirs()
+                || self.vacancies.silent_holder(&self.io, &prospects, &self.reserves).is_some());
         let with_reserves = (matches!(staffing, Staffing::Pause(_)) && !self.reserves.is_empty())
             .then(|| prospects.hand_over(&self.reserves, has_given_leavers_up))
             .flatten()

@@ -2,7 +2,7 @@
 
 use lockstep_control::{GRACE, coordinator};
 use lockstep_protocol::JobState::{Paused, Running};
-use lockstep_protocol::{JobSpec, Phase, Trouble};
+use lockstep_protocol::{JobSpec, Phase, Reply, Request, Trouble};
 
 use crate::world::*;
 
@@ -227,6 +227,33 @@ fn a_new_leader_of_a_paused_job_keeps_a_leaver_that_has_the_copies_of_a_member_t
     world.give_notice(1);
     world.run(2 * TIMEOUT);
     assert_donates(&mut world, 1);
+}
+
+#[test]
+fn a_leaver_of_a_paused_job_waits_for_an_heir_that_is_late_to_find_the_new_leader() {
+    for delay in [SECOND, 2 * TIMEOUT] {
+        let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+        world.add_coordinator();
+        world.checkpoint(10);
+        world.checkpoint_on_peers(50);
+        // The supersteps are so short that the store is not waited for.
+        for timing in world.executors.values_mut().map(|it| &mut it.progress.own.timing) {
+            (timing.supersteps, timing.superstep_micros) = (50, 50_000);
+        }
+        (world.begins_by_loading, world.never_resumes) = (true, true);
+        world.kill_worker(0);
+        world.run(4 * TIMEOUT);
+        world.workers[2].is_frozen = true;
+        world.kill_coordinator(0);
+        while world.ask(Request::Status(id("job"))) == Reply::NotLeader {
+            world.run(MOMENT);
+        }
+        world.give_notice(1);
+        world.run(delay);
+        world.workers[2].is_frozen = false;
+        world.run(TIMEOUT);
+        assert_pauses_after_hand_over(&mut world, &[1]);
+    }
 }
 
 #[test]

@@ -58,6 +58,35 @@ fn silent_holders_are_waited_for_only_a_while_and_dead_ones_not_at_all() {
 }
 
 #[test]
+fn silent_holders_are_waited_for_as_long_under_a_new_leader_or_during_a_recovery() {
+    for (is_recovering, has_new_leader) in [(false, true), (true, false), (true, true)] {
+        let mut world = World::running(7, spec("out", 4));
+        world.checkpoint(10);
+        for superstep in 11..=50 {
+            for timing in world.executors.values_mut().map(|it| &mut it.progress.own.timing) {
+                (timing.supersteps, timing.superstep_micros) = (superstep, superstep * 1_000_000);
+            }
+            world.checkpoint_on_peers(superstep);
+            world.run(SECOND - MOMENT);
+        }
+        (world.begins_by_loading, world.never_resumes) = (true, true);
+        if is_recovering {
+            world.kill_worker(3);
+            world.run(SECOND);
+        }
+        set_silent(&mut world, 0..2, true);
+        if has_new_leader {
+            world.kill_coordinator(0);
+            world.add_coordinator();
+        }
+        world.run(7 * TIMEOUT);
+        world.assert_job(Recovering, 1 + u32::from(is_recovering), "waiting a moment for worker w0");
+        world.run(6 * TIMEOUT);
+        assert_eq!(world.status().attempt.0, 2 + u32::from(is_recovering));
+    }
+}
+
+#[test]
 fn a_silence_that_all_members_have_shared_accuses_none_of_the_last_to_come_back() {
     let mut world = with_copies(9, 9);
     let accuse = |world: &mut World, late: &[Rank]| {

@@ -403,6 +403,12 @@ impl LiveAttempt {
         self.work(rank).map(|work| &work.progress)
     }
 
+    /// How long this attempt's supersteps have taken on average, as the member that is furthest ahead has timed them.
+    pub(super) fn mean_superstep(&self) -> Option<Duration> {
+        let timing = &self.furthest()?.own.timing;
+        timing.superstep_micros.checked_div(timing.supersteps).map(Duration::from_micros)
+    }
+
     pub(super) fn routes(&self) -> &Routes {
         &self.briefing.routes
     }

@@ -85,7 +85,7 @@ impl Handover {
             || attempt.risks_checkpoint_without(record, |rank| leavers.contains(&rank));
         let has_barrier_ahead = is_under_way && attempt.furthest_phase() <= Phase::Running;
         let is_by_move = has_barrier_ahead && prospects.can_move_without(&leavers);
-        let timed_superstep = attempt.furthest().and_then(mean_superstep).or(pace.usual());
+        let timed_superstep = attempt.mean_superstep().or(pace.usual());
         let superstep_time = timed_superstep.unwrap_or_default();
         // Until the members have resumed, the status has only the superstep that the log was certain of.
         let supersteps = supersteps.max(attempt.resumed_superstep().unwrap_or(0));
@@ -137,11 +137,6 @@ impl Handover {
         };
         io.has_reached(since + SIGNAL_SPREAD).then_some(Departure { leavers, reason })
     }
-}
-
-fn mean_superstep(progress: &Progress) -> Option<Duration> {
-    let timing = &progress.own.timing;
-    timing.superstep_micros.checked_div(timing.supersteps).map(Duration::from_micros)
 }
 
 fn longest_wait_for_store(prospects: &Prospects, leavers: &[Rank], superstep_time: Duration) -> Duration {

@@ -241,7 +241,7 @@ impl Vacancies {
     }
 
     /// Names a member or a reserve that is out of touch, and is not known to be dead.
-    fn silent_holder(&mut self, io: &Io, prospects: &Prospects, reserves: &Reserves) -> Option<String> {
+    pub fn silent_holder(&mut self, io: &Io, prospects: &Prospects, reserves: &Reserves) -> Option<String> {
         let Prospects { record, context, .. } = *prospects;
         // A worker that has been succeeded by another of its name is dead.
         let present = BTreeSet::from_iter(context.membership.joined().map(|worker| &worker.name));
@@ -311,9 +311,17 @@ fn is_too_large(prospects: &Prospects, meter: &Meter) -> bool {
 }
 
 /// Gives the time that going back to the store's checkpoint would cost.
-fn stake(prospects: &Prospects, meter: &Meter, pace: &Pace) -> Duration {
-    let (status, stored) = (meter.counters(), prospects.record.newest_checkpoint().map(|id| id.superstep));
-    let supersteps = status.superstep.saturating_sub(stored.unwrap_or(0));
+fn stake(Prospects { record, attempt, .. }: &Prospects, meter: &Meter, pace: &Pace) -> Duration {
+    let (status, stored) = (meter.counters(), record.newest_checkpoint().map(|id| id.superstep));
+    // Until the members have resumed, the status has only the superstep that the log was certain of.
+    let reached = status.superstep.max(meter.tally().rolled_back_from.unwrap_or(0));
+    let supersteps = reached.saturating_sub(stored.unwrap_or(0));
     let loading = Duration::from_secs_f64(if stored.is_none() { status.seconds.load } else { 0.0 });
-    loading + pace.usual().unwrap_or_default().mul_f64(supersteps as f64)
+    // A new leader has timed no superstep, but the members or the log may tell how long one takes.
+    let logged = &record.tally.status;
+    let logged_supersteps =
+        logged.superstep.max(record.tally.rolled_back_from.unwrap_or(0)) + logged.supersteps_redone;
+    let superstep_time = (pace.usual().or_else(|| attempt.mean_superstep()))
+        .or_else(|| Duration::try_from_secs_f64(logged.seconds.compute / logged_supersteps as f64).ok());
+    loading + superstep_time.unwrap_or_default().mul_f64(supersteps as f64)
 }
