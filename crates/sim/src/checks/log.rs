@@ -213,22 +213,28 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
     Ok(())
 }
 
-/// A job that must pause may first have an attempt, with however few owners, for a donor that has notice or has
-/// tried to salvage, or for a reserve. [`computing`] sees to it that no such attempt runs a superstep.
+/// A job that must pause may first have an attempt, with however few owners, for a donor that has notice or whose
+/// salvage is refused or stuck, or for a reserve. [`computing`] sees to it that no such attempt runs a superstep.
 fn is_hand_over(world: &World, job: &JobFacts, roster: &Roster, pauses: bool) -> bool {
     let donors = &roster.seats[owner_seats(roster).len()..];
     let mut reserves = job.attempts.last().into_iter().flat_map(|attempt| &attempt.roster.reserves);
     let seats_a_reserve = reserves.any(|reserve| roster.seats.contains(&reserve.seat));
-    let has_tried_to_salvage = |donor: &Seat| {
+    let is_overdue = |began: &Duration| world.now() > *began + world.scenario.failure_timeout;
+    let cannot_salvage = |donor: &Seat| {
         let attempt = Attempt(job.attempts.len() as u32);
         job.attempts.last().is_some_and(|last| {
             last.participants.iter().any(|(rank, member)| {
                 last.roster.seats[rank.index()].worker == donor.worker
-                    && world.checks.salvagers.borrow().contains(&(member.process, attempt))
+                    && world
+                        .checks
+                        .open_salvages
+                        .borrow()
+                        .get(&(member.process, attempt))
+                        .is_some_and(is_overdue)
             })
         })
     };
-    donors.iter().any(|it| world.checks.reach.is_leaving(it.worker.incarnation) || has_tried_to_salvage(it))
+    donors.iter().any(|it| world.checks.reach.is_leaving(it.worker.incarnation) || cannot_salvage(it))
         || (seats_a_reserve && (!donors.is_empty() || pauses))
 }
 

@@ -83,8 +83,8 @@ pub struct Checks {
     /// The workers that have had an executor killed, and those that a store has refused.
     pub crashed: RefCell<BTreeSet<Host>>,
     pub refused: RefCell<BTreeSet<Host>>,
-    /// The executors that have begun to salvage a checkpoint, each with that attempt.
-    pub salvagers: RefCell<BTreeSet<(u32, Attempt)>>,
+    /// When each executor began the salvage that it has not finished in an attempt, or has finished too late.
+    pub open_salvages: RefCell<BTreeMap<(u32, Attempt), Duration>>,
     /// The jobs that a client has asked to cancel.
     pub cancelled: RefCell<BTreeSet<usize>>,
     /// The workers that a job may lose to partitions that never heal.

@@ -14,6 +14,9 @@ use crate::coverage::Seen;
 use crate::graph::{File, Graph, Vertex};
 use crate::world::{World, millis, storage};
 
+/// A leader may have given a salvage up if it takes this many failure timeouts, which is a little less than it waits.
+const LATE_SALVAGE_TIMEOUTS: u32 = 23;
+
 /// The uploading thread, which ends with the attempt.
 pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
     let world = &assignment.line.process.world;
@@ -46,7 +49,6 @@ pub async fn run_salvage(assignment: Rc<Assignment>) {
     let (process, world) = (&line.process, &line.process.world);
     while let Some(upload) = assignment.next(|member, _, attempt| member.poll_salvage(attempt)).await {
         let SalvageUpload { path, id, states } = upload;
-        world.checks.salvagers.borrow_mut().insert((process.id, attempt));
         let damaged =
             states.iter().filter(|(_, state)| matches!(state, State::Copy(it) if it.is_damaged.get()));
         let damaged = Vec::from_iter(damaged.map(|&(partition, _)| Item::State(id, partition)));
@@ -61,11 +63,16 @@ pub async fn run_salvage(assignment: Rc<Assignment>) {
             let result = storage::call(process, &line.resources.store_url, &path, call).await;
             result.map_err(|error| Error::Unavailable(error.to_string()))
         };
+        let open_salvages = &world.checks.open_salvages;
+        let began = *open_salvages.borrow_mut().entry((process.id, attempt)).or_insert(world.now());
         let mut retry = line.drive(|member, now| member.begin_retry(now, Need::Background));
         loop {
             let ends = (Member::poll_salvage_permit, Member::release_salvage_permit);
             match assignment.with_permit_of(ends, put).await {
                 Ok(_) => {
+                    if world.now() < began + LATE_SALVAGE_TIMEOUTS * world.scenario.failure_timeout {
+                        open_salvages.borrow_mut().remove(&(process.id, attempt));
+                    }
                     let file = SavedFile { path: path.clone(), partitions: file.partitions(), bytes: 1 };
                     break line.drive(|member, _| member.handle_salvaged(attempt, id, file));
                 }
