@@ -9,6 +9,7 @@ cargo test -p lockstep-sim -- --nocapture                  # 10,000 seeds, and h
 cargo run --release -p lockstep-sim -- --seeds 1000000     # on all cores
 cargo run --release -p lockstep-sim -- --peers             # longer jobs, with faults that aim at copies and moves
 cargo run --release -p lockstep-sim -- --hung-write        # or --full-disks: an evicted worker has the only copies
+cargo run --release -p lockstep-sim -- --unled             # members compute on after a frozen leader has dropped them
 cargo run --release -p lockstep-sim -- --abandonment       # workers return with a checkpoint that the job has given up
 cargo run --release -p lockstep-sim -- --rivals            # paused jobs need each other's workers
 cargo run -p lockstep-sim -- --trace 19                    # all that happens in one seed

@@ -149,6 +149,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A pause sent a leaver in reserve away with part of a first checkpoint that no member had reported](a-pause-dismisses-the-leaver-with-a-first-checkpoint.md)
 - [A paused job yielded its checkpoint if the store refused one survivor, although another could have saved it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
 - [Donors dropped their last complete checkpoint because a newer one had its second copy on them](donors-count-as-a-second-copy.md)
+- [Owners that had notice were let go in the middle of a hand-over, if no leader had seen the job compute](a-hand-over-of-an-unseen-checkpoint-is-broken-off.md)
 - [Members that were dropped while they loaded could compute on without a leader, and were then let go with the only copies](members-dropped-while-loading-compute-on-without-a-leader.md)
 - [One loss made a renumbered job start over, because the survivors were dealt more of the input than at first](survivors-are-dealt-more-input-than-in-the-first-load.md)
 - [A move that was being logged hid the spare from its own job, so that one loss paused it](a-move-hides-the-spare-from-its-own-job.md)

@@ -11,5 +11,6 @@ without those two, and left before it had told anybody. The members finished loa
 In other cases the leader seats donors by itself. If the members of every attempt with reserves asked, a worker that froze in the middle of a checkpoint would be waited for in vain.
 
 **Test.** `workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on` and `members_ask_only_once_for_workers_that_were_dropped_while_they_loaded` (machines).
+The simulator has a test of the first name too. The seed above no longer deals the fault, so that test deals it on purpose (`--unled`).
 
 **Cost.** If several members fall silent during an attempt's first checkpoint, the job may take one more attempt, and wait for them as it does for any silent holders.

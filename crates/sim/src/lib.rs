@@ -65,6 +65,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::Wide(workers) => format!(" --workers {workers}"),
         Scale::WideSharing(workers) => format!(" --workers {workers} --sharing"),
         Scale::Divide => " --divide".to_owned(),
+        Scale::Unled => " --unled".to_owned(),
         Scale::HungWrite => " --hung-write".to_owned(),
         Scale::FullDisks => " --full-disks".to_owned(),
         Scale::Abandonment => " --abandonment".to_owned(),

@@ -66,6 +66,9 @@ struct Options {
     /// Take a member from each of several jobs for long, so that the younger must save their checkpoints and yield
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment"])]
     rivals: bool,
+    /// Freeze the leader as it drops members that load, which must still hand on what they compute without it
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals"])]
+    unled: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Options { outage: true, .. } => Scale::Outage,
         Options { lost_parts: true, .. } => Scale::LostParts,
         Options { restore: true, .. } => Scale::Restore,
+        Options { unled: true, .. } => Scale::Unled,
         Options { hung_write: true, .. } => Scale::HungWrite,
         Options { full_disks: true, .. } => Scale::FullDisks,
         Options { abandonment: true, .. } => Scale::Abandonment,

@@ -47,6 +47,8 @@ pub enum Scale {
     FullDisks,
     /// One job, whose silent members return with a checkpoint just after it has gone back behind that.
     Abandonment,
+    /// One job, whose leader freezes just as it has dropped loading members that have notice. They compute on without it.
+    Unled,
     /// One job that needs every worker, while each coordinator is cut off from some of them.
     Divide,
     /// One job on nine workers, of which one falls silent in some way.
@@ -114,6 +116,8 @@ pub enum Theme {
     HungWrite,
     /// See [`Scale::Abandonment`].
     Abandonment,
+    /// See [`Scale::Unled`].
+    Unled,
     /// See [`Scale::FullDisks`].
     FullDisks,
     /// See [`Scale::Restore`].
@@ -198,6 +202,13 @@ impl Scenario {
             Scale::HungWrite => Scenario::eviction(dice, Theme::HungWrite),
             Scale::FullDisks => Scenario::eviction(dice, Theme::FullDisks),
             Scale::Abandonment => Scenario::eviction(dice, Theme::Abandonment),
+            Scale::Unled => {
+                let mut scenario = Scenario::eviction(dice, Theme::Unled);
+                let (cluster, job) = (&mut scenario.clusters[0], &mut scenario.jobs[0]);
+                (cluster.coordinators, job.spec.workers) = (2, Some(cluster.worker_machines.len() as u32));
+                (job.load_time, job.last_superstep) = (millis(500), 40);
+                Scenario { failure_timeout: seconds(2), ..scenario }
+            }
             Scale::Divide => {
                 let mut scenario = Scenario { theme: Theme::Divide, ..Scenario::peers(dice) };
                 let (cluster, spec) = (&mut scenario.clusters[0], &mut scenario.jobs[0].spec);

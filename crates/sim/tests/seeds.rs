@@ -165,6 +165,11 @@ fn an_unfit_worker_whose_holder_has_no_room_for_its_states_still_hands_them_on()
     check_that_no_holder_is_left_out(Scale::FullDisks);
 }
 
+#[test]
+fn workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on() {
+    check_that_no_holder_is_left_out(Scale::Unled);
+}
+
 fn check_that_no_holder_is_left_out(scale: Scale) {
     let summary = run_all(0..100, scale);
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));

@@ -35,6 +35,21 @@ impl Saboteur {
         }
     }
 
+    /// All workers but one get notice while they load. The leader freezes as its next attempt lands in the log, so it tells nobody.
+    pub(super) async fn leave_dropped_members_unled(&self) {
+        let world = self.world();
+        world.await_seeing(&self.process, Seen::InputRead, seconds(60)).await;
+        let victims = &self.workers()[1..];
+        world.see(Seen::WorkerGivenNotice);
+        let leavers = Vec::from_iter(victims.iter().filter_map(|victim| victim.give_notice()));
+        world.await_seeing(&self.process, Seen::Rollback, seconds(1)).await;
+        let leader = self.leader().process();
+        leader.iter().for_each(|process| process.pause());
+        self.await_leaving(victims, &leavers).await;
+        leader.iter().for_each(|process| process.resume());
+        victims.iter().for_each(|victim| victim.start());
+    }
+
     /// A member dies as all scratch disks fill up, so that copies are refused. Then a worker joins whose disk has room.
     pub(super) async fn fill_disks(&self) {
         let world = self.world();

@@ -76,6 +76,7 @@ impl Saboteur {
             | Theme::HungWrite
             | Theme::FullDisks
             | Theme::Abandonment
+            | Theme::Unled
             | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
             Theme::Sleeper => (dice.among(0..=1), 2),
@@ -108,6 +109,7 @@ impl Saboteur {
             Theme::HungWrite => self.hang_a_write().await,
             Theme::FullDisks => self.fill_disks().await,
             Theme::Abandonment => self.bring_back_an_abandoned_checkpoint().await,
+            Theme::Unled => self.leave_dropped_members_unled().await,
             Theme::Restore => self.restore_store().await,
             Theme::Storm => self.storm().await,
             Theme::Wide if world.scenario.has_one_silence => self.silence_a_member().await,

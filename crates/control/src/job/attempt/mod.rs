@@ -585,7 +585,8 @@ impl LiveAttempt {
         let logged = record.attempt.as_ref().map_or(0, |logged| logged.first_superstep());
         // What the log expects is only what was certain. The members may find more, even a first checkpoint that none has reported.
         let has_reserves = record.attempt.as_ref().is_some_and(|logged| !logged.reserves.is_empty());
-        let may_have_saved = (record.tally.loaded || has_reserves) && record.spec.checkpoint_every != Some(0);
+        let may_have_saved = (record.tally.loaded || has_reserves || self.has_donors())
+            && record.spec.checkpoint_every != Some(0);
         let may_be_ahead = logged > stored || record.tally.has_peer_checkpoints || may_have_saved;
         let is_ahead = self.resumed_superstep().map_or(may_be_ahead, |resumed| resumed > stored);
         let is_unknown = self.is_inherited && self.reports().next().is_none() && record.tally.loaded;
