@@ -69,6 +69,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Between spaces, empty weights hid pandas' numbered header, or a later empty cell](empty-weights-hide-a-header-or-a-gap.md)
 - [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
 - [A 3 x 3 adjacency matrix in a DuckDB relation or an Arrow reader was read as three edges](matrix-in-a-stream-is-read-as-edges.md)
+- [A part that was altered while the marker waited for its disk was published as sound](marker-follows-a-part-altered-during-an-outage.md)
 - [A restored job was done again although a part had been overwritten](receipt-accepts-an-altered-part.md)
 - [A dictionary of neighbours with numbered keys was read as columns](dictionary-of-neighbours-is-read-as-columns.md)
 - [An Arrow table whose ids were an index that is a range gave another column as the vertices](arrow-table-loses-its-range-index.md)
@@ -394,6 +395,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A disk that vanished during a publication left empty folders in its mount point](publication-litters-a-bare-mount-point.md)
 - [The Python client ignored bucket settings that the command follows](python-client-ignores-the-buckets-settings.md)
 - [A Python job that was queued during an upgrade failed for want of its code](queued-program-is-lost-in-an-upgrade.md)
+- [A disk that turned read-only for a moment failed a job that was about to start](read-only-moment-fails-a-new-job.md)
 - [After a restore, a job that was done failed if its output's disk was mounted late](receipt-is-looked-for-only-once.md)
 - [After the store was put back to a copy from the same attempt, the leader logged files that the restore had wiped](restored-store-logs-wiped-files.md)
 - [On a wide cluster, resumable uploads passed the bounds on a report's size and on the store's requests](resumable-uploads-flooded-a-wide-cluster.md)

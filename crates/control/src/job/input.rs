@@ -9,6 +9,7 @@ use lockstep_store::{Bytes, Error, Object};
 use crate::coordinator::Config;
 use crate::io::{Answer, Io, Operation, Task};
 use crate::ledger::{Fingerprint, JobRecord, Landmark};
+use crate::output::claim::ReadOnlySpell;
 use crate::output::commit::{LOOKS, PATIENCE};
 use crate::{fingerprint, log};
 
@@ -80,10 +81,10 @@ pub(super) async fn list(
         )));
     }
     let (store, path) = (io.store(&store_url), key.mark(&format!("{job_folder}/input-{:016x}", io.nonce())));
-    io.persist(|| store.put(&path, listing.clone())).await?;
-    if spec.checkup.is_none() {
-        let copy = copy_of(&path);
-        io.persist(|| store.put(&copy, listing.clone())).await?;
+    let spell = ReadOnlySpell::default();
+    for path in [Some(path.clone()), spec.checkup.is_none().then(|| copy_of(&path))].iter().flatten() {
+        io.persist(|| async { store.put(path, listing.clone()).await.map_err(|it| spell.excuse(&io, it)) })
+            .await?;
     }
     let is_undirected = input.undirected || prepared.is_some_and(|graph| graph.is_undirected);
     Ok(Listed {

@@ -10,7 +10,7 @@
 //! somebody deleted their records. The winner does away with those before it finds the folder empty, so that no
 //! sleeper can publish one afterwards.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ const ABANDONED: &str = "abandoned";
 
 /// A standby takes its turn within this many failure timeouts.
 const STANDBY_TIMEOUTS: u32 = 12;
+
+const READ_ONLY_PATIENCE: Duration = Duration::from_secs(10);
 
 const STAGING_RECHECK: Duration = Duration::from_secs(2);
 
@@ -158,6 +160,21 @@ impl Tenure {
     }
 }
 
+/// A disk that has just taken a write of a new job is not read-only by design, so the job gives it a moment.
+#[derive(Default)]
+pub(crate) struct ReadOnlySpell {
+    deadline: OnceCell<Tick>,
+}
+
+impl ReadOnlySpell {
+    /// Makes an outage of such a refusal, until it has lasted too long.
+    pub fn excuse(&self, io: &Io, error: Error) -> Error {
+        let may_pass =
+            error.is_read_only() && io.now() < *self.deadline.get_or_init(|| io.now() + READ_ONLY_PATIENCE);
+        if may_pass { Error::Unavailable(error.to_string()) } else { error }
+    }
+}
+
 struct Rival {
     key: JobKey,
     holder: String,
@@ -235,8 +252,9 @@ pub(crate) async fn acquire(
     let turn_ends = OnceCell::new();
     let is_turn_over =
         || io.now() >= *turn_ends.get_or_init(|| io.now() + failure_timeout * STANDBY_TIMEOUTS);
+    let has_written = Cell::new(false);
     // A disk may be unmounted at any step, above all for the very error that holds that step up. So each try begins with the disk.
-    io.persist(|| async {
+    let try_once = || async {
         let landmark = await_disk(&io, &output, key, landmark.as_ref()).await;
         let has_lost_disk = || async {
             match landmark {
@@ -267,8 +285,13 @@ pub(crate) async fn acquire(
             }
             written => written?,
         }
+        has_written.set(true);
         let outcome = win(&io, &output, key, &claim).await;
         if has_lost_disk().await { Err(output.out_of_sight(key)) } else { outcome }
+    };
+    let spell = ReadOnlySpell::default();
+    io.persist(|| async {
+        try_once().await.map_err(|it| if has_written.get() { spell.excuse(&io, it) } else { it })
     })
     .await
 }

@@ -25,7 +25,7 @@ use super::receipt::{self, Receipt};
 use super::retraction::in_staging;
 use super::{Output, keys, published_name};
 use crate::Tick;
-use crate::io::{Io, Pending};
+use crate::io::{Io, Pending, Retries};
 use crate::ledger::Commit;
 
 /// A copy takes a few round trips or more, and its coordinator a thread and a connection or two. S3 allows 3,500
@@ -297,6 +297,7 @@ async fn try_to_publish(
     }
     // Somebody may have emptied or replaced the folder meanwhile, and a listing may lag.
     let (mut retries, mut lacking_since, mut is_marked) = (io.retries(), None, false);
+    let (mut marking, mut checked) = (Failures::new(io), BTreeMap::new());
     loop {
         let found = publication.survey().await?;
         let lacking =
@@ -304,6 +305,14 @@ async fn try_to_publish(
         let Some(lacking) =
             lacking.or(is_marked.then_some(&publication.marker).filter(|it| !found.contains_key(&it.to)))
         else {
+            // Even a copy that succeeds may have waited long for its disk, so what has changed meanwhile is checked again.
+            let is_checked = |part: &Copy| checked.get(&part.to) == found.get(&part.to);
+            if !(is_marked && publication.parts.iter().all(is_checked))
+                && let Some(part) = publication.check_seals(&found).await?
+            {
+                retries.after(&vanished(output, &part.to)).await;
+                continue;
+            }
             if is_marked {
                 let own = publication.parts.iter().chain([&publication.marker]);
                 let within_output = |copy: &Copy| Object {
@@ -312,19 +321,16 @@ async fn try_to_publish(
                 };
                 return Ok(own.map(within_output).collect());
             }
-            if let Some(part) = publication.check_seals(&found).await? {
-                retries.after(&vanished(output, &part.to)).await;
-                continue;
-            }
             let is_proven = !found.contains_key(&publication.marker.to)
                 && commit.parts.iter().all(|part| part.origin.is_some() || part.seal.is_some());
-            match publication.copy_all(std::slice::from_ref(&publication.marker)).await {
+            // Anything may happen to the parts during an outage, so each try of the marker has a check of its own.
+            is_marked = match publication.copy_once(vec![&publication.marker], &mut marking).await {
                 Err(Setback::Loss(loss @ Error::NotFound(_))) if is_proven => {
                     return Err(Setback::NoMarker(loss));
                 }
-                outcome => outcome?,
-            }
-            is_marked = true;
+                outcome => outcome?.is_empty(),
+            };
+            checked = found;
             continue;
         };
         let (what, patience) = match found.get(&lacking.to) {
@@ -356,6 +362,19 @@ struct Copy {
 impl Copy {
     fn seal(&self) -> Option<&Seal> {
         self.part.as_ref()?.seal.as_ref()
+    }
+}
+
+/// What the tries of some copies have met so far.
+struct Failures<'a> {
+    retries: Retries<'a>,
+    refused_since: Option<Tick>,
+    spoilt_since: Option<Tick>,
+}
+
+impl Failures<'_> {
+    fn new(io: &Io) -> Failures<'_> {
+        Failures { retries: io.retries(), refused_since: None, spoilt_since: None }
     }
 }
 
@@ -457,39 +476,50 @@ impl<'a> Publication<'a> {
 
     /// A copy that an earlier try or leader made succeeds again, so only a plain success counts.
     async fn copy_all(&self, copies: &[Copy]) -> Result<(), Setback> {
-        let (mut copies, mut retries) = (Vec::from_iter(copies), self.io.retries());
-        let (mut refused_since, mut spoilt_since) = (None, None);
+        let (mut copies, mut failures) = (Vec::from_iter(copies), Failures::new(self.io));
         loop {
-            let failed = self.unless_published(self.try_each(copies).await).await?;
-            self.escape.0.set(false);
-            let find = |fits: fn(&Error) -> bool| failed.iter().find(|(_, error)| fits(error));
-            let Some((_, error)) = find(is_refusal).or(failed.first()) else { return Ok(()) };
-            if let Some((copy, _)) = find(|it| matches!(it, Error::AlreadyExists(_))) {
-                self.check_not_late(&copy.to).await?;
-                return Err(intrusion(self.output, &copy.to).into());
+            copies = self.copy_once(copies, &mut failures).await?;
+            if copies.is_empty() {
+                return Ok(());
             }
-            let mut error = error.clone();
-            if find(|it| matches!(it, Error::NotFound(_))).is_some() {
-                let staged = self.list(&self.staging).await?;
-                if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains_key(&copy.from)) {
-                    error = self.explain_absence(copy, staged.is_empty()).await?;
-                }
-            } else if is_refusal(&error) {
-                self.escape.0.set(self.survey().await?.is_empty());
-            }
-            let loss = find(|it| matches!(it, Error::Corrupt(_))).map(|(_, loss)| (loss, LOSS_PATIENCE));
-            let loss =
-                loss.or(find(|it| matches!(it, Error::Changed(_))).map(|(_, doubt)| (doubt, PATIENCE)));
-            spoilt_since = spoilt_since.or(Some(self.io.now())).filter(|_| loss.is_some());
-            if let Some(((loss, patience), since)) = loss.zip(spoilt_since)
-                && self.io.now() > since + patience
-            {
-                return Err(Setback::Loss(loss.clone()));
-            }
-            bear(self.io, self.output, &error, &mut refused_since)?;
-            retries.after(&error).await;
-            copies = failed.into_iter().map(|(copy, _)| copy).collect();
         }
+    }
+
+    /// Gives the copies that have failed, once it is time to try them again.
+    async fn copy_once<'c>(
+        &self,
+        copies: Vec<&'c Copy>,
+        failures: &mut Failures<'_>,
+    ) -> Result<Vec<&'c Copy>, Setback> {
+        let Failures { retries, refused_since, spoilt_since } = failures;
+        let failed = self.unless_published(self.try_each(copies).await).await?;
+        self.escape.0.set(false);
+        let find = |fits: fn(&Error) -> bool| failed.iter().find(|(_, error)| fits(error));
+        let Some((_, error)) = find(is_refusal).or(failed.first()) else { return Ok(Vec::new()) };
+        if let Some((copy, _)) = find(|it| matches!(it, Error::AlreadyExists(_))) {
+            self.check_not_late(&copy.to).await?;
+            return Err(intrusion(self.output, &copy.to).into());
+        }
+        let mut error = error.clone();
+        if find(|it| matches!(it, Error::NotFound(_))).is_some() {
+            let staged = self.list(&self.staging).await?;
+            if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains_key(&copy.from)) {
+                error = self.explain_absence(copy, staged.is_empty()).await?;
+            }
+        } else if is_refusal(&error) {
+            self.escape.0.set(self.survey().await?.is_empty());
+        }
+        let loss = find(|it| matches!(it, Error::Corrupt(_))).map(|(_, loss)| (loss, LOSS_PATIENCE));
+        let loss = loss.or(find(|it| matches!(it, Error::Changed(_))).map(|(_, doubt)| (doubt, PATIENCE)));
+        *spoilt_since = spoilt_since.or(Some(self.io.now())).filter(|_| loss.is_some());
+        if let Some(((loss, patience), since)) = loss.zip(*spoilt_since)
+            && self.io.now() > since + patience
+        {
+            return Err(Setback::Loss(loss.clone()));
+        }
+        bear(self.io, self.output, &error, refused_since)?;
+        retries.after(&error).await;
+        Ok(failed.into_iter().map(|(copy, _)| copy).collect())
     }
 
     /// Leaves out the copies that were made before their sources were lost.

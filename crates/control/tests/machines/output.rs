@@ -1450,6 +1450,63 @@ fn an_altered_part_gets_no_marker_whenever_its_disk_is_remounted() {
 }
 
 #[test]
+fn a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker() {
+    let mut world = committed();
+    world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+    world.run(2 * SECOND);
+    // The staged and the published part are two names of one file.
+    for url in [staged(&world, "part-00001"), "/data/out/part-00001.tsv".into()] {
+        world.storage.objects.insert(url, "jab".into()).unwrap();
+    }
+    world.run(5 * SECOND);
+    world.storage.meddler = None;
+    world.run(5 * SECOND);
+    assert_written_again(&mut world);
+}
+
+#[test]
+fn a_part_that_is_altered_at_any_point_before_the_marker_is_there_is_written_again() {
+    for operations in 0.. {
+        let mut world = committed();
+        (world.storage.meddler, world.freeze_after) = (None, Some(operations));
+        world.run(SECOND);
+        if world.storage.objects.contains_key("/data/out/_SUCCESS") {
+            return assert!(operations > 3);
+        }
+        for (_, content) in world.storage.objects.iter_mut().filter(|(url, _)| url.contains("part-00001")) {
+            *content = "jab".into();
+        }
+        world.freeze_after = None;
+        world.wake_coordinator(0);
+        world.run(8 * SECOND);
+        assert_eq!(world.storage.under("/data/out"), [""; 0], "after {operations} operations");
+        world.finish();
+        assert_eq!(world.status().state, Done);
+        assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "job");
+    }
+}
+
+#[test]
+fn a_new_job_outlasts_a_disk_that_turns_read_only_for_a_moment_but_not_for_good() {
+    fn refuse_if(is_refused: bool) -> Option<Outcome> {
+        is_refused.then(|| Err(Error::Refused("Read-only file system".into())))
+    }
+    let meddlers: [fn(&str, &StoreCall) -> Option<Outcome>; 2] =
+        [|url, _| refuse_if(url.contains("/input-")), |url, _| refuse_if(url.contains("/trial-"))];
+    for meddler in meddlers {
+        for (seconds, state, reason) in [(5, Running, ""), (15, Failed, "Read-only file system")] {
+            let mut world = World::with_workers(2);
+            world.storage.meddler = Some(meddler);
+            world.submit("job", spec("out", 2));
+            world.run(seconds * SECOND);
+            world.storage.meddler = None;
+            world.run(5 * SECOND);
+            world.assert_job(state, 1, reason);
+        }
+    }
+}
+
+#[test]
 fn a_claim_that_a_full_disk_holds_up_is_not_made_in_the_bare_mount_point() {
     for operations in 0..12 {
         let mut world = World::with_workers(2);
