@@ -8,6 +8,8 @@
 
 **Fix.** A row group ends at 4 MiB of text, and a batch has 1,024 rows. The pages of the code that has computed are returned first.
 
-**Test.** `long_ids_are_written_within_the_memory_limit`.
+That fix failed for longer ids: with 16,000 bytes and 72 MiB, the peak was 101 MiB. So a batch now has only as many rows as its partition's longest id fits into 1 MiB.
 
-**Cost.** Parquet output with more than 32 bytes of text in a row has up to four times as many row groups. A batch can still outgrow the allowance if its ids average several KiB.
+**Test.** `long_ids_are_written_within_the_memory_limit` and `ids_of_many_kibibytes_are_written_within_the_memory_limit`.
+
+**Cost.** Parquet output with more than 32 bytes of text in a row has up to four times as many row groups. String ids are decoded once more, to find the longest. A batch is sized for one id in each cell, so a column that holds long lists of ids can still outgrow the allowance.

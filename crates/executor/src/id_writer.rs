@@ -48,6 +48,14 @@ impl<'a> IdWriter<'a> {
         Ok(IdWriter::Integers { ids, id_columns, values: if all_fit { ids.integer } else { ids.widest() } })
     }
 
+    /// The length of the longest id in a shard's results.
+    pub fn longest_id_bytes(&self, shard: usize) -> usize {
+        match self {
+            IdWriter::Strings(spellings) => spellings.longest_bytes(shard),
+            IdWriter::Integers { .. } => size_of::<u64>(),
+        }
+    }
+
     /// Rewrites those ids of a shard's column that are written as text: strings, and the items of a list.
     pub fn spell(&self, shard: usize, (name, column): &mut NamedColumn) {
         match (self, column) {

@@ -19,8 +19,9 @@ use crate::storage::failure;
 const PART_VERTICES: u64 = 1 << 23;
 /// A bucket copies so many ranks in about the time of any other request.
 const QUICKLY_COPIED_VERTICES: u64 = 1 << 18;
-/// A batch holds its string ids at their full length.
 const BATCH_VERTICES: usize = 1 << 10;
+/// A batch holds its string ids at their full length, so it has fewer rows if a column of them could pass this.
+const BATCH_ID_BYTES: usize = 1 << 20;
 
 /// Returns once all parts are durable.
 pub fn write(
@@ -147,8 +148,10 @@ fn encode(
     let mut written = 0;
     for shard in shards {
         let vertices = plan.shards[shard].ids.len();
-        for first in (0..vertices).step_by(BATCH_VERTICES) {
-            let batch = first..vertices.min(first + BATCH_VERTICES);
+        let batch_vertices =
+            (BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1)).clamp(1, BATCH_VERTICES);
+        for first in (0..vertices).step_by(batch_vertices) {
+            let batch = first..vertices.min(first + batch_vertices);
             written += batch.len() as u64;
             let (ids, results) = rows(shard, batch);
             writer

@@ -68,6 +68,14 @@ impl<'a> Spellings<'a> {
         Ok(Spellings { id_columns, by_shard: by_shard.collect() })
     }
 
+    pub fn longest_bytes(&self, shard: usize) -> usize {
+        let lengths = self.by_shard[shard].iter().flat_map(|letter| {
+            let mut cursor = letter.strings.cursor();
+            (0..letter.strings.len()).map(move |place| cursor.get(place).len())
+        });
+        lengths.max().unwrap_or(0)
+    }
+
     /// Turns a column of a shard's output to strings, if it holds ids.
     pub fn spell(&self, shard: usize, name: &str, column: &mut Column) {
         if name != "id" && !self.id_columns.contains(&name) {

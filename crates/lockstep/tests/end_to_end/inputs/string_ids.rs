@@ -176,17 +176,26 @@ fn strings_come_back_from_the_saved_graph_or_are_sorted_again_to_fit_a_checkpoin
     });
 }
 
-#[test]
-fn long_ids_are_written_within_the_memory_limit() {
+fn check_peak_with_long_ids(prefix_bytes: usize, edges: u32) {
     const LIMIT_MIB: u64 = 72;
-    let (site, prefix) = (Site::new(), "p".repeat(1000));
+    let (site, prefix) = (Site::new(), "p".repeat(prefix_bytes));
     // The ids take little memory until they are written, because they share their prefix.
-    let edge = |nth: u32| format!("{prefix}{nth}\t{prefix}{}\n", nth + 20_000);
-    site.write("edges.tsv", String::from_iter((0..20_000).map(edge)));
+    let edge = |nth: u32| format!("{prefix}{nth}\t{prefix}{}\n", nth + edges);
+    site.write("edges.tsv", String::from_iter((0..edges).map(edge)));
     let options = format!("--threads 1 --memory {LIMIT_MIB}MiB");
     let cluster = Cluster::new(&site, "store").with_processes(1, &options);
     let job = cluster.submit("wcc --ids string --input edges.tsv --output out");
     let status = cluster.await_status(&job, |status| status.state.has_ended());
     assert_eq!((status.state, status.workers.len()), (JobState::Done, 1), "{status:?}");
     assert!(status.workers[0].peak_memory_bytes <= LIMIT_MIB << 20, "{status:?}");
+}
+
+#[test]
+fn long_ids_are_written_within_the_memory_limit() {
+    check_peak_with_long_ids(1000, 20_000);
+}
+
+#[test]
+fn ids_of_many_kibibytes_are_written_within_the_memory_limit() {
+    check_peak_with_long_ids(16_000, 4000);
 }
