@@ -102,6 +102,7 @@ mod tests {
             lacks_workers: false,
             stuck_on: None,
             runs_others: false,
+            most_workers: 0,
             log_length: 0,
             coordinator: CoordinatorId(1),
             address: address.into(),

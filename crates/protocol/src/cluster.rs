@@ -44,6 +44,9 @@ pub struct Beacon {
     /// Whether a job is getting on meanwhile, which a standby that reaches fewer workers could set back.
     #[serde(default)]
     pub runs_others: bool,
+    /// The most workers that the cluster is known to have had at once. The log learns that only through a job.
+    #[serde(default)]
+    pub most_workers: u32,
 }
 
 impl Beacon {

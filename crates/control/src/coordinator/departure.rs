@@ -9,7 +9,7 @@ use lockstep_protocol::{CoordinatorId, Term};
 
 use super::Config;
 use super::membership::Membership;
-use super::presence::say_farewell;
+use super::presence::{Figures, say_farewell};
 use crate::io::{Io, Task};
 use crate::periods::SIGNAL_SPREAD;
 use crate::{GRACE, Tick};
@@ -44,11 +44,10 @@ impl Departure {
         config: &Config,
         id: CoordinatorId,
         term: Option<Term>,
-        log_length: u64,
+        figures: Figures,
     ) -> bool {
         let now = self.io.clock().real;
-        let start =
-            || (Task::start(&self.io, |io| say_farewell(io, config.clone(), id, term, log_length)), now);
+        let start = || (Task::start(&self.io, |io| say_farewell(io, config.clone(), id, term, figures)), now);
         let (farewell, began) = self.farewell.get_or_insert_with(start);
         farewell.poll().is_some() || now - *began >= FAREWELL_PATIENCE
     }

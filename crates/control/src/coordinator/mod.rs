@@ -206,6 +206,7 @@ impl Coordinator {
             turns: self.turns,
             reach: self.membership.reach(),
             runs_others: self.leader.as_ref().is_some_and(Leader::runs_others),
+            most_workers: self.membership.most_workers(),
         };
         let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
         self.membership.name_standbys(self.presence.as_ref().map(Presence::rivals).unwrap_or_default());
@@ -228,6 +229,7 @@ impl Coordinator {
     /// Breaks once a coordinator that has been given notice has nothing to do but leave.
     fn depart(&mut self) -> ControlFlow<()> {
         let is_busy = self.leader.as_ref().is_some_and(Leader::is_busy);
+        let figures = self.lasting_figures();
         let departure = self.departure.as_mut().filter(|it| !(is_busy && it.lingers(&self.membership)));
         let Some(departure) = departure else { return ControlFlow::Continue(()) };
         let own_term = self.term.filter(|_| self.leader.is_some());
@@ -235,10 +237,19 @@ impl Coordinator {
         if let Some(leader) = self.leader.take() {
             leader.resign(&mut self.outbox);
         }
-        if departure.say_farewell(&self.config, self.id, own_term, self.log.ledger().length) {
+        if departure.say_farewell(&self.config, self.id, own_term, figures) {
             self.outbox.push_back(Action::Leave);
         }
         ControlFlow::Break(())
+    }
+
+    /// What the next leader reads from a beacon, and so what even the first and the last of a term must have.
+    fn lasting_figures(&self) -> Figures {
+        Figures {
+            log_length: self.ledger().length,
+            most_workers: self.membership.most_workers(),
+            ..Figures::default()
+        }
     }
 
     fn enter_term(&mut self) {
@@ -255,8 +266,9 @@ impl Coordinator {
         let leader = ledger.leader.clone();
         if leader.as_ref().is_some_and(|leader| leader.coordinator == self.id) {
             tracing::info!("leading in term {term}, at {}", self.config.address);
-            self.membership.lead(ledger);
-            self.presence = Some(Presence::leading(&self.io, &self.config, self.id, term, ledger.length));
+            self.membership.lead(ledger, self.log.most_workers());
+            self.presence =
+                Some(Presence::leading(&self.io, &self.config, self.id, term, self.lasting_figures()));
             self.leader = Some(Leader::new(&self.io, &self.config, self.id, ledger));
         } else {
             self.membership.stand_by();

@@ -42,12 +42,13 @@ const STUCK_TIMEOUTS: u32 = 8;
 /// What changes within a term.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Figures {
-    /// These five are the [`Beacon`]'s.
+    /// These six are the [`Beacon`]'s.
     pub workers: u32,
     pub log_length: u64,
     pub lacks_workers: bool,
     pub stuck_on: Option<JobKey>,
     pub runs_others: bool,
+    pub most_workers: u32,
     /// The workers that would follow a standby, whether or not they have a leader.
     pub reach: u32,
     /// The job at which this coordinator was last stuck when it lost the lead, and how often in a row.
@@ -75,8 +76,8 @@ pub(super) struct Presence {
 }
 
 impl Presence {
-    pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, log_length: u64) -> Presence {
-        let figures = Rc::new(Cell::new(Figures { log_length, ..Figures::default() }));
+    pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, figures: Figures) -> Presence {
+        let figures = Rc::new(Cell::new(figures));
         let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), figures: Rc::clone(&figures) };
         let (beats, written_at) = (Rc::default(), Rc::new(Cell::new(io.now())));
         let beat = Task::start(io, |io| lead(io, beacon, Rc::clone(&beats), Rc::clone(&written_at)));
@@ -154,15 +155,10 @@ pub(super) async fn say_farewell(
     config: Config,
     id: CoordinatorId,
     term: Option<Term>,
-    log_length: u64,
+    figures: Figures,
 ) {
     io.await_puts(&config.store_url, Beacon::FOLDER).await;
-    let own = OwnBeacon {
-        config,
-        id,
-        term,
-        figures: Rc::new(Cell::new(Figures { log_length, ..Figures::default() })),
-    };
+    let own = OwnBeacon { config, id, term, figures: Rc::new(Cell::new(figures)) };
     io.persist(|| own.put(&io, Beacon { has_left: true, ..own.next(&io) })).await.ok();
 }
 
@@ -179,7 +175,8 @@ impl OwnBeacon {
     }
 
     fn next(&self, io: &Io) -> Beacon {
-        let Figures { workers, log_length, lacks_workers, stuck_on, runs_others, .. } = self.figures.get();
+        let Figures { workers, log_length, lacks_workers, stuck_on, runs_others, most_workers, .. } =
+            self.figures.get();
         Beacon {
             coordinator: self.id,
             address: self.config.address.clone(),
@@ -190,6 +187,7 @@ impl OwnBeacon {
             lacks_workers,
             stuck_on,
             runs_others,
+            most_workers,
             has_left: false,
             version: lockstep_protocol::VERSION,
             url: self.config.url.clone(),

@@ -31,7 +31,7 @@ pub(super) async fn scrub(
     before: &Versions,
 ) -> Result<Versions, Error> {
     let listing = io.store(store_url).list(FOLDER);
-    let announced = announced_length(io, store_url).await?;
+    let announced = announced_length(&read_beacons(io, store_url).await?);
     // An entry that is a broken link spoils the listing. Reading each position then finds it missing.
     let listing = listing.await;
     if let Err(outage @ Error::Unavailable(_)) = listing {
@@ -76,16 +76,17 @@ pub(super) async fn scrub(
 }
 
 /// Fails if the position is a hole. A takeover waits for this, so it lists the log, which may be long, only to
-/// confirm a hole.
-pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) -> Result<(), Error> {
+/// confirm a hole. It gives the beacons that it has read.
+pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) -> Result<Vec<Beacon>, Error> {
     let next = find(io, store_url, &path(position + 1));
-    let evidence = match (announced_length(io, store_url).await?, next.await?) {
+    let beacons = read_beacons(io, store_url).await?;
+    let evidence = match (announced_length(&beacons), next.await?) {
         (length, Some(_)) => Evidence::later_entry(position + 1, position, length),
         (length, None) if length > position => Evidence::Beacon(length),
-        _ => return Ok(()),
+        _ => return Ok(beacons),
     };
     let found = find_written(io, store_url, position).await?;
-    found.map(drop).ok_or_else(|| link::missing(store_url, position, evidence))
+    found.map(|_| beacons).ok_or_else(|| link::missing(store_url, position, evidence))
 }
 
 /// Fails if the store has been emptied, or put back to an earlier copy, since this entry was read or written.
@@ -104,14 +105,17 @@ pub(super) fn check_last(io: &Io, store_url: &str, last: LogEnd) -> impl Future<
 
 /// The greatest length that a leader's beacon gives the log. Beacons outlive their owners until a later leader
 /// deletes them, and that leader's own then gives a greater length.
-async fn announced_length(io: &Io, store_url: &str) -> Result<u64, Error> {
-    let beacons = io.store(store_url).list(Beacon::FOLDER).await?;
-    let mut length = 0;
-    for get in Vec::from_iter(beacons.iter().map(|beacon| find(io, store_url, &beacon.path))) {
-        let beacon = get.await?.and_then(|bytes| Beacon::decode(&bytes));
-        length = length.max(beacon.map_or(0, |beacon| beacon.log_length));
+fn announced_length(beacons: &[Beacon]) -> u64 {
+    beacons.iter().map(|beacon| beacon.log_length).max().unwrap_or(0)
+}
+
+async fn read_beacons(io: &Io, store_url: &str) -> Result<Vec<Beacon>, Error> {
+    let objects = io.store(store_url).list(Beacon::FOLDER).await?;
+    let mut beacons = Vec::new();
+    for get in Vec::from_iter(objects.iter().map(|object| find(io, store_url, &object.path))) {
+        beacons.extend(get.await?.and_then(|bytes| Beacon::decode(&bytes)));
     }
-    Ok(length)
+    Ok(beacons)
 }
 
 /// Starts a get at once for a position that is known to have been written, and tries twice. An NFS client repeats

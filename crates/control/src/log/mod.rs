@@ -16,6 +16,8 @@ mod integrity;
 mod link;
 mod readable;
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use lockstep_protocol::LogEnd;
@@ -72,6 +74,7 @@ pub(crate) struct Log {
     /// The same for the latest that has finished. The ledger was then no older than that moment.
     finished: Option<(u64, Tick)>,
     wanted: Ticket,
+    announced_workers: Rc<Cell<u32>>,
 }
 
 /// Stands for "some time after this was drawn".
@@ -95,11 +98,17 @@ impl Log {
             begun: (0, io.clock().real),
             finished: None,
             wanted: Ticket(1),
+            announced_workers: Rc::default(),
         }
     }
 
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// The most workers that the cluster has had, by the log and by the beacons that every bid for the lead reads.
+    pub fn most_workers(&self) -> u32 {
+        self.ledger.most_workers.max(self.announced_workers.get())
     }
 
     /// The last entry that the ledger covers.
@@ -165,15 +174,18 @@ impl Log {
         }
         let may_be_a_hole = self.may_be_behind || entries.iter().any(is_irrevocable);
         self.is_appending = true;
+        let announced_workers = Rc::clone(&self.announced_workers);
         self.begin(|io| async move {
             let check_last = || integrity::check_last(&io, &at.store_url, at.last());
             if may_be_a_hole {
                 let look = || async {
                     let last = check_last();
-                    integrity::check_not_a_hole(&io, &at.store_url, at.position).await?;
-                    last.await
+                    let beacons = integrity::check_not_a_hole(&io, &at.store_url, at.position).await?;
+                    last.await.map(|()| beacons)
                 };
-                outlast(&io, look).await?;
+                for beacon in outlast(&io, look).await? {
+                    announced_workers.set(announced_workers.get().max(beacon.most_workers));
+                }
             }
             // These checks run beside the create, so that they cost no time.
             let first_check = check_last();

@@ -82,6 +82,25 @@ fn a_new_leader_does_not_fail_a_queued_job_that_the_cluster_has_grown_enough_for
 }
 
 #[test]
+fn new_leaders_know_how_large_the_cluster_grew_while_it_had_no_job() {
+    for takeovers in 1..=2 {
+        let mut world = World::with_workers(3);
+        world.run(TIMEOUT);
+        world.kill_worker(2);
+        for coordinator in 0..takeovers {
+            world.kill_coordinator(coordinator);
+            world.add_coordinator();
+            world.run(4 * TIMEOUT);
+        }
+        world.submit("huge", spec("huge", 4));
+        world.submit("job", spec("out", 3));
+        world.run(4 * TIMEOUT);
+        world.assert_job(Running, 1, "");
+        assert!(world.status_of("huge").reason.unwrap().contains("never had more than 3"));
+    }
+}
+
+#[test]
 fn a_missing_input_fails_the_job_and_frees_its_output() {
     let mut world = World::with_workers(1);
     let mut bad = spec("out", 1);

@@ -187,6 +187,7 @@ mod tests {
             lacks_workers: false,
             stuck_on: None,
             runs_others: false,
+            most_workers: 0,
             has_left: false,
             version: 0,
             url: String::new(),

@@ -143,13 +143,13 @@ impl Membership {
     }
 
     /// The members of running attempts have a failure timeout, or more in a large cluster, to find the new leader.
-    pub fn lead(&mut self, ledger: &Ledger) {
+    pub fn lead(&mut self, ledger: &Ledger, most_workers: u32) {
         self.stand_by();
         (self.term, self.predecessors) = (Some(ledger.term()), ledger.predecessors.clone());
         (self.last_arrival, self.wave_began) = (self.io.now(), self.io.now());
         let hearers = self.contacts.values().filter(|contact| contact.hears_us);
         (self.aloof, self.took_lead_at) = (hearers.map(|it| it.worker.incarnation).collect(), self.io.now());
-        self.most_workers = self.most_workers.max(ledger.most_workers);
+        self.most_workers = self.most_workers.max(most_workers);
         for seat in ledger.open_records().flat_map(|job| job.seats()) {
             self.expect(&seat.worker, self.search_deadline(), None);
         }
@@ -362,7 +362,7 @@ impl Membership {
         self.most_workers
     }
 
-    /// Gives the most workers that the cluster has had at once, if the next leader would not learn that from the log.
+    /// Gives the most workers that the cluster has had at once, if the log does not have that.
     pub fn unlogged_size(&self, ledger: &Ledger) -> Option<u32> {
         Some(self.most_workers).filter(|&most| most > ledger.most_workers)
     }

@@ -200,6 +200,7 @@ fn a_users_binary_does_not_submit_to_a_cluster_of_another_version() {
         lacks_workers: false,
         stuck_on: None,
         runs_others: false,
+        most_workers: 0,
         log_length: 0,
     };
     site.store("store").put(&Beacon::path(coordinator), beacon.encode().into()).unwrap();
