@@ -19,3 +19,7 @@ No fix is possible for a link on a mount that no note connects with a store, and
 **Test.** `no_store_is_founded_in_a_mount_point_that_is_in_use_or_gone_by_a_link_that_was_on_the_mount` and `a_note_holds_each_mount_of_a_chain_of_links_although_all_are_missing`.
 
 **Cost.** Whoever gives a mount up for good, and begins any store in its place, must delete the notes of that mount, which the coordinator names. A note of an earlier release has the old rule until a coordinator writes it anew.
+
+The same wait follows a coordinator whose store lay on a private mount under the machine's own root, such as systemd's `TemporaryFileSystem=/local` or a batch job's scratch folder.
+The next new store in the machine's plain `/local` waits until that note is deleted, although nobody gave a mount up. A tester of the fix found that, and the wait is kept on purpose.
+A private mount may show a lasting disk, and a coordinator that is started outside its service sees just what it would see if that disk were missing. Serving there could lose data, while the wait costs the deletion of a file that its message names.
