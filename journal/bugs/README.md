@@ -66,6 +66,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Wrong answers
 
 - [`verify --cache` used the answers of another build](cached-answer-outlives-its-build.md)
+- [Between spaces, an early row without an id was misread among empty weights](early-gap-among-empty-weights.md)
 - [Between spaces, empty weights hid pandas' numbered header, or a later empty cell](empty-weights-hide-a-header-or-a-gap.md)
 - [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
 - [A 3 x 3 adjacency matrix in a DuckDB relation or an Arrow reader was read as three edges](matrix-in-a-stream-is-read-as-edges.md)

@@ -121,21 +121,27 @@ impl FirstLine<'_> {
         let mut grammar = Grammar::new(request, dialect, columns, fields.len(), in_comment.map(Vec::from));
         if request.table == Table::Edges {
             let widths = below.iter().map(Vec::len).filter(|width| grammar.widths.contains(width));
-            let ends_with_empty_cell = self.first_rows().chain([line]).all(|row| {
-                possible_delimiters(row) == b"  " && row.strip_suffix(b"\r").unwrap_or(row).ends_with(b" ")
-            });
-            let empty_weight = Some(3).filter(|width| ends_with_empty_cell && grammar.widths.contains(width));
+            let empty_weight = self.has_empty_weights().then_some(3);
             grammar.full_width = widths.chain(empty_weight).fold(fields.len(), usize::max);
         }
         comments.check_none_is_a_row(&grammar)?;
         Ok((grammar, false))
     }
 
-    /// Gives the first whole lines below this one that are not blank, without their newlines.
+    /// Gives the first whole lines below this one that are neither blank nor comments, without their newlines.
     fn first_rows(&self) -> impl Iterator<Item = &[u8]> {
         let rows =
             self.below.split_inclusive(|&byte| byte == b'\n').filter_map(|row| row.strip_suffix(b"\n"));
-        rows.filter(|row| !row.trim_ascii().is_empty()).take(MOST_ROWS_BELOW)
+        let has_strings = self.request.ids == Ids::String;
+        rows.filter(move |row| !row.trim_ascii().is_empty() && (has_strings || !is_comment(row)))
+            .take(MOST_ROWS_BELOW)
+    }
+
+    /// Whether the first rows all have three cells with single spaces between them, and in some the last is empty.
+    fn has_empty_weights(&self) -> bool {
+        let rows = || self.first_rows().chain([self.line]);
+        rows().all(|row| possible_delimiters(row) == b"  ")
+            && rows().any(|row| row.strip_suffix(b"\r").unwrap_or(row).ends_with(b" "))
     }
 
     /// Between spaces, pandas' index has an empty name, which does not count among the `width` columns of this header.

@@ -126,6 +126,23 @@ fn between_spaces_empty_weights_hide_neither_a_numbered_header_nor_a_later_gap()
 }
 
 #[test]
+fn between_spaces_a_gap_among_empty_weights_is_refused_wherever_it_is() {
+    let folder = Folder::new();
+    for text in ["1 2 \n30  4\n", "1 2 \r\n 30 4\r\n", "30  4\n1 2 \n"] {
+        assert_bad_input(read(&folder.write("edges", text), Weights::Ignored, 1), &["empty cell"]);
+    }
+    let strings = with_columns(folder.write("edges", "ann bob \nbob ann \nann  4\n"), &["1", "2"]);
+    assert_bad_input(string_edges(strings), &["empty cell"]);
+    let commented = format!("1 2 \n# a comment\n{}30  4\n", "1 2 \n".repeat(3000));
+    assert_bad_input(read(&folder.write("edges", commented), Weights::Ignored, 3), &["empty cell"]);
+    let indexed = folder.write("edges", " src dst weight\n0 10 20 \n# a comment here too\n1 20 30 \n");
+    assert_bad_input(read(&indexed, Weights::Ignored, 1), &["index=False"]);
+    for text in ["1 2 \n3 4 \n", "1  2\n3  4\n", " 1 2\n 3 4\n", "1  2 \n10 2 \n", "1 2 \n3 4 5\n"] {
+        assert_eq!(edges(&folder.write("edges", text)).len(), 2, "{text}");
+    }
+}
+
+#[test]
 fn given_names_are_not_looked_up_in_a_comment_that_may_be_prose() {
     let folder = Folder::new();
     let under = |comment: &str, columns| {
