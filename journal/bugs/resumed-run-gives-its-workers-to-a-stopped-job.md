@@ -10,4 +10,4 @@
 
 **Test.** `run_on_a_kept_store_gives_its_workers_to_its_own_job_before_older_ones_that_were_left_open`.
 
-**Cost.** While such a coordinator leads and its job lacks workers, other jobs get none. They still get any that it leaves over.
+**Cost.** While such a coordinator leads and its job lacks workers, other jobs get none. They still get any that it leaves over, [even those of a second run](second-run-loses-its-worker-to-a-stopped-job.md).

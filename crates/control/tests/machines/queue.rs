@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_control::io::StoreCall;
 use lockstep_protocol::JobState::{self, Paused, Queued, Running};
-use lockstep_protocol::{Footprint, JobSpec, Trouble};
+use lockstep_protocol::{Footprint, JobSpec, Reply, Trouble};
 
 use crate::world::*;
 
@@ -351,6 +351,43 @@ fn a_paused_job_that_needs_the_workers_of_an_older_one_gets_them_or_lets_others_
         world.run(26 * TIMEOUT);
         assert_eq!(states(&mut world, ["job", "second", "third"]), expected);
     }
+}
+
+#[test]
+fn the_job_of_a_run_gets_the_workers_of_a_stranded_job_that_was_submitted_before_it() {
+    let mut world = World::running(9, all_of("out", 6));
+    world.checkpoint(7);
+    world.checkpoint_on_peers(50);
+    world.submit("own", all_of("own", 3));
+    world.add_coordinator_with(|config| config.first_job = Some(id("own")));
+    world.kill_coordinator(0);
+    world.run(4 * TIMEOUT);
+    (2..9).for_each(|worker| world.kill_worker(worker));
+    world.run(30 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "own"]), [Paused; 2]);
+    world.add_worker();
+    world.run(40 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "own"]), [Paused, Running]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the stopped job has the second run's worker")]
+fn the_second_of_two_runs_at_once_keeps_its_worker_from_a_job_that_was_left_open() {
+    let mut world = World::running(1, spec("out", 1));
+    world.checkpoint(7);
+    world.kill_coordinator(0);
+    world.kill_worker(0);
+    for name in ["first", "second"] {
+        world.add_coordinator_with(|config| config.first_job = Some(id(name)));
+        world.add_worker();
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.submit(name, spec(name, 1)), Reply::Submitted);
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.status_of("first").state, Running);
+    }
+    let found = states(&mut world, ["job", "second"]);
+    assert_ne!(found, [Running, Queued], "known bug: the stopped job has the second run's worker");
+    assert_eq!(found, [Paused, Running]);
 }
 
 #[test]
