@@ -54,6 +54,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [On S3, one lost reply to a slow completion of an upload failed a committed job](slow-completion-fails-a-committed-job.md)
 - [A coordinator founded a new store if the link to its own lay on a mount that was missing](store-founded-anew-behind-a-link-on-a-missing-mount.md)
 - [A store that was named through a link on a missing mount was founded anew if the mount point was in use](store-founded-anew-in-a-mount-point-in-use.md)
+- [A short remount left a claim in the bare mount point, and the job was done there in a later outage](stray-claim-vouches-for-a-bare-mount-point.md)
 - [Anything that was written into a bare mount point let a coordinator found a new store there](stray-entry-hides-a-missing-mount.md)
 - [A job whose claim was removed added a part of another format to a later job's finished output](stray-part-lands-after-success.md)
 - [On S3, another program's upload was aborted if it lay in a job's output and was named exactly like a part](upload-named-like-a-part-is-aborted.md)

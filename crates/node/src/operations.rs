@@ -117,6 +117,10 @@ impl Operations {
             Operation::ProbeFolder { url, identity } => {
                 outputs::is_out_of_sight(&self.store(&url)?, &identity).map(Answer::Gone)
             }
+            Operation::MakeClaimsFolder { url, landmark } => {
+                let landmark = landmark.as_ref().map(|it| (it.url.as_str(), it.identity.as_str()));
+                outputs::make_claims_folder(&self.store(&url)?, landmark).map(|()| Answer::Done)
+            }
             Operation::MakeStaging { url, output_url } => {
                 outputs::make_staging(&self.store(&url)?, &output_url).map(|()| Answer::Done)
             }

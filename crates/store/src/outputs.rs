@@ -37,13 +37,15 @@ pub fn is_claims_folder(name: &str) -> bool {
     name.strip_prefix('.').is_some_and(|name| name.ends_with(".lockstep"))
 }
 
-/// Opens a store as [`Store::open`] does. If it is a job's staging folder, then no write makes that folder, and while
-/// it is missing every call is an outage. That fences a job's sleepers, and a machine that lacks the output's mount.
+/// Opens a store as [`Store::open`] does. If it is a job's staging folder or a [`claims_folder`], then no write makes that
+/// folder, and while it is missing every call is an outage.
+/// That fences a job's sleepers, and a machine that lacks the output's mount.
 pub fn open(url: &str) -> Result<Store> {
     let names = Vec::from_iter(lineage(url).take(2).map(|(_, name)| name));
     let is_staging =
         matches!(&names[..], [name, outer] if name.starts_with(STAGING_PREFIX) && is_claims_folder(outer));
-    Store::open(url).map(|store| if is_staging { store.anchored(&[]) } else { store })
+    let is_anchored = is_staging || names.first().is_some_and(|name| is_claims_folder(name));
+    Store::open(url).map(|store| if is_anchored { store.anchored(&[]) } else { store })
 }
 
 /// Refuses an output on a disk that is a file, a link or a mount point, holds a directory, cannot be written, or
@@ -71,6 +73,16 @@ pub fn identify_mount(folder: &Store) -> Option<(String, String)> {
 pub fn is_out_of_sight(folder: &Store, identity: &str) -> Result<bool> {
     let _call = calls::begin_if_folder(&folder.url().into());
     Ok(folder.is_local() && output::is_out_of_sight(Path::new(folder.url()), identity)?)
+}
+
+/// Makes the [`claims_folder`] of an output on a disk, and the folders above it. The landmark is the URL of a folder above the
+/// output, and what [`identify`] gave for it. Nothing is made on another disk than that, unless the output has files there.
+pub fn make_claims_folder(output: &Store, landmark: Option<(&str, &str)>) -> Result<()> {
+    let _call = calls::begin_if_folder(&output.url().into());
+    output::make_claims_folder(
+        Path::new(output.url()),
+        landmark.map(|(url, identity)| (Path::new(url), identity)),
+    )
 }
 
 /// Makes a job's staging folder beside its claim, unless it is there. On a disk it is no more open than the output.

@@ -158,7 +158,9 @@ impl Io {
                 Some((url.clone(), path.clone()))
             }
             Operation::Store { url, call: StoreCall::Publish { to }, .. } => Some((url.clone(), to.clone())),
-            Operation::MakeStaging { url, .. } => Some((url.clone(), String::new())),
+            Operation::MakeClaimsFolder { url, .. } | Operation::MakeStaging { url, .. } => {
+                Some((url.clone(), String::new()))
+            }
             _ => None,
         };
         shared.puts_in_flight.extend(written.map(|place| (id, place)));

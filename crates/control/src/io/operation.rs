@@ -34,6 +34,8 @@ pub enum Operation {
     /// Gives [`Answer::Gone`], from [`lockstep_store::outputs::is_out_of_sight`]. For [`Landmark::ANY_MOUNT`], it gives
     /// whether nothing is mounted there.
     ProbeFolder { url: String, identity: String },
+    /// Calls [`lockstep_store::outputs::make_claims_folder`] for the output at this URL.
+    MakeClaimsFolder { url: String, landmark: Option<Landmark> },
     /// Calls [`lockstep_store::outputs::make_staging`].
     MakeStaging { url: String, output_url: String },
     /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.

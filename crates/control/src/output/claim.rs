@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::commit::{PATIENCE, outlast};
 use super::retraction::each;
-use super::{Output, keys, lost_commit, receipt, witnesses};
+use super::{Output, claim_name, keys, lost_commit, receipt, witnesses};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Io, Operation, ProcessName};
@@ -66,9 +66,21 @@ impl Claim {
         }
     }
 
-    async fn write(&self, io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    /// A claim vouches for its disk, so none may get into a bare mount point. On a disk its folder is therefore made
+    /// by way of the landmark, and the write itself makes none.
+    async fn write(
+        &self,
+        io: &Io,
+        output: &Output,
+        key: JobKey,
+        landmark: Option<Landmark>,
+    ) -> Result<(), Error> {
         let content = serde_json::to_vec(self).expect("a claim is plain data");
-        io.store(&output.parent_url).put(&output.claim(key), content).await.map(drop)
+        if !output.url.starts_with('/') {
+            return io.store(&output.parent_url).put(&output.claim(key), content).await.map(drop);
+        }
+        io.start(Operation::MakeClaimsFolder { url: output.url.clone(), landmark }).await?;
+        io.store(&output.url_of(&output.claims())).put(&claim_name(key), content).await.map(drop)
     }
 }
 
@@ -139,7 +151,11 @@ impl Tenure {
 
     /// Whether the output's disk is certainly there, so that whatever is missing from it has been deleted.
     pub(super) async fn is_in_sight(&self, io: &Io) -> Result<bool, Error> {
-        Landmark { url: self.output.parent_url.clone(), identity: self.parent.clone() }.is_in_sight(io).await
+        self.landmark().is_in_sight(io).await
+    }
+
+    fn landmark(&self) -> Landmark {
+        Landmark { url: self.output.parent_url.clone(), identity: self.parent.clone() }
     }
 
     /// Claims the output again, unless the log shows that the job is past needing it.
@@ -154,7 +170,7 @@ impl Tenure {
             return Err(Error::Unavailable(format!("another coordinator has ended job {}", claim.job)));
         }
         tracing::warn!("the claim on {} has gone; claiming it again", output.url);
-        claim.write(io, output, *key).await?;
+        claim.write(io, output, *key, Some(self.landmark())).await?;
         check_unrivalled(io, output, *key).await?;
         output.make_staging(io, *key).await
     }
@@ -255,9 +271,9 @@ pub(crate) async fn acquire(
     let has_written = Cell::new(false);
     // A disk may be unmounted at any step, above all for the very error that holds that step up. So each try begins with the disk.
     let try_once = || async {
-        let landmark = await_disk(&io, &output, key, landmark.as_ref()).await;
+        let seen = await_disk(&io, &output, key, landmark.as_ref()).await;
         let has_lost_disk = || async {
-            match landmark {
+            match seen {
                 Some(landmark) => io.persist(|| landmark.is_in_sight(&io)).await == Ok(false),
                 None => false,
             }
@@ -268,9 +284,9 @@ pub(crate) async fn acquire(
         if has_lost_disk().await {
             return Err(output.out_of_sight(key));
         }
-        let written = claim.write(&io, &output, key).await;
+        let written = claim.write(&io, &output, key, landmark.clone()).await;
         if has_lost_disk().await {
-            // A claim in the bare mount point would vouch for that.
+            // The bare mount point may have a folder of claims from an earlier use, and a claim there would vouch for it.
             let store = io.store(&output.parent_url);
             io.persist(|| store.delete(&output.claim(key))).await?;
             store.remove_folder_if_empty(&output.claims()).await.ok();
@@ -482,6 +498,8 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
 pub(crate) async fn release(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
     let store = io.store(&output.parent_url);
     io.await_puts(&output.parent_url, &output.claims()).await;
+    io.await_puts(&output.url, "").await;
+    io.await_puts(&output.url_of(&output.claims()), "").await;
     io.await_puts(&output.staging_url(key), "").await;
     io.persist(|| store.delete_folder(&output.staging(key))).await?;
     witnesses::dismiss(io, output).await;

@@ -67,7 +67,7 @@ impl Output {
     }
 
     fn claim(&self, key: JobKey) -> String {
-        format!("{}/{CLAIM_PREFIX}{:016x}", self.claims(), key.0)
+        format!("{}/{}", self.claims(), claim_name(key))
     }
 
     fn staging(&self, key: JobKey) -> String {
@@ -184,6 +184,10 @@ impl Landmark {
         let Landmark { url, identity } = self.clone();
         Ok(io.start(Operation::ProbeFolder { url, identity }).await? == Answer::Gone(false))
     }
+}
+
+fn claim_name(key: JobKey) -> String {
+    format!("{CLAIM_PREFIX}{:016x}", key.0)
 }
 
 /// The name that a staged file has once it is published.

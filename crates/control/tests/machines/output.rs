@@ -1487,6 +1487,25 @@ fn a_part_that_is_altered_at_any_point_before_the_marker_is_there_is_written_aga
 }
 
 #[test]
+fn no_claim_gets_into_the_bare_mount_point_whenever_its_disk_is_remounted() {
+    for remounts in blinks(60) {
+        let mut world = World::with_workers(2);
+        world.storage.remounts = remounts.clone().into();
+        world.submit("job", spec("out", 2));
+        world.run(2 * SECOND);
+        assert_eq!(world.storage.strays, [""; 0], "a new job, after {} operations", remounts.len());
+
+        let mut world = committed();
+        world.storage.delete_under("/data");
+        (world.storage.meddler, world.storage.remounts) = (None, remounts.clone().into());
+        world.run(5 * SECOND);
+        world.storage.remounts.clear();
+        assert_eq!(world.storage.strays, [""; 0], "a retraction, after {} operations", remounts.len());
+        assert_written_again(&mut world);
+    }
+}
+
+#[test]
 fn a_new_job_outlasts_a_disk_that_turns_read_only_for_a_moment_but_not_for_good() {
     fn refuse_if(is_refused: bool) -> Option<Outcome> {
         is_refused.then(|| Err(Error::Refused("Read-only file system".into())))

@@ -44,6 +44,8 @@ pub struct Storage {
     pub is_mount_dead: bool,
     /// For each of the next operations on `/data`, whether it finds a bare mount point there.
     pub remounts: VecDeque<bool>,
+    /// What has been written into that mount point.
+    pub strays: Vec<String>,
     /// Staged parts whose upload somebody has aborted, so that only their records are left.
     pub aborted_uploads: BTreeSet<String>,
     /// The incomplete uploads, which outlive their records: the URL that each will fill, by that of its staged part.
@@ -77,11 +79,18 @@ impl Storage {
         let is_on_the_mount = matches!(
             &operation,
             Operation::Store { url, .. } | Operation::ProbeFolder { url, .. } | Operation::MakeStaging { url, .. }
+                | Operation::MakeClaimsFolder { url, .. }
                 if url.starts_with("/data")
         );
         if is_on_the_mount && self.remounts.pop_front() == Some(true) {
             return match operation {
-                Operation::MakeStaging { .. }
+                // A write makes the folders that it lacks, unless its store is anchored.
+                Operation::Store { url, path, call: StoreCall::Put(_) } if !url.contains(".lockstep") => {
+                    self.strays.push(path);
+                    Ok(Answer::Done)
+                }
+                Operation::MakeClaimsFolder { .. }
+                | Operation::MakeStaging { .. }
                 | Operation::Store { call: StoreCall::Put(_) | StoreCall::PutLabelled(_), .. } => {
                     Err(Error::Unavailable("no such directory".into()))
                 }
@@ -124,9 +133,10 @@ impl Storage {
             Operation::CheckInput(_) if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))
             }
-            Operation::CheckInput(_) | Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => {
-                Ok(Answer::Done)
-            }
+            Operation::CheckInput(_)
+            | Operation::CheckOutputFolder(_)
+            | Operation::MakeClaimsFolder { .. }
+            | Operation::MakeStaging { .. } => Ok(Answer::Done),
             Operation::IdentifyFolder(url) if url.ends_with("/unmade") && self.under(&url).is_empty() => {
                 Err(Error::Unavailable("no such directory".into()))
             }

@@ -237,6 +237,7 @@ impl Request {
             | Operation::CheckOutputFolder(url)
             | Operation::IdentifyFolder(url)
             | Operation::ProbeFolder { url, .. }
+            | Operation::MakeClaimsFolder { url, .. }
             | Operation::MakeStaging { url, .. } => url,
             Operation::ListInput(_) | Operation::FindInput(_) | Operation::CheckInput(_) => {
                 crate::scenario::INPUTS
@@ -285,7 +286,9 @@ impl Request {
             Operation::IdentifyFolder(url) => Ok(Answer::Identity(url.clone())),
             Operation::FindMount(_) => Ok(Answer::Names(Vec::new())),
             Operation::ProbeFolder { .. } => Ok(Answer::Gone(false)),
-            Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => Ok(Answer::Done),
+            Operation::CheckOutputFolder(_)
+            | Operation::MakeClaimsFolder { .. }
+            | Operation::MakeStaging { .. } => Ok(Answer::Done),
             Operation::ProbeAddress(address) => {
                 let (coordinators, workers) = (&world.network.coordinators, &world.network.workers);
                 Ok(Answer::Gone(

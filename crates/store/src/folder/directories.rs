@@ -5,14 +5,16 @@
 //! all the way to the store's root. The directories above the root are synced by a store's first write, and
 //! again after any write that had to make the root.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rustix::fs::{Mode, OFlags, fstat, mkdirat, open};
+use rustix::fs::{CWD, Mode, OFlags, fstat, mkdirat, openat};
 
 use super::{Root, io_error, trust};
 use crate::{Error, Result};
@@ -78,21 +80,20 @@ impl Directories {
             let (Some(outer), Some(name)) = (directory.parent(), directory.file_name()) else { continue };
             // A mount may vanish at any time, so the directory is made in an open one that has been checked before and after.
             self.check_disk()?;
-            let outer = open(outer, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+            let outer = open_in(CWD, outer)?;
             self.check_disk()?;
             if self.root.path.starts_with(directory) {
+                // An anchored root is never made. It has only been out of sight.
+                if self.root.anchor.is_some() {
+                    return Err(ErrorKind::NotFound.into());
+                }
                 self.root.is_synced.store(false, Ordering::SeqCst);
             }
-            let outer_is_alive = || fstat(&outer).is_ok_and(|it| it.st_nlink > 0);
             let is_private = self.is_parent_private && directory == self.parent;
             let mode = if is_private { trust::private_mode() } else { self.root.restrict(0o777) };
-            match mkdirat(&outer, name, Mode::from_raw_mode(mode)).map_err(io::Error::from) {
+            match make_in(&outer, name, mode) {
                 Ok(()) => self.made.push(directory.into()),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                // Not a race with a delete, but a file system such as /proc that takes no new names.
-                Err(error) if error.kind() == ErrorKind::NotFound && outer_is_alive() => {
-                    return Err(io::Error::new(ErrorKind::Unsupported, "no folder can be made there"));
-                }
                 Err(error) => return Err(error),
             }
         }
@@ -144,6 +145,27 @@ impl Directories {
         }
         self.root.is_synced.store(true, Ordering::SeqCst);
         Ok(())
+    }
+}
+
+/// Opens a directory only to name things in it, which takes no right to read it.
+pub(super) fn open_in(outer: impl AsFd, path: &Path) -> io::Result<File> {
+    Ok(openat(outer, path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
+pub(super) fn open_or_make(outer: &File, name: &OsStr) -> io::Result<File> {
+    let made = make_in(outer, name, 0o777);
+    open_in(outer, name.as_ref())
+        .map_err(|error| made.err().filter(|it| it.kind() != ErrorKind::AlreadyExists).unwrap_or(error))
+}
+
+fn make_in(outer: &File, name: &OsStr, mode: u32) -> io::Result<()> {
+    match mkdirat(outer, name, Mode::from_raw_mode(mode)).map_err(io::Error::from) {
+        // Not a race with a delete, but a file system such as /proc that takes no new names.
+        Err(error) if error.kind() == ErrorKind::NotFound && fstat(outer).is_ok_and(|it| it.st_nlink > 0) => {
+            Err(io::Error::new(ErrorKind::Unsupported, "no folder can be made there"))
+        }
+        outcome => outcome,
     }
 }
 

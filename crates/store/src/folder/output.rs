@@ -4,16 +4,19 @@
 //! a stranger could make one first and then swap the files in it. Anywhere else, whoever can make the name could
 //! as well replace the finished output.
 
-use std::fs::{self, DirBuilder, DirEntry, Metadata, Permissions};
+use std::fs::{self, DirBuilder, DirEntry, File, Metadata, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, accessat, statx};
+use rustix::fs::{
+    Access, AtFlags, CWD, Dir, Mode, OFlags, StatxAttributes, StatxFlags, accessat, openat, statx,
+};
 
+use super::directories::{self, Directories};
 use super::upload::UNFINISHED_PREFIX;
-use super::{directories, io_error};
+use super::{Root, io_error};
 use crate::outputs::claims_folder;
 use crate::{Error, Result};
 
@@ -43,6 +46,47 @@ pub(crate) fn check(folder: &Path) -> Result<()> {
             Err(error) => Err(io_error("write to", folder, error.into())),
         }
     }
+}
+
+/// A mount may go and come back between any two looks by name, so each folder is made through the open one above it.
+pub(crate) fn make_claims_folder(output: &Path, landmark: Option<(&Path, &str)>) -> Result<()> {
+    let (Some(parent), Some(name)) = (output.parent(), output.file_name()) else { return Ok(()) };
+    let claims = parent.join(claims_folder(&name.to_string_lossy()));
+    if look(&claims)?.is_none() {
+        let (start, mut outer) = open_on_its_disk(output, landmark)?;
+        for name in claims.strip_prefix(start).expect("a landmark lies above its output") {
+            outer =
+                directories::open_or_make(&outer, name).map_err(|error| io_error("write", &claims, error))?;
+        }
+    }
+    Directories::down_to(parent, &Root::new(parent.into(), None))?.settle(&claims, Ok(()))
+}
+
+/// Opens a folder above the output that is certainly on the landmark's disk.
+fn open_on_its_disk<'a>(output: &'a Path, landmark: Option<(&'a Path, &str)>) -> Result<(&'a Path, File)> {
+    let open = |path: &'a Path| Some((path, directories::open_in(CWD, path).ok()?));
+    let found = match landmark {
+        None => output.ancestors().skip(1).find_map(open),
+        Some((folder, identities)) if is_out_of_sight(folder, identities)? => {
+            // This machine may see other identities than the one that has named the landmark.
+            let has_output = |(_, parent): &(_, File)| {
+                let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+                let opened = openat(parent, output.file_name().unwrap_or_default(), flags, Mode::empty());
+                opened
+                    .and_then(Dir::new)
+                    .is_ok_and(|it| it.flatten().any(|it| !it.file_name().to_bytes().starts_with(b".")))
+            };
+            output.parent().and_then(open).filter(has_output)
+        }
+        Some((folder, identities)) => {
+            folder.ancestors().zip(identities.split('/')).find_map(|(path, expected)| {
+                open(path).filter(|(_, opened)| opened.metadata().is_ok_and(|it| identity(&it) == expected))
+            })
+        }
+    };
+    found.ok_or_else(|| {
+        Error::Unavailable(format!("the disk of {} is missing; mount it again", output.display()))
+    })
 }
 
 /// Makes the folder `staging` in the folder of claims, which must exist. Others get no rights in it. The group gets
@@ -185,6 +229,29 @@ mod tests {
         assert_eq!(is_out_of_sight(Path::new(&point), &identity), Ok(false));
         assert_eq!(is_out_of_sight(tempfile::tempdir().unwrap().path(), &identity), Ok(true));
         assert_eq!(identify_mount(Path::new("/")), None);
+    }
+
+    #[test]
+    fn a_folder_of_claims_is_made_only_on_the_disk_of_its_landmark() {
+        let site = tempfile::tempdir().unwrap();
+        let (point, away) = (site.path().join("point"), site.path().join("away"));
+        let (output, claims) = (point.join("new/out"), point.join("new/.out.lockstep"));
+        fs::create_dir(&point).unwrap();
+        let identity = identity(&fs::metadata(&point).unwrap());
+        let make = || make_claims_folder(&output, Some((&point, &identity)));
+        let claim = || crate::outputs::open(claims.to_str().unwrap())?.put("claim", crate::Bytes::new());
+        make().and_then(|()| claim()).unwrap();
+
+        fs::rename(&point, &away).unwrap();
+        fs::create_dir(&point).unwrap();
+        assert!(matches!((make(), claim()), (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))));
+        assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
+
+        // A published part shows the disk to a machine that sees other identities.
+        fs::create_dir_all(&output).unwrap();
+        assert!(make().is_err());
+        fs::write(output.join("part-00000.tsv"), "").unwrap();
+        make().and_then(|()| claim()).unwrap();
     }
 
     #[test]
