@@ -180,6 +180,7 @@ the run took 18 s instead of 37, on a busy machine.
 
 - A job with `--checkpoint-every 0` keeps a checkpoint only for the length of a move (28).
 - An attempt that resumes from a newer checkpoint gives up the older before the newer has its copies. If a holder then has no room, one loss goes back to the store (1006).
+- A paused job lets its leavers go once they have handed on a whole checkpoint, even one that is newer than the last that was complete (510).
 - A move whose entry took 25 s to reach the log found that the members had computed on, and let go of what the leavers had handed over (1052).
 - A straggler leaves by a rollback if the job has no memory for a snapshot (687), or if links stall until its time to leave is up (1625).
 

@@ -454,6 +454,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Several tests had lost cases or bounds](tests-that-were-loosened.md)
 - [The simulator excused any rollback after two losses or any damage](the-simulator-excused-any-two-losses.md)
 - [The simulator blamed a leader for not counting a worker that joined after its decision](the-simulator-judged-a-failure-by-later-workers.md)
+- [The simulator blamed a leader for letting go of leavers that had handed on a newer checkpoint](the-simulator-overlooked-a-newer-checkpoint.md)
 - [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)
 - [Three tests took a slow host for a hang](three-tests-depend-on-the-hosts-speed.md)
 - [The simulator's seeds missed two of the planted bugs](two-planted-bugs-were-missed.md)

@@ -51,7 +51,7 @@ pub use self::ending::at_the_end;
 pub use self::load::{Load, Measure, coordinator_hears, coordinator_says, linked, store_asked};
 pub use self::log::computing;
 pub use self::moves::loading;
-use self::peers::Participant;
+use self::peers::{Participant, Successor};
 pub use self::peers::{letting_go, progress_shown, resuming};
 pub use self::permits::Transfer;
 pub use self::replies::Witness;
@@ -155,6 +155,8 @@ struct AttemptFacts {
     on_peers: Vec<CheckpointId>,
     /// By partition, the executors that have had a sound state of it in the last of those.
     keepers: Vec<BTreeSet<u32>>,
+    /// This is set when leavers are let go on the strength of a newer checkpoint than that.
+    successor: RefCell<Option<Successor>>,
     /// The executors of earlier attempts that were within the leader's reach when it logged this one.
     within_reach: BTreeMap<u32, (Host, Duration)>,
     /// The most supersteps that any member has had behind it.
@@ -184,6 +186,7 @@ impl AttemptFacts {
             witnesses: BTreeSet::new(),
             on_peers: Vec::new(),
             keepers: Vec::new(),
+            successor: RefCell::default(),
             within_reach: peers::within_reach(world, job),
             furthest: 0,
             stops: BTreeSet::new(),

@@ -33,7 +33,7 @@ pub fn letting_go(world: &World, worker: Incarnation) {
             let is_reserve = last.roster.reserves.iter().any(|it| it.seat.worker.incarnation == worker);
             last.has_paused
                 && (last.has_member(worker) || is_reserve)
-                && (can_spare_leavers(world, job) || !has_heir(world, last))
+                && (can_spare_leavers(world, job) || !has_heir(world, last) || note_successor(world, job))
         })
     };
     if reach.is_leaving(worker) {
@@ -55,6 +55,43 @@ fn can_spare_leavers(world: &World, job: &JobFacts) -> bool {
         }
     }
     keepers.iter().all(|keepers| !keepers.is_disjoint(&staying))
+}
+
+/// A checkpoint that was never complete on the peers, but that donors have handed on in place of an older one that was.
+pub(super) struct Successor {
+    superstep: u64,
+    /// By partition, the executors that have had a sound state of it.
+    keepers: Vec<BTreeSet<u32>>,
+}
+
+impl Successor {
+    /// Returns the checkpoint of the `agreed` superstep, if that is newer than `copied` and the `members` have all of it.
+    fn find(
+        copied: CheckpointId,
+        agreed: u64,
+        members: &[&Participant],
+        partitions: usize,
+    ) -> Option<Successor> {
+        let held = members.iter().flat_map(|member| member.holdings.checkpoints());
+        let id = held.filter(|id| id.superstep == agreed && agreed > copied.superstep).max()?;
+        let mut keepers = vec![BTreeSet::new(); partitions];
+        members.iter().for_each(|member| add_keeper(&mut keepers, id, member));
+        keepers.iter().all(|keepers| !keepers.is_empty()).then_some(Successor { superstep: agreed, keepers })
+    }
+}
+
+/// Returns whether the members that stay have a successor of the newest checkpoint. If so, the job is held to that from now on.
+fn note_successor(world: &World, job: &JobFacts) -> bool {
+    let Some(((copied_in, copied), last)) = newest_on_peers(&job.attempts).zip(job.attempts.last()) else {
+        return false;
+    };
+    let staying = last.participants.iter().filter(|(rank, member)| {
+        world.checks.reach.is_staying(last.roster.seats[rank.index()].worker.incarnation)
+            && world.is_alive(member.process)
+    });
+    let staying = Vec::from_iter(staying.map(|(_, member)| member));
+    let find = |agreed| Successor::find(copied, agreed, &staying, copied_in.keepers.len());
+    last.agreed_superstep.and_then(find).map(|it| copied_in.successor.replace(Some(it))).is_some()
 }
 
 /// Whether a member stays that could take states over. Spares do not count, since other jobs may have a claim to them.
@@ -318,6 +355,12 @@ fn check_loss(
     let passed_over = Vec::from_iter(passed_over.map(|(process, _)| *process));
     left.extend(&passed_over);
     ensure!(!has_all(&left), "{copied:?} was complete, and the sound executors {passed_over:?} are left out");
+    if let Some(Successor { superstep, keepers }) = &*copied_in.successor.borrow() {
+        ensure!(
+            *superstep < copied.superstep || keepers.iter().any(|keepers| keepers.is_disjoint(&left)),
+            "leavers have handed superstep {superstep} on, and sound executors have had every partition of that"
+        );
+    }
     Ok(())
 }
 
@@ -340,4 +383,35 @@ pub(super) fn within_reach(world: &World, job: &JobFacts) -> BTreeMap<u32, (Host
         }
     }
     within_reach
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::executor::Content;
+    use crate::graph::Vertex;
+
+    #[test]
+    fn only_a_whole_and_sound_checkpoint_that_is_newer_and_agreed_on_takes_the_place_of_a_complete_one() {
+        let id = |superstep| CheckpointId { attempt: Attempt(1), superstep };
+        let [first, second] =
+            [0, 1].map(|process| Participant { process, host: Host(0), holdings: Rc::default() });
+        let give = |member: &Participant, superstep, partition| {
+            let vertex = Vertex { id: PartitionId(partition), value: 0, inbox: 0 };
+            member.holdings.new_copy(Content::State(id(superstep), vertex))
+        };
+        let keepers = |copied, agreed| {
+            Successor::find(id(copied), agreed, &[&first, &second], 2).map(|successor| successor.keepers)
+        };
+
+        let _parts_of_two_checkpoints = [give(&first, 2, 0), give(&second, 1, 1)];
+        assert_eq!(keepers(1, 2), None);
+
+        let rest = give(&second, 2, 1);
+        assert_eq!(keepers(1, 2), Some(vec![[0].into(), [1].into()]));
+        assert_eq!([keepers(1, 1), keepers(1, 3), keepers(2, 2), keepers(3, 2)], [const { None }; 4]);
+
+        rest.is_damaged.set(true);
+        assert_eq!(keepers(1, 2), None);
+    }
 }

@@ -24,6 +24,8 @@ use lockstep_recovery::Member;
 
 use self::assignment::Assignment;
 use self::attempt::Executor;
+#[cfg(test)]
+pub use self::holdings::Content;
 use self::holdings::Data;
 pub use self::holdings::Holdings;
 use self::mesh::{End, Neighbour};
