@@ -7,15 +7,15 @@
 The main job is 50 iterations of PageRank on 268 million edges, on 16 workers of one thread, with default settings. The two commits took turns on a
 machine that ran nothing else, through `bench/main-job --pin`, and every answer was verified. The figures are the medians of three runs, with their ranges.
 
-| | `2fdcd74` | `0802f13` |
+| | `2fdcd74` | `a7326ca` |
 |---|--:|--:|
-| Seconds without losses | 6.93 (6.61–7.26) | 7.11 (6.40–7.32) |
-| Seconds with three losses | 9.77 (9.30–10.19) | 9.74 (8.59–9.95) |
-| Supersteps redone with three losses | 4 (1–6) | 4 (3–4) |
-| Peak memory without losses, MiB | 3,549 (3,548–3,555) | 3,610 (3,597–3,620) |
-| Peak memory with three losses, MiB | 3,368 (3,344–3,388) | 3,416 (3,362–3,422) |
+| Seconds without losses | 6.61 (6.54–7.41) | 6.77 (6.60–7.08) |
+| Seconds with three losses | 9.48 (8.67–9.71) | 9.64 (9.18–9.79) |
+| Supersteps redone with three losses | 4 (0–7) | 4 (4–7) |
+| Peak memory without losses, MiB | 3,549 (3,533–4,345) | 3,591 (3,589–3,594) |
+| Peak memory with three losses, MiB | 3,345 (3,328–3,349) | 3,388 (3,388–3,400) |
 
-The ranges of the times overlap, so no cost shows there. The peak of memory has grown by 2%.
+The ranges of the times overlap, so no cost shows there. The peak of memory has grown by 1 to 2%.
 
 On 800 workers with three losses, `c1e02c9` took 42.2 s (40.0–42.3) against 38.9 and 41.3, and 2 MiB more for each worker.
 Those 800 shared the machine's 32 cores (`bench/main-job --workers 800 --faults wide`),
@@ -34,7 +34,9 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - The protocol has changed, so users' Rust programs must be built again.
 - The names of a job's files in the store end in the job's key. Checkpoints and the saved survey hold a hash of the input.
 - A commit records where each part came from, and the store has two copies of a job's list of input files.
-- A submission's entry names a folder above the output, so an older release refuses a log that has one.
+- The log names a folder above a job's output, the mounts under its input and the cluster's size, so an older release refuses the log from the first new job on.
+- A copy of each commit is staged before it is logged, which takes one more write.
+- Parquet output with long text has up to four times as many row groups.
 - `generate` leaves a hidden marker in its folder.
 - `_SUCCESS` carries a receipt, as an extended attribute or as an object's metadata. It vouches for the content of the parts, and has a hash of the input, which the log records for a job that is done by its receipt.
 - Saved files and staged parts are named after the leader that began their attempt, and clients' folders in the store begin with `lockstep-`.
@@ -58,8 +60,11 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - A job whose staging is lost fails, and removes nothing, if its published parts have been touched too.
 - A job that storage refuses on all of its workers waits for as long as it had worked before it fails.
 - A lasting store or an output under a line of `/etc/fstab` that is not mounted waits for that mount, and `run` refuses such an output.
+- A job that has started waits for up to 15 minutes for a missing mount under its input. To find those mounts, a listing follows each link: a run over 40,000 links took 8.7 s against 4.8, in one pair of runs on a busy machine.
+- A job waits for a bucket that is over its quota, instead of failing.
+- A `run` with `--store` and `--job-id` leaves its job open after SIGTERM, with its claim on the output.
 - A client asks each leader one more question, to learn whether it is reading a copy of the store.
 - A paused job keeps the reserves that it needs, and a spare that has taken over the states of a worker with notice. Queued jobs wait for those.
-- Spools leave up to 1 GiB of their disk free, and renumbering leaves a margin of memory. A job that fitted only just, and only when renumbered, is now refused.
+- Spools leave up to 1 GiB of their disk free, and renumbering and the sort of string ids leave a margin of memory. A job that fitted only just in those steps is now refused.
 - Joined Parquet files, unfinished copies and downloads, and lists of checksums in a folder are refused.
 - Input that has two readings [needs an option](../docs/input.md#input-that-needs-an-option), and a store that a stranger could have prepared is refused.
