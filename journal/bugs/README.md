@@ -6,6 +6,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
+- [In a bucket, a job that fails on a part that was replaced during the marker's copy leaves `_SUCCESS`](failed-job-leaves-its-marker-over-a-replaced-part.md)
+- [A cluster that is started on a copy of the store finishes a live job's output, and the live job then fails](cluster-on-a-copy-fails-the-live-job.md)
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [The second of two runs at once loses its worker to a job that was left open](second-run-loses-its-worker-to-a-stopped-job.md)

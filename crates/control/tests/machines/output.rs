@@ -1465,6 +1465,29 @@ fn a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a failed job has left its marker")]
+fn a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker() {
+    let (part, marker) = ("s3://data/out/part-00001.tsv", "s3://data/out/_SUCCESS");
+    for operations in 0.. {
+        let mut world = World::running(2, JobSpec { output: "s3://data/out".into(), ..spec("out", 2) });
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+        world.finish();
+        (world.storage.meddler, world.freeze_after) = (None, Some(operations));
+        world.run(5 * SECOND);
+        if world.storage.objects.contains_key(marker) {
+            return assert!(operations > 3);
+        }
+        world.storage.objects.insert(part.into(), "jab".into()).unwrap();
+        world.storage.sources.remove(part);
+        world.freeze_after = None;
+        world.wake_coordinator(0);
+        world.run(8 * SECOND);
+        world.assert_job(Failed, 1, "written by another job or program");
+        assert!(!world.storage.objects.contains_key(marker), "known bug: a failed job has left its marker");
+    }
+}
+
+#[test]
 fn a_part_that_is_altered_at_any_point_before_the_marker_is_there_is_written_again() {
     for operations in 0.. {
         let mut world = committed();

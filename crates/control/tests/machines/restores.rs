@@ -442,3 +442,29 @@ fn workers_that_are_given_a_copy_of_the_store_go_over_to_the_copys_own_coordinat
         assert_eq!(Vec::from_iter(status.workers.iter().map(|it| &it.name)), [name]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: the live job has failed on its own output")]
+fn a_job_is_done_although_a_cluster_on_a_copy_of_the_store_has_finished_its_output() {
+    let mut world = World::running(2, spec("out", 2));
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.run(2 * TIMEOUT);
+    let store = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store"));
+    world.storage.objects.extend(store.map(|(url, it)| (url.replace("/store", "/backup"), it)));
+    let drill = world.add_coordinator_with(|config| config.store_url = "/backup".into());
+    (0..2).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "/backup".into()));
+    world.run(8 * TIMEOUT);
+    world.finish();
+    assert_eq!((world.status().state, world.storage.under("/data/out").len()), (Done, 3));
+    world.kill_coordinator(drill);
+    (2..4).for_each(|worker| world.kill_worker(worker));
+
+    (0..2).for_each(|_| world.add_worker());
+    world.run(4 * TIMEOUT);
+    world.finish();
+    world.run(4 * TIMEOUT);
+    let status = world.status();
+    let fails_on_output = status.reason.as_ref().is_some_and(|it| it.contains("holds a finished result"));
+    assert!(!fails_on_output, "known bug: the live job has failed on its own output");
+    assert_eq!(status.state, Done, "{:?}", status.reason);
+}
