@@ -9,6 +9,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [In a bucket, a job that fails on a part that was replaced during the marker's copy leaves `_SUCCESS`](failed-job-leaves-its-marker-over-a-replaced-part.md)
 - [A cluster that is started on a copy of the store finishes a live job's output, and the live job then fails](cluster-on-a-copy-fails-the-live-job.md)
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
+- [A new leader lets the last worker with notice go unsaved if little is at stake](a-new-leader-lets-the-last-leaver-go-unsaved.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [The second of two runs at once loses its worker to a job that was left open](second-run-loses-its-worker-to-a-stopped-job.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
@@ -150,6 +151,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [A donor with notice was sent away although an owner that had got its states had died](a-donor-is-let-go-after-its-heir-has-died.md)
 - [Workers with notice were let go unsaved as soon as their attempt began to compute](leavers-are-let-go-at-their-first-superstep.md)
+- [Workers with notice idled for 18 seconds beside a silent member, and saved nothing](leavers-idle-beside-a-silent-member.md)
 - [The hand-over from a survivor that could not save was not tried again if it was interrupted](an-interrupted-hand-over-is-not-tried-again.md)
 - [A worker that had notice and was in reserve left with the only copies, if no other worker could take them](a-leaver-in-reserve-cannot-salvage.md)
 - [A pause sent a leaver in reserve away with part of a first checkpoint that no member had reported](a-pause-dismisses-the-leaver-with-a-first-checkpoint.md)
@@ -363,6 +365,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [Three new checks of input refused good edges](checks-of-input-refuse-good-tables.md)
 - [Of two machines that could not reach each other, the larger was evicted](the-larger-of-two-machines-is-evicted.md)
+- [One worker that could not reach a smaller machine got that whole machine evicted](one-worker-gets-a-smaller-machine-evicted.md)
 - [An input that had crashed its listing was listed a second time](input-that-crashes-its-listing-is-listed-twice.md)
 - [A new leader did not count the supersteps that a late move had undone](late-move-under-a-new-leader-counts-no-rollback.md)
 - [A line of `/etc/fstab` without its disk stopped stores that were in no danger](missing-mount-stops-stores-that-are-not-on-it.md)

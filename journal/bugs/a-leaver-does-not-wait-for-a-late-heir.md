@@ -11,4 +11,4 @@ The leaver went at once, and the job went back to the store's checkpoint.
 
 **Test.** `a_leaver_of_a_paused_job_waits_for_an_heir_that_is_late_to_find_the_new_leader` (machines).
 
-**Cost.** If such a worker never comes back, and the store does not get the checkpoint, the leaver uses all of its 20 seconds.
+**Cost.** If such a worker never comes back, and the store does not get the checkpoint, the leaver uses all of its 20 seconds. At first it [did not always try to save meanwhile](leavers-idle-beside-a-silent-member.md).

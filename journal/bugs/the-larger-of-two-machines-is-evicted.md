@@ -7,7 +7,8 @@ so the job went on with two members where three could have stayed. The answer wa
 
 **Cause.** A complaint that no other machine bears out is turned on the one that made it. The larger machine made more complaints, and so got more of the blame.
 
-**Fix.** If two machines complain of each other and no third bears either out, the one with fewer members is the suspect.
+**Fix.** If two machines complain of each other and no third bears either out, the one with fewer members on the broken links is the suspect. Comparing all of their members
+[evicted a whole machine for one worker's fault](one-worker-gets-a-smaller-machine-evicted.md).
 
 **Test.** `of_two_machines_that_miss_only_each_other_the_one_with_fewer_members_goes` (machines).
 

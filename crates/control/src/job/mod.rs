@@ -761,7 +761,8 @@ impl Job {
                     return Some(JobEvent::Attempt { roster, reason: Some(reason) });
                 }
                 // What workers with notice cannot hand to others may still reach the store, if that has not been tried in vain.
-                let saves_for_leavers = needs_leavers && !has_given_leavers_up;
+                // Those that are kept in any case lose nothing by trying again.
+                let saves_for_leavers = awaits_donors || (needs_leavers && !has_given_leavers_up);
                 let is_logged = record.paused_for().is_some();
                 let is_unsaved = if (must_save || saves_for_leavers) && is_logged && !has_lent {
                     self.salvager.step(&self.io, record, attempt, context)

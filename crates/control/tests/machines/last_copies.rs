@@ -347,6 +347,52 @@ fn a_leaver_in_reserve_saves_the_checkpoint_if_no_worker_is_left_to_take_it() {
     }
 }
 
+/// The job needs all of its members, each of which holds for the one before it. They have superstep 50, and the store has
+/// superstep 10, which is 1.6 seconds older.
+fn barely_unsaved(members: u32) -> World {
+    let mut world =
+        World::running(members as usize, JobSpec { min_workers: Some(members), ..spec("out", members) });
+    world.checkpoint(10);
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    for timing in world.executors.values_mut().map(|it| &mut it.progress.own.timing) {
+        (timing.supersteps, timing.superstep_micros) = (50, 2_000_000);
+    }
+    world.checkpoint_on_peers(50);
+    (1..members).for_each(|rank| world.hold(rank as usize, 50, &[rank - 1, rank]));
+    world
+}
+
+#[test]
+fn leavers_that_are_kept_for_a_silent_member_save_the_checkpoint_although_their_own_wait_is_over() {
+    let mut world = barely_unsaved(3);
+    world.workers[0].is_frozen = true;
+    world.run(TIMEOUT / 2 + MOMENT);
+    (1..3).for_each(|worker| world.give_notice(worker));
+    world.run(TIMEOUT);
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
+    assert!(world.workers[1].is_dead && world.workers[2].is_dead);
+}
+
+/// Gives the superstep that the store has once the survivor of two members has left.
+fn saved_by_last_leaver(has_new_leader: bool) -> Option<u64> {
+    let mut world = barely_unsaved(2);
+    world.kill_worker(0);
+    if has_new_leader {
+        world.kill_coordinator(0);
+    }
+    world.give_notice(1);
+    world.run(GRACE);
+    world.status().checkpoint_superstep
+}
+
+#[test]
+#[should_panic(expected = "known bug: the leaver has gone unsaved")]
+fn the_last_leaver_saves_the_checkpoint_under_a_new_leader_although_little_is_at_stake() {
+    assert_eq!(saved_by_last_leaver(false), Some(50));
+    assert_eq!(saved_by_last_leaver(true), Some(50), "known bug: the leaver has gone unsaved");
+}
+
 /// The members have resumed at superstep 50 and compute. Each has timed so many supersteps, of a tenth of a second.
 fn compute_from_50(world: &mut World, timed: u64) {
     for progress in world.executors.values_mut().map(|executor| &mut executor.progress) {

@@ -242,6 +242,16 @@ fn of_two_machines_that_miss_only_each_other_the_one_with_fewer_members_goes() {
 }
 
 #[test]
+fn one_worker_that_misses_all_of_a_smaller_machine_goes_alone() {
+    // Workers 0, 3 and 6 share a machine, and workers 1 and 4 another.
+    for peer in [1, 4] {
+        let mut world = World::on_machines(3, 7, spec("out", 7));
+        break_links(&mut world, [(0, peer), (1, 0), (4, 0)]);
+        assert_eq!(Vec::from_iter(world.executors.keys().copied()), [1, 2, 3, 4, 5, 6]);
+    }
+}
+
+#[test]
 fn one_broken_link_does_not_take_a_machine_that_has_just_lost_a_worker() {
     let mut world = World::on_machines(4, 12, spec("out", 12));
     break_links(&mut world, [0, 1, 2, 4, 5].map(|worker| (worker, 3)));

@@ -205,18 +205,22 @@ fn witnesses(
     (BTreeSet::from_iter(alike.map(|link| machine(link.0))).len(), machines - 1)
 }
 
-/// Whether the complaint is of a machine with fewer members, which alone complains of the reporter's machine in turn.
-/// Nothing then tells which of the two is at fault, and the job loses less without the smaller.
+/// Whether the complaint is of a machine that alone complains of the reporter's in turn, and has fewer members on the broken
+/// links between the two. Nothing then tells which side is at fault, and the job loses less without the smaller.
 fn names_smaller_accuser(
     (reporter, named): Complaint,
     complaints: &[Complaint],
     attempt: &LiveAttempt,
 ) -> bool {
     let machine = |rank: Rank| attempt.machines()[rank.index()];
-    let members = |rank| attempt.machines().iter().filter(|&&it| it == machine(rank)).count();
+    let involved = |near: Rank, far: Rank| {
+        let links = complaints.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
+        let between = links.filter(|&(a, b)| machine(a) == machine(near) && machine(b) == machine(far));
+        BTreeSet::from_iter(between.map(|link| link.0)).len()
+    };
     let is_reverse =
         |link: &&Complaint| (machine(link.0), machine(link.1)) == (machine(named), machine(reporter));
-    members(named) < members(reporter)
+    involved(named, reporter) < involved(reporter, named)
         && complaints.iter().find(is_reverse).is_some_and(|&link| witnesses(link, complaints, attempt).0 == 1)
 }
 
