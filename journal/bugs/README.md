@@ -272,6 +272,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Hangs
 
+- [A job that was submitted on a dead or hung mount stayed queued after the disk was back](job-of-a-dead-mount-never-claims-its-output.md)
 - [A job that had paused in a recovery kept an older job waiting for 24 failure timeouts after it had saved its checkpoint](a-salvaged-job-keeps-its-workers.md)
 - [The note of a store that was named through a link stopped new stores in unrelated mount points](note-of-a-linked-store-holds-unrelated-mount-points.md)
 - [A run's job did not ask a stranded job for its workers](run-does-not-ask-a-stranded-job-for-its-workers.md)

@@ -11,3 +11,4 @@
 **Test.** `one_worker_that_misses_all_of_a_smaller_machine_goes_alone` (machines).
 
 **Cost.** If the complaints involve as many members on each side, the rule does not decide, and more workers than necessary may still be evicted.
+With real processes, the smaller machine still went in 4 of 8 runs of this case. It went in all 11 before this fix, and more than the one worker went in 3 of 11 before the rule existed.

@@ -117,7 +117,14 @@ impl Operations {
             Operation::ProbeFolder { url, identity } => {
                 outputs::is_out_of_sight(&self.store(&url)?, &identity).map(Answer::Gone)
             }
-            Operation::MakeClaimsFolder { url, landmark } => {
+            Operation::MakeClaimsFolder { url, mut landmark } => {
+                // Whatever is mounted there now is the disk. A bare point gets no identity, and so stays out of sight.
+                if let Some(it) = landmark.as_mut().filter(|it| it.identity == Landmark::ANY_MOUNT)
+                    && let Some((point, identity)) = outputs::identify_mount(&self.store(&it.url)?)
+                    && point == it.url
+                {
+                    it.identity = identity;
+                }
                 let landmark = landmark.as_ref().map(|it| (it.url.as_str(), it.identity.as_str()));
                 outputs::make_claims_folder(&self.store(&url)?, landmark).map(|()| Answer::Done)
             }
@@ -166,6 +173,24 @@ fn answering_panics(perform: impl FnOnce() -> Outcome) -> Outcome {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_of_claims_is_made_on_whatever_is_mounted_at_a_point_but_not_in_a_bare_one() {
+        let site = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = site.path().canonicalize().unwrap().into_os_string().into_string().unwrap();
+        let make_under = |point: String| {
+            let landmark = Some(Landmark { url: point, identity: Landmark::ANY_MOUNT.to_owned() });
+            Operations::default()
+                .perform(Operation::MakeClaimsFolder { url: format!("{folder}/out"), landmark })
+        };
+        let claims = site.path().join(outputs::claims_folder("out"));
+
+        assert!(matches!(make_under(folder.clone()), Err(Error::Unavailable(_))));
+        assert!(!claims.exists());
+
+        make_under(mounts::point_above(&folder).unwrap()).unwrap();
+        assert!(claims.is_dir());
+    }
 
     #[test]
     fn an_operation_that_panics_is_answered() {
