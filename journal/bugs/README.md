@@ -16,6 +16,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Lost data
 
+- [A job that was submitted on a dead mount could take the bare mount point for its disk](bare-point-lends-a-mount-its-identity.md)
 - [A remount of the output's disk during the publication failed a committed job](remount-fails-a-committed-job.md)
 - [A new store was founded in a bare mount point if its path was spelt otherwise](store-founded-anew-under-another-name.md)
 - [A command that was given a copy of the store acted on the live cluster](command-on-a-copy-reaches-the-live-cluster.md)

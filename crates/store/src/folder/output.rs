@@ -126,8 +126,9 @@ pub(crate) fn identify(folder: &Path) -> Result<String> {
 
 /// Gives the mount point under a folder, unless that is the root, with its identity.
 pub(crate) fn identify_mount(folder: &Path) -> Option<(String, String)> {
-    let point = folder.ancestors().take_while(|it| it.parent().is_some()).find(|it| is_mount_point(it))?;
-    Some((point.to_str()?.to_owned(), identity(&fs::metadata(point).ok()?)))
+    let mut outers = folder.ancestors().take_while(|it| it.parent().is_some());
+    let (point, root) = outers.find_map(|it| Some((it, mounted_at(it)?)))?;
+    Some((point.to_str()?.to_owned(), identity(&root)))
 }
 
 /// A mount that vanishes takes all of its folders with it. So if one that [`identify`] has named is still there, those
@@ -162,12 +163,19 @@ fn identity(metadata: &Metadata) -> String {
 }
 
 fn is_mount_point(directory: &Path) -> bool {
-    let device = |path: &Path| fs::metadata(path).ok().map(|it| it.dev());
-    let parents = directory.parent().and_then(device);
+    mounted_at(directory).is_some()
+}
+
+/// Describes the root of what is mounted here. A mount may go between two looks by name, so the directory is opened once.
+fn mounted_at(directory: &Path) -> Option<Metadata> {
+    let opened = directories::open_in(CWD, directory).ok()?;
+    let found = opened.metadata().ok()?;
+    let parent = directory.parent().and_then(|it| fs::metadata(it).ok());
     // A bind mount has its parent's device.
-    parents.zip(device(directory)).is_some_and(|(outer, inner)| outer != inner)
-        || statx(CWD, directory, AtFlags::empty(), StatxFlags::empty())
-            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+    let is_root = parent.is_some_and(|it| it.dev() != found.dev())
+        || statx(&opened, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
+            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+    is_root.then_some(found)
 }
 
 fn check_own(directory: &Path) -> Result<()> {
@@ -229,6 +237,26 @@ mod tests {
         assert_eq!(is_out_of_sight(Path::new(&point), &identity), Ok(false));
         assert_eq!(is_out_of_sight(tempfile::tempdir().unwrap().path(), &identity), Ok(true));
         assert_eq!(identify_mount(Path::new("/")), None);
+    }
+
+    #[test]
+    fn a_mount_that_comes_and_goes_never_has_the_identity_of_its_bare_point() {
+        let site = tempfile::tempdir().unwrap();
+        let [point, bare, next] = ["point", "bare", "next"].map(|name| site.path().join(name));
+        fs::create_dir(&bare).unwrap();
+        let of_bare = identity(&fs::metadata(&bare).unwrap());
+        std::thread::scope(|scope| {
+            // A link that is turned back and forth stands for the mount, which a test may not make.
+            let remounts = scope.spawn(|| {
+                for target in [Path::new("/proc"), &bare].into_iter().cycle().take(20_000) {
+                    std::os::unix::fs::symlink(target, &next).unwrap();
+                    fs::rename(&next, &point).unwrap();
+                }
+            });
+            while !remounts.is_finished() {
+                assert!(identify_mount(&point).is_none_or(|(_, identity)| identity != of_bare));
+            }
+        });
     }
 
     #[test]
