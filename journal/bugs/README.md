@@ -71,6 +71,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Wrong answers
 
+- [A batch that differed from the schema of its Arrow reader was read as other edges](batch-of-another-type-is-read-as-other-edges.md)
 - [`verify --cache` used the answers of another build](cached-answer-outlives-its-build.md)
 - [Between spaces, an early row without an id was misread among empty weights](early-gap-among-empty-weights.md)
 - [Between spaces, empty weights hid pandas' numbered header, or a later empty cell](empty-weights-hide-a-header-or-a-gap.md)
@@ -365,6 +366,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [A stream that failed was reported as a store that does not answer, and Ctrl-C in one as a wrong call](failed-stream-is-blamed-on-the-store.md)
 - [Three new checks of input refused good edges](checks-of-input-refuse-good-tables.md)
 - [Of two machines that could not reach each other, the larger was evicted](the-larger-of-two-machines-is-evicted.md)
 - [One worker that could not reach a smaller machine got that whole machine evicted](one-worker-gets-a-smaller-machine-evicted.md)

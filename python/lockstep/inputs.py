@@ -79,6 +79,14 @@ def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
     raise ValueError("give a path, a URL, an Arrow table, a pandas or Polars frame, or a list of tuples")
 
 
+def as_reader(data: ArrowStream) -> pa.RecordBatchReader:
+    """A reader of Arrow's own is kept as it is, so its batches may differ from its schema.
+
+    Arrow's C interface would read such a batch's bytes as the schema's types, and make an error of Ctrl-C.
+    """
+    return data if isinstance(data, pa.RecordBatchReader) else pa.RecordBatchReader.from_stream(data)
+
+
 def is_a(data: Any, module: str, name: str) -> bool:
     """Imports nothing, as the module need not be installed."""
     return isinstance(data, getattr(sys.modules.get(module), name, ()))
@@ -227,7 +235,7 @@ def _are_numbers_as_text(names: list[Any]) -> bool:
 
 def _from_stream(data: ArrowStream, role: Role) -> pa.RecordBatchReader:
     """If the columns are only numbered, this reads ahead until the shape cannot be a matrix's."""
-    reader = pa.RecordBatchReader.from_stream(data)
+    reader = as_reader(data)
     if not _are_numbers_as_text(reader.schema.names):
         return reader
     batches, rows, width = [], 0, len(reader.schema)

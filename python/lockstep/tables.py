@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from pyarrow import fs
 
 from .errors import UnavailableError, UsageError
-from .inputs import Columns, Role, Table, as_stream, check_names
+from .inputs import Columns, Role, Table, as_reader, as_stream, check_names
 from .storage import locate
 
 # Workers share a file by its row groups, and hold one at a time.
@@ -26,7 +26,7 @@ def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
     files, path = locate(url, to_write=True)
     with _reading(table, role):
         reader = _open(table, role, columns)
-        schema = pa.schema(map(_plain, map(reader.schema.field, columns) if columns else reader.schema))
+        schema = pa.schema(map(_plain, reader.schema))
         if not columns and (of_pandas := (reader.schema.metadata or {}).get(b"pandas")):
             # pandas keeps an index that is a range only here, and it could hold the ids.
             schema = schema.with_metadata({b"pandas": of_pandas})
@@ -36,9 +36,7 @@ def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
             # Ids are too varied for a dictionary to pay.
             with pq.ParquetWriter(path, schema, filesystem=files, use_dictionary=False) as writer:
                 for rows in _row_groups(reader):
-                    writer.write_table(
-                        (rows.select(columns) if columns else rows).cast(schema), ROW_GROUP_ROWS
-                    )
+                    writer.write_table(rows.cast(schema), ROW_GROUP_ROWS)
         except OSError as error:
             raise UnavailableError(f"cannot write the table to {url}: {error}") from error
     return schema
@@ -61,7 +59,8 @@ def rows_of(table: Table, role: Role, columns: Columns) -> list[tuple[Any, ...]]
             )
         if not role.required <= len(names) <= len(role.names):
             raise ValueError(f"`{role.option}` must stand for ({', '.join(role.names)})")
-        return list(zip(*(rows[name].to_pylist() for name in names), strict=True))
+        values = rows.to_pydict()
+        return list(zip(*(values[name] for name in names), strict=True))
 
 
 def has_string_ids(edges: pa.Schema, columns: Columns) -> bool:
@@ -85,9 +84,37 @@ def _reading(table: Table, role: Role) -> Iterator[None]:
 
 
 def _open(table: Table, role: Role, columns: Columns) -> pa.RecordBatchReader:
-    reader = pa.RecordBatchReader.from_stream(as_stream(table, role, columns))
+    """With `columns`, the reader gives no others."""
+    reader = as_reader(as_stream(table, role, columns))
     check_names(columns, reader.schema.names, role)
-    return reader
+    schema = pa.schema(map(reader.schema.field, columns)) if columns else reader.schema
+    return pa.RecordBatchReader.from_batches(schema, _checked_batches(reader, columns, schema))
+
+
+def _checked_batches(
+    reader: pa.RecordBatchReader, columns: Columns, schema: pa.Schema
+) -> Iterator[pa.RecordBatch]:
+    """Arrow does not check that the batches which a user gives to a reader have the reader's schema."""
+
+    def wanted(fields: pa.Schema) -> list[tuple[str, pa.DataType]]:
+        return [(it.name, it.type) for it in fields if not columns or it.name in columns]
+
+    def describe(fields: pa.Schema) -> str:
+        return ", ".join(f"{name}: {kind}" for name, kind in wanted(fields))
+
+    declared = wanted(reader.schema)
+    try:
+        for batch in reader:
+            if wanted(batch.schema) != declared:
+                raise ValueError(
+                    f"its schema has the columns ({describe(reader.schema)}), but one of its batches has "
+                    f"({describe(batch.schema)}); give every batch the schema's order and types"
+                )
+            arrays = (batch.select(columns) if columns else batch).columns
+            yield pa.RecordBatch.from_arrays(arrays, schema=schema)
+    except OSError as error:
+        # This must not pass for a failure to write, since another try would read only the rest.
+        raise ValueError(error) from error
 
 
 def _plain(field: pa.Field) -> pa.Field:

@@ -59,6 +59,54 @@ def test_only_the_named_columns_are_read():
         lockstep.wcc(frame, columns=["src", "to"])
 
 
+def stream_of(*steps):
+    """A reader with the schema of `ROADS`. A step is a batch's columns, or an error."""
+
+    def batches():
+        for step in steps:
+            if isinstance(step, BaseException):
+                raise step
+            yield pa.record_batch(step)
+
+    return pa.RecordBatchReader.from_batches(pa.table(ROADS).schema, batches())
+
+
+@pytest.mark.parametrize("columns", [None, list(ROADS)])
+@pytest.mark.parametrize(
+    "later",
+    [
+        {"src": [3], "dst": [5], "weight": [2]},
+        {"src": [3.0], "dst": [5.0], "weight": [2.0]},
+        {"dst": [5], "src": [3], "weight": [2.0]},
+    ],
+)
+def test_a_batch_that_differs_from_the_schema_of_its_stream_is_refused(later, columns):
+    with pytest.raises(lockstep.UsageError, match="one of its batches has"):
+        lockstep.sssp(stream_of(ROADS, later), 1, columns=columns, workers=1)
+
+
+def test_a_batch_may_differ_in_what_is_not_read():
+    later = {"src": [3], "dst": [5], "weight": [2]}
+    hops = lockstep.bfs(stream_of(ROADS, later), 2, columns=["src", "dst"], workers=1)
+    assert hops.to_dict()[5] == 2
+    required = pa.schema(it.with_nullable(False) for it in pa.table(ROADS).schema)
+    stream = pa.RecordBatchReader.from_batches(required, pa.table(ROADS).to_batches())
+    assert lockstep.sssp(stream, 1, workers=1).to_dict() == DISTANCES
+
+
+@pytest.mark.parametrize("error", [pa.ArrowInvalid("broken"), FileNotFoundError("broken")])
+def test_a_stream_that_fails_part_of_the_way_is_blamed(error, temporary):
+    with pytest.raises(lockstep.UsageError, match="cannot read a RecordBatchReader as `edges`.*broken"):
+        lockstep.wcc(stream_of(ROADS, error), workers=1)
+    assert not any(temporary.iterdir())
+
+
+def test_ctrl_c_in_a_stream_is_no_error(temporary):
+    with pytest.raises(KeyboardInterrupt):
+        lockstep.wcc(stream_of(ROADS, KeyboardInterrupt()), workers=1)
+    assert not any(temporary.iterdir())
+
+
 def test_ids_take_all_64_bits():
     top = 2**64 - 1
     components = lockstep.wcc([(top, top - 1)], vertices=polars.Series([3]), workers=1)
