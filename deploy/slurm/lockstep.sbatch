@@ -30,6 +30,11 @@ done
 # The id of an array's last task is also that of the array, and Slurm's commands would take it for all tasks.
 export batch_job=$SLURM_JOB_ID
 [[ ${SLURM_ARRAY_JOB_ID:-} != "$batch_job" ]] || batch_job+=_$SLURM_ARRAY_TASK_ID
+# Slurm sets no count of restarts in the first run, which may thus inherit that of the batch job that submitted it.
+if [[ ${SLURM_RESTART_COUNT:-} &&
+    $(squeue --jobs="$batch_job" --noheader --Format=State,RestartCnt) =~ ^RUNNING\ +0\ *$ ]]; then
+    unset SLURM_RESTART_COUNT
+fi
 # An open job that the user has named has a note here, with the id of its batch job. A shell cannot write in a bucket.
 notes=$store/slurm
 [[ $store != *://* ]] || notes=${XDG_STATE_HOME:-${HOME:-}/.local/state}/lockstep/slurm/$store

@@ -138,6 +138,26 @@ def test_a_requeued_batch_job_resumes_from_its_checkpoint(slurm, tmp_path):
     assert "Restarts=1" in slurm("scontrol", "show", "job", batch.id)
 
 
+@pytest.mark.parametrize("is_requeued", [False, True])
+def test_the_restarts_of_the_batch_job_that_called_sbatch_do_not_count(slurm, tmp_path, is_requeued):
+    options = ("--cpus-per-task=1", "--mem=1000", "--export=ALL,SLURM_RESTART_COUNT=1")
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=options)
+    batch.await_checkpoint()
+    if is_requeued:
+        saved, waits = status(batch.store, batch.job), batch.tasks("wait")
+        slurm("scontrol", "requeue", batch.id)
+        eventually(
+            "it has run again",
+            lambda: set(batch.tasks("wait")) - set(waits) or not slurm("squeue", "-h", "-j", batch.id),
+        )
+        resumed = status(batch.store, batch.job)
+        assert resumed["state"] != "cancelled"
+        assert resumed["checkpoint_superstep"] >= saved["checkpoint_superstep"]
+    slurm("scancel", batch.id)
+    batch.end()
+    batch.assert_cancelled()
+
+
 def test_the_requeued_last_task_of_an_array_resumes_from_its_checkpoint(slurm, tmp_path):
     # The last task's id is also that of the array, whose other task has ended and was never requeued.
     script = tmp_path / "array.sbatch"
