@@ -71,6 +71,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Wrong answers
 
+- [A Dask frame or a database's cursor was read by position, as another graph](dask-frame-is-read-by-position.md)
 - [A batch that differed from the schema of its Arrow reader was read as other edges](batch-of-another-type-is-read-as-other-edges.md)
 - [`verify --cache` used the answers of another build](cached-answer-outlives-its-build.md)
 - [Between spaces, an early row without an id was misread among empty weights](early-gap-among-empty-weights.md)
@@ -151,6 +152,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [On Slurm, a requeue cancelled the job if `sbatch` had been called from a requeued batch job](slurm-inherited-count-of-restarts.md)
 - [A donor with notice was sent away although an owner that had got its states had died](a-donor-is-let-go-after-its-heir-has-died.md)
 - [Workers with notice were let go unsaved as soon as their attempt began to compute](leavers-are-let-go-at-their-first-superstep.md)
 - [Workers with notice idled for 18 seconds beside a silent member, and saved nothing](leavers-idle-beside-a-silent-member.md)

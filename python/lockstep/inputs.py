@@ -52,6 +52,8 @@ ROW_LABELS = "row label"
 
 def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
     """With `columns`, columns without names are called "0", "1" and so on, and no shape is ambiguous."""
+    if hasattr(type(data), "__dask_graph__") and _has_labels(data):
+        data = data.compute()
     if is_a(data, "pandas", "DataFrame"):
         return _from_frame(data, role, columns)
     if is_a(data, "pandas", "Series"):
@@ -73,8 +75,15 @@ def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
     if isinstance(data, Mapping) and not is_networkx_view(data):
         return _from_mapping(data, role, columns)
     if hasattr(data, "__array__"):
-        return _from_array(numpy.asanyarray(data), role, columns)
+        array = numpy.asanyarray(data)
+        if not columns and not array.dtype.names and _has_labels(data):
+            raise ValueError(
+                "its labels would be ignored; convert it to pandas, or to NumPy to read it by position"
+            )
+        return _from_array(array, role, columns)
     if isinstance(data, Iterable) and not isinstance(data, str | bytes):
+        if hasattr(data, "description") and hasattr(data, "fetchall"):
+            return _from_cursor(data, role, columns)
         return _from_rows(list(data), role, columns)
     raise ValueError("give a path, a URL, an Arrow table, a pandas or Polars frame, or a list of tuples")
 
@@ -90,6 +99,11 @@ def as_reader(data: ArrowStream) -> pa.RecordBatchReader:
 def is_a(data: Any, module: str, name: str) -> bool:
     """Imports nothing, as the module need not be installed."""
     return isinstance(data, getattr(sys.modules.get(module), name, ()))
+
+
+def _has_labels(data: Any) -> bool:
+    """Such as a frame or a Series of a library that imitates pandas. A list's `index` is a method."""
+    return any(hasattr(data, name) and not callable(getattr(data, name)) for name in ("columns", "index"))
 
 
 def is_networkx_view(data: Any) -> bool:
@@ -263,6 +277,24 @@ def _from_array(array: Any, role: Role, columns: Columns) -> pa.Table:
         _check_shape(len(array), array.shape[1], role)
     # The rows of a `numpy.matrix` would keep two dimensions.
     return _unnamed(list((array if numpy.ma.isMaskedArray(array) else numpy.asarray(array)).T), role, columns)
+
+
+def _from_cursor(cursor: Any, role: Role, columns: Columns) -> pa.Table:
+    """A database's cursor keeps the names of its columns apart from its rows."""
+    # Some drivers have a description only until the last row, and others only after the first.
+    description, rows = cursor.description, list(cursor)
+    names = [str(it[0]) for it in description or cursor.description or ()]
+    are_bare = set(map(type, rows)) <= {tuple, list} and set(map(len, rows)) == {len(names)}
+    # Two columns of one name, as from `select a.id, b.id`, can only go by position.
+    is_by_position = len(names) == 2 and names[0] == names[1]
+    if not are_bare or is_by_position or columns and set(columns) <= set(map(str, range(len(names)))):
+        return _from_rows(rows, role, columns)
+    if not columns and len(set(names)) < len(names):
+        raise ValueError(
+            f"its rows have the same name twice, in {names}; rename one, or choose by number, "
+            f"as in `{role.option}={_numbers(role.required)}`"
+        )
+    return _named(zip(names, zip(*rows, strict=True), strict=True), role, columns)
 
 
 def _from_rows(rows: list[Any], role: Role, columns: Columns) -> pa.Table:

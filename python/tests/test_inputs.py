@@ -128,12 +128,38 @@ def database_rows():
     return database.execute("select dst, src, weight from edges").fetchall()
 
 
+def cursor_of(selection):
+    database = sqlite3.connect(":memory:")
+    FRAME.to_sql("edges", database)
+    return database.execute(f"select {selection} from edges")
+
+
+class ForeignFrame:
+    """A frame or a Series of a library that imitates pandas, which NumPy can convert and Arrow cannot."""
+
+    def __init__(self, inner):
+        self.inner, self.index = inner, inner.index
+
+    def __array__(self, dtype=None, copy=None):
+        return self.inner.to_numpy()
+
+
+class DaskFrame(ForeignFrame):
+    def __dask_graph__(self):
+        return {}
+
+    def compute(self):
+        return self.inner
+
+
 class SparkRow(tuple):
     __fields__ = ["dst", "src", "weight"]
 
 
 NAMED = {
     "database rows": database_rows(),
+    "dask": DaskFrame(FRAME[["dst", "src", "weight"]]),
+    "dask with an index": DaskFrame(FRAME.set_index("src")),
     "spark rows": [SparkRow((dst, src, weight)) for src, dst, weight in ROWS],
     "iterrows": [row for _, row in FRAME[["dst", "src", "weight"]].astype(int).iterrows()],
     "numpy records": list(FRAME[["dst", "src", "weight"]].to_records(index=False)),
@@ -152,6 +178,19 @@ NAMED = {
 @pytest.mark.parametrize("kind", NAMED)
 def test_names_decide_wherever_an_object_keeps_them(kind, cluster):
     assert cluster.sssp(NAMED[kind], 1).to_dict() == DISTANCES
+
+
+def test_the_names_of_a_cursors_columns_decide_unless_numbers_are_given(cluster):
+    assert cluster.sssp(cursor_of("dst, src, weight"), 1).to_dict() == DISTANCES
+    unknown = "dst as b, weight as km, src as a"
+    for columns in ["a", "b", "km"], [2, 0, 1]:
+        assert cluster.sssp(cursor_of(unknown), 1, columns=columns).to_dict() == DISTANCES
+
+
+def test_a_cursor_with_the_same_name_twice_goes_by_position_only_if_it_has_no_other(cluster):
+    assert cluster.bfs(cursor_of("src as id, dst as id"), 3).to_dict()[2] == 1
+    with pytest.raises(lockstep.UsageError, match=r"same name twice.*columns=\[0, 1\]"):
+        cluster.bfs(cursor_of("weight, src as id, dst as id"), 3)
 
 
 def test_a_key_that_the_first_record_lacks_is_still_read(cluster):
@@ -218,6 +257,7 @@ UNCLEAR = {
     "level and column": (FRAME.groupby(["src", "dst"]).agg({"dst": "count"}), "both named 'dst'"),
     "level and column 0": (pandas.DataFrame(ROWS).groupby([0, 1]).size().to_frame(), "both named 0"),
     "some rows with names": ([(1, 2), *database_rows()], "give every row names"),
+    "another library's frame": (ForeignFrame(pandas.DataFrame(ENDS)[["dst", "src"]]), "convert it to pandas"),
     "masked": (numpy.ma.masked_equal([[1, 2, 0]] * 4, 0), "masked"),
     "neighbours": ({1: [2, 3], 2: [3, 1]}, "networkx.DiGraph"),
     "neighbours from JSON": ({"0": ["1", "2"], "1": ["0", "2"], "2": ["0", "1"]}, "networkx.DiGraph"),
