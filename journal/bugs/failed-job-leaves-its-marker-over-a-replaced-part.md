@@ -1,17 +1,20 @@
-# In a bucket, a job that fails on a part that was replaced during the marker's copy leaves `_SUCCESS`
+# In a bucket, a job that failed on a part that was replaced during the marker's copy left `_SUCCESS`
 
-**Harm:** wrong answer. **Status:** open. **Found by:** a tester of [the fix for altered parts](marker-follows-a-part-altered-during-an-outage.md).
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a tester of [the fix for altered parts](marker-follows-a-part-altered-during-an-outage.md).
 
 **How it showed.** S3 answered the copy of `_SUCCESS` with 503 for some seconds, and another program overwrote a published part meanwhile. In 4 of 4 runs the job failed and named that part, but
 `_SUCCESS` stayed, so a reader that goes by the marker alone would take the wrong part. Before that fix, the job was done with it.
 
-**Cause.** The S3 client retries a 503 within one try of the copy, so no check lies between those requests. The check after the marker finds a file that is not the job's own. That fails the job
+**Cause.** The S3 client retries a 503 within one try of the copy, so no check lies between those requests. The check after the marker found a file that is not the job's own. That failed the job
 without a retraction, since the file is not the job's to delete, and only a retraction removes a marker.
 
-**Fix.** There is none yet, and none has been tried. The job should remove its own marker before it fails. But a file may leave an output only by way of an eraser that the log names, or else a sleeper could remove the marker of a later job.
-So it takes a new kind of retraction, which removes only the marker and ends in a failure, and which a new leader can finish.
-Where other programs may write into an output, a reader should wait until the job is `done`.
+**Fix.** Before a committed job fails, it looks whether its own marker stands over parts for which the marker's receipt does not vouch. If so, it logs a *final* retraction. That names an eraser like any other,
+so a new leader can finish it and a sleeper removes no later marker. But it removes only the marker, and it ends in the failure.
 
-**Test.** `a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker` (machines) is expected to fail.
+A marker counts as the job's own by its receipt, so on a storage that keeps no labels it stays. It also stays if its source is gone, as after a restore of the store, since the output's owner may then have
+changed the parts of a result that was finished long ago. And it is there for a moment in any case, so where other programs may write into an output, a reader should wait until the job is `done`.
 
-**Cost.** None.
+**Test.** `a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker`, `a_new_leader_finishes_the_removal_of_a_false_marker_and_the_old_one_removes_no_later_marker` and
+`a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old` (machines).
+
+**Cost.** A committed job that fails lists its output once more, or four times on a disk. The entry of a final retraction has a new field, so an earlier release cannot read a log that has one. No other entry changes.

@@ -8,7 +8,7 @@
 
 **Fix.** Each try of the marker follows a listing and a check of its own. If the listing after the marker shows that a part has changed since, the seals are checked once more, and the commit is taken back if one is broken.
 In that last case `_SUCCESS` is there for a moment, since no store can make a copy depend on other files, but the job is not done.
-If another program has replaced the part with a file of its own, the job fails instead, and [the marker stays](failed-job-leaves-its-marker-over-a-replaced-part.md).
+If another program has replaced the part with a file of its own, the job fails instead, and [removes its marker](failed-job-leaves-its-marker-over-a-replaced-part.md).
 
 **Test.** `a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker` and `a_part_that_is_altered_at_any_point_before_the_marker_is_there_is_written_again` (machines).
 

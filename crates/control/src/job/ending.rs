@@ -21,7 +21,7 @@ use super::status::Meter;
 use super::{Context, LiveAttempt, failure, input};
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
-use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Stage};
+use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Retraction, Stage};
 use crate::output::claim::Tenure;
 use crate::output::commit::{Escape, Flaw, Setback};
 use crate::output::receipt::{self, Receipt};
@@ -298,28 +298,43 @@ fn start_publishing(
     let is_last_commit = record.retractions + 1 >= MOST_COMMITS;
     let receipt = Receipt::new(record, &commit.parts, &record.tally.status);
     Task::start(io, |io| async move {
-        let cause = match stage {
-            Stage::Retracting(retraction) => {
-                if retraction::carry_out(&io, &tenure, &commit, &retraction).await? {
-                    return Ok(JobEvent::Retracted);
-                }
-                Cause::Unfinished(retraction)
+        if let Stage::Retracting(retraction @ Retraction { is_final: true, .. }) = &stage {
+            if let Err(error) = retraction::carry_out_final(&io, &tenure, &commit, retraction).await {
+                tracing::warn!("the job's marker may stay in its output: {error}");
             }
-            _ => match commit::publish(&io, &tenure, &commit, escape).await {
-                Ok(files) => return Ok(JobEvent::Published(fingerprint::of(&files))),
-                Err(Setback::Failure(error)) => return Err(error),
-                Err(Setback::NoMarker(_)) if may_replace_marker => {
-                    return commit::replace_marker(&io, &tenure, commit, &receipt)
-                        .await
-                        .map(JobEvent::Committed);
+            return Ok(failure(retraction.reason.clone()));
+        }
+        let is_retracting = matches!(stage, Stage::Retracting(_));
+        let advance = async {
+            let cause = match stage {
+                Stage::Retracting(retraction) => {
+                    if retraction::carry_out(&io, &tenure, &commit, &retraction).await? {
+                        return Ok(JobEvent::Retracted);
+                    }
+                    Cause::Unfinished(retraction)
                 }
-                Err(Setback::Loss(loss)) if !is_last_commit => Cause::Loss(loss),
-                Err(Setback::Loss(loss) | Setback::NoMarker(loss)) => {
-                    return Err(commit::incomplete(&tenure.output, &loss));
-                }
-            },
+                _ => match commit::publish(&io, &tenure, &commit, escape).await {
+                    Ok(files) => return Ok(JobEvent::Published(fingerprint::of(&files))),
+                    Err(Setback::Failure(error)) => return Err(error),
+                    Err(Setback::NoMarker(_)) if may_replace_marker => {
+                        return commit::replace_marker(&io, &tenure, commit.clone(), &receipt)
+                            .await
+                            .map(JobEvent::Committed);
+                    }
+                    Err(Setback::Loss(loss)) if !is_last_commit => Cause::Loss(loss),
+                    Err(Setback::Loss(loss) | Setback::NoMarker(loss)) => {
+                        return Err(commit::incomplete(&tenure.output, &loss));
+                    }
+                },
+            };
+            retraction::plan(&io, &tenure, &commit, cause).await.map(JobEvent::Retracting)
         };
-        retraction::plan(&io, &tenure, &commit, cause).await.map(JobEvent::Retracting)
+        let error = match advance.await {
+            Ok(event) => return Ok(event),
+            Err(error) => error,
+        };
+        let retraction = retraction::plan_final(&io, &tenure, &commit, is_retracting, &error).await;
+        retraction.map(JobEvent::Retracting).ok_or(error)
     })
 }
 

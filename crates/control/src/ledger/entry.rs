@@ -84,7 +84,7 @@ pub enum JobEvent {
     /// From here on the job cannot be cancelled, and any leader publishes exactly these files.
     /// It is logged again, with the same parts, if only the marker is lost.
     Committed(Commit),
-    /// One of those files is lost, so any leader takes all of them out of the output again.
+    /// One of those files is lost, so any leader takes all of them out of the output again, or only the marker if the job must fail.
     Retracting(Retraction),
     /// The output is empty, and nothing of the commit can reach it any more. The job's next attempt writes it anew.
     Retracted,
@@ -180,6 +180,9 @@ pub struct Retraction {
     /// A hash of the name, the version and the origin of each file in the output that has been found to be the commit's.
     #[serde(default)]
     pub files: Vec<u64>,
+    /// Set if the output cannot be written again. Only the marker is then removed, and the job fails for this reason.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_final: bool,
 }
 
 /// What a leader has measured of a job. It rides along with each decision, for the next leader.

@@ -100,6 +100,13 @@ pub(crate) async fn find(
     Ok(is_whole.then(|| (receipt, fingerprint::of(&files))))
 }
 
+/// Whether the output's marker has a receipt that vouches for the parts beside it.
+pub(super) async fn is_true(io: &Io, output: &Output) -> Result<bool, Error> {
+    let Some((_, receipt)) = read(io, output).await? else { return Ok(false) };
+    let files = fingerprint::output_files(io, output).await?;
+    receipt.vouches_for(io, output, &Vec::from_iter(files.iter().filter(|file| file.path != SUCCESS))).await
+}
+
 /// Takes a missing marker for no receipt only if the output's disk is there.
 pub(crate) async fn unless_out_of_sight<T>(
     io: &Io,

@@ -6,6 +6,9 @@
 //! Invariant: a file is removed from the output only [by way of](lockstep_store::Store::unpublish) an eraser that the log
 //! names, and that is deleted before the job goes on. So a sleeper removes nothing that is published later. The log also
 //! names the files that have been proven to be the commit's, by their sources or their origins, and no other is removed.
+//!
+//! A job that must fail, as when another program has replaced a part, makes a *final* retraction if its marker is already
+//! there. That removes only the marker.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +48,76 @@ pub(crate) async fn plan(
         Cause::Loss(loss) => abridged(format!("{loss}, so the output is written again")),
         Cause::Unfinished(earlier) => earlier.reason,
     };
-    Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files })
+    Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files, is_final: false })
+}
+
+/// Gives the final retraction to log before a job fails for this reason, if its own marker stands over parts that are not its own.
+pub(crate) async fn plan_final(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    is_retracting: bool,
+    failure: &Error,
+) -> Option<Retraction> {
+    let (output, staging) = (&tenure.output, io.store(&tenure.output.staging_url(tenure.key)));
+    let is_falsely_marked = || async {
+        if !has_own_marker(io, tenure, commit).await? {
+            return Ok(false);
+        }
+        // Without its source, the marker may have been there for long, and the output's owner may have changed the parts.
+        let is_recent = is_retracting || unless_vanished(staging.head(&commit.marker).await)?.is_some();
+        Ok(is_recent && !receipt::is_true(io, output).await?)
+    };
+    let look = || io.persist(|| async { unless_vanished(is_falsely_marked().await) });
+    let verdict = confirm(output, |it| matches!(it, Ok(None | Some(false))), look).await;
+    if verdict != Ok(Some(true)) {
+        return None;
+    }
+    let eraser = stage_eraser(io, tenure).await.ok()?;
+    Some(Retraction { reason: abridged(failure.to_string()), eraser, files: Vec::new(), is_final: true })
+}
+
+/// Removes the commit's marker from the output, and nothing else.
+pub(crate) async fn carry_out_final(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    retraction: &Retraction,
+) -> Result<(), Error> {
+    let (output, store) = (&tenure.output, io.store(&tenure.output.parent_url));
+    let staged = |name: &str| format!("{}/{name}", output.staging(tenure.key));
+    let (eraser, marker) = (staged(&retraction.eraser), format!("{}/{SUCCESS}", output.name));
+    let remove = || async {
+        store.delete(&staged(&commit.marker)).await?;
+        if has_own_marker(io, tenure, commit).await? {
+            store.unpublish(&format!("{eraser}/{ERASER}"), &marker).await?;
+        }
+        Ok(())
+    };
+    let step = || async {
+        match remove().await {
+            // An earlier leader has come further, or somebody has deleted the eraser or the marker.
+            Ok(()) | Err(Error::NotFound(_)) => Ok(Ok(())),
+            Err(error @ Error::Corrupt(_)) => Ok(Err(error)),
+            Err(error) => Err(error),
+        }
+    };
+    // In a bare mount point every deletion succeeds, and the marker seems to be gone.
+    confirm(output, |it| matches!(it, Ok(Ok(()))), || outlast(io, output, &step)).await??;
+    outlast(io, output, || store.delete_folder(&eraser)).await.map(drop)
+}
+
+/// Whether `_SUCCESS` is the commit's, or an eraser that has taken its place.
+async fn has_own_marker(io: &Io, tenure: &Tenure, commit: &Commit) -> Result<bool, Error> {
+    let output = &tenure.output;
+    let files = output.visible_files(io).await?;
+    if files.is_empty() && output.url.starts_with('/') {
+        check_in_sight(io, tenure).await?;
+    }
+    match files.iter().find(|file| file.path == SUCCESS) {
+        Some(marker) => is_left_by(io, output, commit, marker).await,
+        None => Ok(false),
+    }
 }
 
 /// Gives the identities of the files in the output. One that vanishes before it is checked gives an outage, since it may come back.

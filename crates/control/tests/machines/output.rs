@@ -1465,7 +1465,6 @@ fn a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a failed job has left its marker")]
 fn a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker() {
     let (part, marker) = ("s3://data/out/part-00001.tsv", "s3://data/out/_SUCCESS");
     for operations in 0.. {
@@ -1483,7 +1482,69 @@ fn a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_n
         world.wake_coordinator(0);
         world.run(8 * SECOND);
         world.assert_job(Failed, 1, "written by another job or program");
-        assert!(!world.storage.objects.contains_key(marker), "known bug: a failed job has left its marker");
+        assert!(!world.storage.objects.contains_key(marker), "after {operations} operations");
+        assert_eq!(world.storage.objects[part], "jab");
+    }
+}
+
+/// Gives a job whose leader is frozen just after the marker's copy, and in whose output another program has replaced a part.
+fn marked_over_a_replaced_part(output: &str) -> World {
+    let freeze = |operations| {
+        let mut world = World::running(2, JobSpec { output: output.into(), ..spec("out", 2) });
+        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+        world.finish();
+        (world.storage.meddler, world.freeze_after) = (None, Some(operations));
+        world.run(5 * SECOND);
+        world.freeze_after = None;
+        world.storage.objects.contains_key(&format!("{output}/_SUCCESS")).then_some(world)
+    };
+    let mut world = (0..).find_map(freeze).unwrap();
+    let part = format!("{output}/part-00001.tsv");
+    world.storage.sources.remove(&part);
+    world.storage.objects.insert(part, "jab".into()).unwrap();
+    world
+}
+
+#[test]
+fn a_new_leader_finishes_the_removal_of_a_false_marker_and_the_old_one_removes_no_later_marker() {
+    for output in ["s3://data/out", "/data/out"] {
+        for operations in 0.. {
+            let mut world = marked_over_a_replaced_part(output);
+            world.freeze_after = Some(operations);
+            world.wake_coordinator(0);
+            world.run(5 * SECOND);
+            if !world.coordinators[0].is_frozen {
+                assert!(operations > 10);
+                break;
+            }
+            world.freeze_after = None;
+            world.add_coordinator();
+            world.run(8 * TIMEOUT);
+            world.assert_job(Failed, 1, "written by another job or program");
+            let parts = ["part-00000.tsv", "part-00001.tsv"];
+            assert_eq!(world.storage.under(output), parts, "after {operations} operations");
+
+            world.storage.objects.insert(format!("{output}/_SUCCESS"), "".into());
+            world.storage.sources.remove(&format!("{output}/_SUCCESS"));
+            world.wake_coordinator_unaware(0);
+            world.run(2 * TIMEOUT);
+            assert_eq!(world.storage.under(output).len(), 3, "after {operations} operations");
+        }
+    }
+}
+
+#[test]
+fn a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old() {
+    for is_anothers in [true, false] {
+        let mut world = marked_over_a_replaced_part("s3://data/out");
+        match is_anothers {
+            true => world.storage.sources.remove("s3://data/out/_SUCCESS").map(drop).unwrap(),
+            false => world.storage.delete_under("s3://data/.out.lockstep"),
+        }
+        world.wake_coordinator(0);
+        world.run(8 * SECOND);
+        world.assert_job(Failed, 1, "");
+        assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT);
     }
 }
 

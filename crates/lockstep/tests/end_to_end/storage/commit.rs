@@ -193,6 +193,22 @@ fn a_published_part_that_another_program_replaces_with_one_of_its_size_gets_no_m
 }
 
 #[test]
+fn a_job_removes_its_marker_if_another_program_has_replaced_a_part_during_the_markers_copy() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("", 2);
+        rig.coordinator_tap.hold_writes("results/out/_SUCCESS");
+        let job = rig.cluster.submit(&format!("{} --workers 2 --repeatable", rig.question("out")));
+        rig.release_brake();
+        rig.coordinator_tap.await_struck("results/out/_SUCCESS");
+        let parts = rig.paths_in("results/out");
+        rig.volume.put(&format!("results/out/{}", parts[0]), "another's".into()).unwrap();
+        rig.coordinator_tap.heal();
+        rig.cluster.lockstep(&format!("wait {job}")).exited_with(1, &["results/out/part-00000"]);
+        assert_eq!(rig.paths_in("results/out"), parts);
+    });
+}
+
+#[test]
 fn a_job_is_done_with_its_counts_although_the_store_is_put_back_to_a_time_before_its_end() {
     in_each([FOLDER, BUCKET], |rig| {
         rig.start("", 1);
