@@ -6,7 +6,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A cluster that is started on a copy of the store finishes a live job's output, and the live job then fails](cluster-on-a-copy-fails-the-live-job.md)
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
 - [A new leader lets the last worker with notice go unsaved if little is at stake](a-new-leader-lets-the-last-leaver-go-unsaved.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
@@ -77,6 +76,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Between spaces, empty weights hid pandas' numbered header, or a later empty cell](empty-weights-hide-a-header-or-a-gap.md)
 - [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
 - [A 3 x 3 adjacency matrix in a DuckDB relation or an Arrow reader was read as three edges](matrix-in-a-stream-is-read-as-edges.md)
+- [A cluster that was started on a copy of the store finished a live job's output, and the live job then failed](cluster-on-a-copy-fails-the-live-job.md)
 - [In a bucket, a job that failed on a part that was replaced during the marker's copy left `_SUCCESS`](failed-job-leaves-its-marker-over-a-replaced-part.md)
 - [A part that was altered while the marker waited for its disk was published as sound](marker-follows-a-part-altered-during-an-outage.md)
 - [A restored job was done again although a part had been overwritten](receipt-accepts-an-altered-part.md)

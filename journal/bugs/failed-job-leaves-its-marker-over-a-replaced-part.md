@@ -15,6 +15,6 @@ A marker counts as the job's own by its receipt, so on a storage that keeps no l
 changed the parts of a result that was finished long ago. And it is there for a moment in any case, so where other programs may write into an output, a reader should wait until the job is `done`.
 
 **Test.** `a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker`, `a_new_leader_finishes_the_removal_of_a_false_marker_and_the_old_one_removes_no_later_marker` and
-`a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old` (machines).
+`a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old` (machines), and `a_job_removes_its_marker_if_another_program_has_replaced_a_part_during_the_markers_copy`.
 
 **Cost.** A committed job that fails lists its output once more, or four times on a disk. The entry of a final retraction has a new field, so an earlier release cannot read a log that has one. No other entry changes.

@@ -18,7 +18,7 @@ use lockstep_protocol::{JobKey, JobState};
 use lockstep_store::Error;
 
 use super::status::Meter;
-use super::{Context, LiveAttempt, failure, input};
+use super::{Context, LiveAttempt, ends_in_failure, failure, input};
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
 use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Retraction, Stage};
@@ -64,6 +64,13 @@ impl Precommit {
             folder: Task::start(io, |io| commit::check_still_free(io, Tenure::of(config, record, output))),
             input: record.spec.checkup.as_ref().map(|_| Task::start(io, |_| async { Ok(()) })),
         }
+    }
+
+    /// Whether the job must fail for what has become of its output.
+    pub fn is_refused_its_output(&mut self) -> bool {
+        self.keeper.poll().is_some()
+            || matches!(self.folder.poll(), Some(Err(_)))
+            || matches!(self.staging.as_mut().and_then(Task::poll), Some(Err(_)))
     }
 
     /// Breaks once the attempt no longer matters, with what to log if that is known yet.
@@ -126,7 +133,7 @@ impl Precommit {
     }
 }
 
-/// Looks whether an inherited job has been done before, in entries that the log has since lost.
+/// Looks whether a job has been done although its log does not say so.
 pub(super) struct Recognition {
     search: Task<Option<(Receipt, Fingerprint)>>,
     /// The search holds only for the log's commit and stage at its start, since this leader may then take files away.
@@ -134,8 +141,19 @@ pub(super) struct Recognition {
     failing_since: Option<Tick>,
 }
 
+/// How that may have come about.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Suspicion {
+    /// The job is inherited, and the log may have lost the entries of its end.
+    LostEntries,
+    /// The job is about to fail for what it finds in its output, which a cluster on a copy of the store may have finished.
+    /// That counts only if it has read the very files that this job has.
+    Copy,
+}
+
 impl Recognition {
-    pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Recognition {
+    pub fn start(io: &Io, record: &JobRecord, output: &Output, suspicion: Suspicion) -> Recognition {
+        let input = (suspicion == Suspicion::Copy).then(|| record.started().input);
         let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
         let (commit, is_retracting) = premise.clone();
         let landmark = output.landmark(record);
@@ -145,18 +163,20 @@ impl Recognition {
             loop {
                 let find = receipt::find(&io, &output, key, commit.clone(), is_retracting, &retracted);
                 let error = match receipt::unless_out_of_sight(&io, &output, landmark.as_ref(), find).await {
-                    Ok(found) => return found,
+                    Ok(found) => return found.filter(|(it, _)| input.is_none() || it.input == input),
                     Err(error) => error,
                 };
                 let is_outage = matches!(error, Error::Unavailable(_));
                 refused_since = refused_since.or(Some(io.now())).filter(|_| !is_outage);
-                if refused_since.is_some_and(|since| io.now() > since + RECEIPT_PATIENCE) {
+                let is_final = |since| suspicion == Suspicion::Copy || io.now() > since + RECEIPT_PATIENCE;
+                if refused_since.is_some_and(is_final) {
                     return None;
                 }
                 retries.after(&error).await;
             }
         });
-        Recognition { search, premise, failing_since: None }
+        let failing_since = (suspicion == Suspicion::Copy).then(|| io.now());
+        Recognition { search, premise, failing_since }
     }
 
     pub fn is_outdated(&self, record: &JobRecord) -> bool {
@@ -176,9 +196,9 @@ impl Recognition {
         events: &mut Vec<JobEvent>,
         meter: &mut Meter,
     ) {
-        let fails = matches!(events[..], [.., JobEvent::Stopping { state: JobState::Failed, .. }]);
+        let fails = ends_in_failure(events);
         if fails && self.failing_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
-            *self = Recognition::start(io, record, output);
+            *self = Recognition::start(io, record, output, Suspicion::LostEntries);
         }
         // A checkup has a time limit to keep.
         let patience = if record.spec.checkup.is_some() { RECEIPT_PATIENCE } else { commit::PATIENCE };

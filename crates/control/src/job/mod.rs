@@ -41,7 +41,7 @@ use rustc_hash::FxHashSet;
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
 use self::checkpoints::{Pacer, RollCall, Salvager, Sweeper};
-use self::ending::{Ending, Precommit, Recognition};
+use self::ending::{Ending, Precommit, Recognition, Suspicion};
 use self::health::{Health, Monitor};
 use self::history::Historian;
 use self::moves::{Mover, Step};
@@ -210,7 +210,8 @@ impl Job {
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
-            recognition: is_inherited.then(|| Recognition::start(io, record, &output)),
+            recognition: is_inherited
+                .then(|| Recognition::start(io, record, &output, Suspicion::LostEntries)),
             output,
         }
     }
@@ -369,6 +370,14 @@ impl Job {
             self.step_attempt(record, context)
         };
         self.recognition.take_if(|recognition| recognition.is_outdated(record));
+        if self.recognition.is_none()
+            && ends_in_failure(&events)
+            && record.may_compute()
+            && (record.commit.is_some()
+                || self.precommit.as_mut().is_some_and(Precommit::is_refused_its_output))
+        {
+            self.recognition = Some(Recognition::start(&self.io, record, &self.output, Suspicion::Copy));
+        }
         if let Some(recognition) = &mut self.recognition {
             recognition.overrule(&self.io, record, &self.output, &mut events, &mut self.meter);
         }
@@ -816,4 +825,8 @@ impl Job {
 
 fn failure(reason: String) -> JobEvent {
     JobEvent::Stopping { state: JobState::Failed, reason: Some(abridged(reason)) }
+}
+
+fn ends_in_failure(events: &[JobEvent]) -> bool {
+    matches!(events, [.., JobEvent::Stopping { state: JobState::Failed, .. }])
 }

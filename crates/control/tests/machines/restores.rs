@@ -443,10 +443,8 @@ fn workers_that_are_given_a_copy_of_the_store_go_over_to_the_copys_own_coordinat
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug: the live job has failed on its own output")]
-fn a_job_is_done_although_a_cluster_on_a_copy_of_the_store_has_finished_its_output() {
-    let mut world = World::running(2, spec("out", 2));
+/// Has a cluster on a copy of the store finish a job that has no workers, does `meanwhile`, and lets the live job go on.
+fn finish_after_a_drill(mut world: World, meanwhile: impl FnOnce(&mut World)) -> JobStatus {
     (0..2).for_each(|worker| world.kill_worker(worker));
     world.run(2 * TIMEOUT);
     let store = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store"));
@@ -458,13 +456,51 @@ fn a_job_is_done_although_a_cluster_on_a_copy_of_the_store_has_finished_its_outp
     assert_eq!((world.status().state, world.storage.under("/data/out").len()), (Done, 3));
     world.kill_coordinator(drill);
     (2..4).for_each(|worker| world.kill_worker(worker));
+    meanwhile(&mut world);
 
     (0..2).for_each(|_| world.add_worker());
     world.run(4 * TIMEOUT);
     world.finish();
     world.run(4 * TIMEOUT);
-    let status = world.status();
-    let fails_on_output = status.reason.as_ref().is_some_and(|it| it.contains("holds a finished result"));
-    assert!(!fails_on_output, "known bug: the live job has failed on its own output");
+    assert_eq!(world.storage.under("/data").len(), 3);
+    world.status()
+}
+
+#[test]
+fn a_job_is_done_although_a_cluster_on_a_copy_of_the_store_has_finished_its_output() {
+    let status = finish_after_a_drill(World::running(2, spec("out", 2)), |_| {});
     assert_eq!(status.state, Done, "{:?}", status.reason);
+}
+
+#[test]
+fn a_job_is_not_done_by_the_output_of_a_copy_whose_part_has_been_replaced() {
+    let status = finish_after_a_drill(World::running(2, spec("out", 2)), |world| {
+        world.storage.objects.insert("/data/out/part-00001.tsv".into(), "jab".into()).unwrap();
+    });
+    assert!(status.reason.is_some_and(|it| it.contains("holds a finished result")));
+}
+
+#[test]
+fn a_job_is_not_done_by_the_output_of_a_copy_that_has_read_another_input() {
+    let mut world = World::with_workers(0);
+    world.submit("job", spec("out", 2));
+    world.run(SECOND);
+    let file = Object { path: "edges".into(), bytes: 1, version: "drill".into(), modified_unix_seconds: 0 };
+    world.storage.input_files.push(file);
+    let store = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store/log"));
+    world.storage.objects.extend(store.map(|(url, it)| (url.replace("/store", "/backup"), it)));
+    let drill = world.add_coordinator_with(|config| config.store_url = "/backup".into());
+    (0..2).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "/backup".into()));
+    world.run(8 * TIMEOUT);
+    world.finish();
+    assert_eq!(world.storage.under("/data/out").len(), 3);
+    world.kill_coordinator(drill);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+
+    world.storage.input_files.clear();
+    (0..2).for_each(|_| world.add_worker());
+    world.run(4 * TIMEOUT);
+    world.finish();
+    world.run(4 * TIMEOUT);
+    world.assert_job(Failed, 1, "holds a finished result");
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::JobState;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
+use crate::support::Cluster;
 use crate::support::storage_rig::*;
 use crate::support::{ENDLESS, Process, Signal, Site, eventually, signal};
 
@@ -205,6 +206,29 @@ fn a_job_removes_its_marker_if_another_program_has_replaced_a_part_during_the_ma
         rig.coordinator_tap.heal();
         rig.cluster.lockstep(&format!("wait {job}")).exited_with(1, &["results/out/part-00000"]);
         assert_eq!(rig.paths_in("results/out"), parts);
+    });
+}
+
+#[test]
+fn a_running_job_is_done_although_a_cluster_on_a_copy_of_the_store_finishes_its_output_first() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("", 2);
+        let job = rig.submit("--checkpoint-every 0");
+        job.until_state(JobState::Running);
+        rig.set_brake(Duration::from_secs(1));
+        for folder in ["log", "jobs"] {
+            for path in rig.paths_in(&format!("store/{folder}")) {
+                let content = rig.volume.get(&format!("store/{folder}/{path}")).unwrap();
+                rig.volume.put(&format!("copy/{folder}/{path}"), content).unwrap();
+            }
+        }
+        let drill =
+            Cluster::new(rig.cluster.site, &format!("{}/copy", rig.volume.url())).with_processes(2, "");
+        drill.await_done(&job.id);
+        let written = rig.volume.list("results/out").unwrap();
+        rig.release_brake();
+        rig.cluster.await_done(&job.id);
+        assert_eq!(rig.volume.list("results/out").unwrap(), written);
     });
 }
 
