@@ -14,6 +14,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Lost data
 
+- [A line of `/etc/fstab` guarded nothing if it named its mount point through a link, or had no options](fstab-line-through-a-link-is-overlooked.md)
 - [A job that was submitted on a dead mount could take the bare mount point for its disk](bare-point-lends-a-mount-its-identity.md)
 - [A remount of the output's disk during the publication failed a committed job](remount-fails-a-committed-job.md)
 - [A new store was founded in a bare mount point if its path was spelt otherwise](store-founded-anew-under-another-name.md)
@@ -69,6 +70,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Wrong answers
 
+- [A job answered for a part of its graph if one of its input's disks was not mounted](input-on-a-missing-disk-is-left-out.md)
 - [A Dask frame or a database's cursor was read by position, as another graph](dask-frame-is-read-by-position.md)
 - [A batch that differed from the schema of its Arrow reader was read as other edges](batch-of-another-type-is-read-as-other-edges.md)
 - [`verify --cache` used the answers of another build](cached-answer-outlives-its-build.md)

@@ -16,11 +16,11 @@ pub fn is_on() -> bool {
     env::var_os("LOCKSTEP_DRIVEN").is_some_and(|value| value == "1")
 }
 
-/// A lasting cluster lets a job wait for its output's disk. But a driver waits for the job, perhaps without showing why, and
+/// A lasting cluster lets a job wait for its disks. But a driver waits for the job, perhaps without showing why, and
 /// then reads the output on this machine.
-pub fn check_output(url: &str) -> anyhow::Result<()> {
+pub fn check_disks(spec: &lockstep_protocol::JobSpec) -> anyhow::Result<()> {
     if is_on() {
-        lockstep_node::check_output_mounted(url)?;
+        lockstep_node::check_job_mounted(spec)?;
     }
     Ok(())
 }

@@ -37,6 +37,6 @@ pub use http::read_token;
 pub use hung_calls::watch_hung_calls;
 pub use inspector::inspect;
 pub use lockstep_control::describe;
-pub use mounts::{check_mounted, check_output_mounted};
+pub use mounts::{check_job_mounted, check_mounted};
 pub use notice::expect_notice;
 pub use worker::{WorkerOptions, serve_worker};

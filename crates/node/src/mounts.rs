@@ -5,12 +5,13 @@
 
 use std::cmp::Reverse;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs};
 
 use lockstep_control::log;
+use lockstep_protocol::{InputSpec, JobSpec};
 use lockstep_store::{Error, Result, Store, calls, outputs, real_url, start_thread};
 
 /// Nothing tells a mount that is gone for good from one that is missing, so the oldest notes give way.
@@ -21,6 +22,9 @@ const MOST_HOSTS: usize = 16;
 
 /// A store that has a log waits no longer than this for a home that hangs.
 const NOTE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Linux follows no more links than this in one path.
+const MOST_LINKS: usize = 40;
 
 /// A service or a batch job may have a mount of its own at each of these, while the machine has a plain folder.
 const PRIVATE_POINTS: [&str; 2] = ["/tmp", "/var/tmp"];
@@ -116,8 +120,7 @@ impl Mounts {
             let (point, path) = if is_new { find() } else { in_time(find) }?;
             Some((point, format!("delete {}", path.display())))
         };
-        let by_table =
-            || Some((self.listed_and_missing(&real)?.to_owned(), "take it out of /etc/fstab".to_owned()));
+        let by_table = || Some((self.listed_and_missing(&real)?, "take it out of /etc/fstab".to_owned()));
         let aim = if is_new {
             "begin a new store"
         } else {
@@ -145,6 +148,24 @@ impl Mounts {
              mount it, or to write without it, take it out of /etc/fstab",
             point.display()
         )))
+    }
+
+    /// Gives an outage if an input reaches into a mount point that the table lists, and nothing is mounted there.
+    pub fn check_input_on(&self, machine: &str, input: &InputSpec) -> Result<()> {
+        for url in lockstep_formats::urls_of(input) {
+            let is_reached = |point: &Path| {
+                !self.present.iter().any(|it| it.starts_with(point))
+                    && lockstep_formats::reaches_into(&url, &point.to_string_lossy())
+            };
+            if let Some(point) = self.find_missing(url.as_ref(), is_reached) {
+                return Err(Error::Unavailable(format!(
+                    "the input {url} may have files on a file system at {}, and nothing is mounted there on {machine}; \
+                     mount it, or to read without it, take it out of /etc/fstab",
+                    point.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Identifies a folder above an output, unless it lies in a bare mount point, which is not the disk that is meant.
@@ -187,11 +208,39 @@ impl Mounts {
         })
     }
 
-    fn listed_and_missing(&self, path: &Path) -> Option<&PathBuf> {
+    fn listed_and_missing(&self, path: &Path) -> Option<PathBuf> {
+        self.find_missing(path, |point| path.starts_with(point) && !self.is_covered(point, path))
+    }
+
+    /// Gives the real path of a point that the table lists, at which nothing is mounted, and that matters to `path`.
+    fn find_missing(&self, path: &Path, matters: impl Fn(&Path) -> bool) -> Option<PathBuf> {
+        let is_missing =
+            |point: &PathBuf| path.is_absolute() && !self.present.is_empty() && !self.present.contains(point);
+        let points = self.expected.iter().filter(|it| is_missing(it)).map(|it| self.resolve(it, path));
         // Any program may write into a mount point while its mount is away, so what lies there counts only against a foreign table.
-        let mut missing =
-            self.expected.iter().filter(|it| !self.present.is_empty() && self.is_missing_above(it, path));
-        missing.find(|it| !self.is_covered(it, path) && (!self.is_table_foreign || is_bare(it)))
+        points.filter(is_missing).find(|it| matters(it) && (!self.is_table_foreign || is_bare(it)))
+    }
+
+    /// Follows the links in a listed point, as `mount` does. It looks only at the disks above `path`, since any other may hang.
+    fn resolve(&self, point: &Path, path: &Path) -> PathBuf {
+        let (mut real, mut rest, mut links) = (PathBuf::new(), point.to_owned(), 0);
+        loop {
+            let mut names = rest.components();
+            match names.next() {
+                None => return real,
+                Some(Component::ParentDir) => _ = real.pop(),
+                Some(name) => real.push(name),
+            }
+            rest = names.as_path().to_owned();
+            let disk = self.present.iter().filter(|it| real.starts_with(it)).max();
+            if links < MOST_LINKS && disk.is_none_or(|it| path.starts_with(it) && *it != real) {
+                let _call = calls::begin_if_folder(&real.to_string_lossy().into());
+                if let Ok(target) = fs::read_link(&real) {
+                    real.pop();
+                    (rest, links) = (target.join(rest), links + 1);
+                }
+            }
+        }
     }
 
     /// A path that lies on a further mount below the point does not belong on the missing one.
@@ -267,9 +316,11 @@ pub fn check_mounted(store: &Store) -> Result<()> {
     Mounts::of_this_machine().check(store)
 }
 
-/// Gives an outage if a job's output belongs on a mount that this machine lists and lacks.
-pub fn check_output_mounted(url: &str) -> Result<()> {
-    Mounts::of_this_machine().check_output_on("this machine", &real_url(url)?)
+/// Gives an outage if a job's output, or a part of its input, belongs on a mount that this machine lists and lacks.
+pub fn check_job_mounted(spec: &JobSpec) -> Result<()> {
+    let mounts = Mounts::of_this_machine();
+    mounts.check_output_on("this machine", &real_url(&spec.output)?)?;
+    mounts.check_input_on("this machine", &spec.input)
 }
 
 /// Gives the point of the mount that a real path lies on, unless that is the root. It asks no disk, since that may hang.
@@ -345,8 +396,9 @@ fn in_time<T: Send + 'static>(read: impl FnOnce() -> Option<T> + Send + 'static)
 /// Reads a table in the format of `/etc/fstab`, without the lines that are mounted only on demand.
 fn mount_points(table: &str) -> Vec<PathBuf> {
     let point = |line: &str| match Vec::from_iter(line.split_ascii_whitespace())[..] {
-        [device, point, _, options, ..]
-            if !device.starts_with('#') && !options.split(',').any(|it| it == "noauto") =>
+        [device, point, _, ref rest @ ..]
+            if !device.starts_with('#')
+                && !rest.first().is_some_and(|options| options.split(',').any(|it| it == "noauto")) =>
         {
             Some(unescape(point)).filter(|point| point.is_absolute())
         }
@@ -708,6 +760,55 @@ mod tests {
         assert!(outage(gone.check_output("/results/ranks/monday")).contains("at /results,"));
         mounted.check_output("/results/ranks/monday").unwrap();
         gone.check_output("/results-2/monday").and(gone.check_output("s3://results/monday")).unwrap();
+    }
+
+    #[test]
+    fn a_line_of_the_table_counts_although_it_has_a_link_or_no_options() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap();
+        let (point, output) = (root.join("real/disk"), format!("{}/real/disk/ranks", root.display()));
+        fs::create_dir_all(&point).unwrap();
+        for (link, target) in [("above", "./real".as_ref()), ("at", &*point), ("real/back", "../at".as_ref())]
+        {
+            std::os::unix::fs::symlink::<&Path, _>(target, root.join(link)).unwrap();
+        }
+        let lines = ["above/disk", "at", "above/back/"].map(|name| table(&[&root.join(name)]));
+        for listed in lines.into_iter().chain([format!("/dev/b {} ext4", point.display())]) {
+            outage(Mounts::new(&table(&[]), &listed, None).check_output(&output));
+            Mounts::new(&table(&[&point]), &listed, None).check_output(&output).unwrap();
+        }
+        std::os::unix::fs::symlink("loop", root.join("loop")).unwrap();
+        Mounts::new(&table(&[]), &table(&[&root.join("loop")]), None).check_output(&output).unwrap();
+    }
+
+    #[test]
+    fn no_input_is_listed_while_a_disk_that_it_reaches_into_is_missing() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap();
+        let point = root.join("in/d1/disk");
+        fs::create_dir_all(&point).unwrap();
+        std::os::unix::fs::symlink("in", root.join("link")).unwrap();
+        let listed = table(&[&point]);
+        let check = |present: &str, name: &str| {
+            let url = format!("{}/{name}", root.display());
+            let inputs = [
+                InputSpec { edges: url.clone(), ..InputSpec::default() },
+                InputSpec { edges: "s3://graphs/d*".into(), vertices: Some(url), ..InputSpec::default() },
+            ];
+            inputs.map(|input| Mounts::new(present, &listed, None).check_input_on("this machine", &input))
+        };
+        for name in
+            ["in", "link/", "in/d*", "in/d*/*/*.tsv", "in/{d0,d1}/disk/a/*.tsv", "in/**/*.tsv", "*/d1/**"]
+        {
+            assert!(
+                check(&table(&[]), name).map(outage).iter().all(|it| it.contains("in/d1/disk,")),
+                "{name}"
+            );
+            assert_eq!(check(&listed, name), [Ok(()), Ok(())], "{name}");
+        }
+        for name in ["in/d0", "in/*.tsv", "in/d*/*.tsv", "in/e*/**", "in/d1/disk", "in/d1/disk/*.tsv", "i"] {
+            assert_eq!(check(&table(&[]), name), [Ok(()), Ok(())], "{name}");
+        }
     }
 
     #[test]

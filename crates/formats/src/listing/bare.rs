@@ -22,6 +22,16 @@ pub fn find_files(input: &InputSpec) -> Result<Vec<Object>> {
     Ok(sets.iter().flat_map(FileSet::with_whole_urls).collect())
 }
 
+/// Gives the files, folders and globs that an input names.
+pub fn urls_of(input: &InputSpec) -> Vec<String> {
+    let edges = match Recipe::from_url(&input.edges).ok().flatten().as_ref().map(Recipe::base) {
+        None => Some(input.edges.clone()),
+        Some(Base::Files { url, .. }) => Some(url.clone()),
+        Some(Base::Generated(_)) => None,
+    };
+    [edges, input.vertices.clone(), input.initial.clone()].into_iter().flatten().collect()
+}
+
 fn of_edges(url: &str) -> Result<Vec<FileSet>> {
     let (mut set, all) = FileSet::find_among(url)?;
     match BvGraph::sets_among(&set) {

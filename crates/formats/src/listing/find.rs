@@ -186,13 +186,28 @@ fn list(url: &str) -> Result<Vec<Object>> {
 
 /// Whether a new file at `real_file_url`, which has no links in it, would be part of the input `url`.
 pub fn would_include(url: &str, real_file_url: &str) -> bool {
-    let path_under = |root: &str| {
-        real_file_url.strip_prefix(real_url(root).ok()?.trim_end_matches('/'))?.strip_prefix('/')
-    };
+    let path_under = |root| path_under(root, real_file_url);
     path_under(url).is_some_and(|path| is_visible(path, ""))
         || split_glob(url).ok().flatten().is_some_and(|(root, pattern)| {
             path_under(root).is_some_and(|path| matcher(root, pattern).is_ok_and(|is_match| is_match(path)))
         })
+}
+
+/// Whether the input `url` begins above this folder, which has no links in its name, and could have files in it.
+pub fn reaches_into(url: &str, real_folder_url: &str) -> bool {
+    let by_glob = |(root, pattern): (&str, &str)| {
+        let path = path_under(root, real_folder_url)?;
+        let mut names = Vec::from_iter(pattern.split_terminator('/').take(path.split('/').count()));
+        names.truncate(names.iter().position(|name| *name == "**").map_or(usize::MAX, |index| index + 1));
+        let start = names.join("/");
+        Some(matcher(root, &start).ok()?(path))
+    };
+    path_under(url, real_folder_url).is_some_and(|path| is_visible(path, ""))
+        || split_glob(url).ok().flatten().and_then(by_glob) == Some(true)
+}
+
+fn path_under<'a>(root: &str, real: &'a str) -> Option<&'a str> {
+    real.strip_prefix(real_url(root).ok()?.trim_end_matches('/'))?.strip_prefix('/')
 }
 
 /// Gives the folder before the first wildcard, and the pattern for the paths under it. The name of a folder that

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::bare::find_files;
+pub use self::bare::{find_files, urls_of};
 use self::checks::Role;
 use self::find::FileSet;
 use self::look::Look;

@@ -23,7 +23,7 @@ const LONGEST_REPORT_BYTES: u64 = 64 << 20;
 
 pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
-    driven::check_output(&submission.spec.output)?;
+    driven::check_disks(&submission.spec)?;
     let mut client = Client::connect(&args.store.url)?;
     let submitted = client.submit(submission)?;
     if let Some(link) = client.link(Some(&submitted.id)) {

@@ -13,7 +13,7 @@ pub fn prepare(args: PrepareArgs) -> Result<()> {
     let status = match &args.store {
         None => run::run_locally(submission, None, args.resources, &args.policy)?,
         Some(url) => {
-            driven::check_output(&submission.spec.output)?;
+            driven::check_disks(&submission.spec)?;
             let mut client = Client::connect(url)?;
             let Submitted { id, earlier } = job::submit_to_follow(&mut client, submission)?;
             // A driver may cancel the job once it knows that the id was not refused.

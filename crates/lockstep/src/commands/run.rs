@@ -101,8 +101,8 @@ impl Runner {
         let is_resumable = self.has_lasting_store && submission.id.is_some();
         let sender = self.sender.clone();
         self.in_background(move |client| {
-            // A lasting cluster lets a job wait for its output's disk, but here somebody waits for the command.
-            lockstep_node::check_output_mounted(&submission.spec.output)?;
+            // A lasting cluster lets a job wait for its disks, but here somebody waits for the command.
+            lockstep_node::check_job_mounted(&submission.spec)?;
             let job = job::submit_to_follow(client, submission)?.id;
             let last = client.wait(&job, |status, link| {
                 let mut events =

@@ -77,6 +77,28 @@ fn a_run_refuses_an_output_in_a_mount_point_whose_disk_is_missing() {
 
 #[test]
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it() {
+    let site = Site::new();
+    site.write("in/first/edges.tsv", "1\t2\n");
+    let without_disk = |command: &str| {
+        let script = format!(
+            "mkdir -p in/second && mount -t tmpfs tmpfs /etc && \
+             echo /dev/none $PWD/in/second auto nofail 0 2 > /etc/fstab && exec $0 {command}"
+        );
+        let mut unshare = site.program("unshare");
+        unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
+        Process::spawn(unshare)
+    };
+    let phrase = "in/second, and nothing is mounted there";
+    without_disk("run wcc --input in --output out --workers 1").finish().exited_with(1, &[phrase]);
+    let _leader = without_disk("coordinator --store store");
+    let cluster = Cluster::new(&site, "store");
+    let job = cluster.submit("wcc --input in --output out");
+    cluster.await_status(&job, |status| status.reason.as_ref().is_some_and(|it| it.contains(phrase)));
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
 fn a_python_job_refuses_an_output_in_a_mount_point_whose_disk_is_missing() {
     let site = Site::new();
     let cluster = Cluster::start(&site, 1);
