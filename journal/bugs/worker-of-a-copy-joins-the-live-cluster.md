@@ -14,6 +14,11 @@ Two ways to keep such a worker out from the start were rejected. It could wait u
 But a mount that caches gives the same answers as a copy, for a time that the worker cannot know, so either would keep sound workers out. A file that the worker writes for the leader to find has the same flaw, and fails on a full store too.
 Deleting `coordinators/` from the copy avoids the case.
 
+No rule can keep every such worker out and let every sound one in. Take a live store that has stopped taking writes, as a full or a read-only one has, and a copy that was made after its last write. The two have the same
+bytes and refuse the same calls if the copy is read-only too, and the leader says the same to both workers. Their paths and devices prove nothing, since machines may mount one store at different places. So a rule that
+keeps the copy's worker out also keeps out the spare that a job needs during that outage, and a checkpoint on the peers may depend on that spare. While the store takes writes, a wait for a newer beacon would tell
+the two apart, at the price of holding sound workers up for as long as their mounts cache. That was judged the greater harm, since a live job leaves the copy's worker out.
+
 **Test.** `a_worker_that_is_given_a_copy_of_the_store_does_not_join_the_live_cluster` is expected to fail. `workers_that_are_given_a_copy_of_the_store_go_over_to_the_copys_own_coordinator` shows the part that is fixed.
 
 **Cost.** Each worker reads one more beacon in its life. One that sees no change searches the store as if it had no leader.
