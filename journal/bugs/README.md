@@ -9,7 +9,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
 - [A new leader lets the last worker with notice go unsaved if little is at stake](a-new-leader-lets-the-last-leaver-go-unsaved.md)
 - [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
-- [The second of two runs at once loses its worker to a job that was left open](second-run-loses-its-worker-to-a-stopped-job.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 
 ## Lost data
@@ -283,6 +282,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The note of a store that was named through a link stopped new stores in unrelated mount points](note-of-a-linked-store-holds-unrelated-mount-points.md)
 - [A run's job did not ask a stranded job for its workers](run-does-not-ask-a-stranded-job-for-its-workers.md)
 - [A resumed `run` gave its workers to an older job that had been stopped](resumed-run-gives-its-workers-to-a-stopped-job.md)
+- [The second of two runs at once lost its worker to a job that was left open](second-run-loses-its-worker-to-a-stopped-job.md)
 - [One slow read of the beacon made a command give its own leader up](slow-read-makes-a-client-give-its-leader-up.md)
 - [One loss paused a renumbered job for good, on as many workers with as much memory as it had run on](one-loss-pauses-a-renumbered-job-for-good.md)
 - [A program with a combiner never gave its spools up to a spill](combining-program-keeps-its-spools-from-a-spill.md)

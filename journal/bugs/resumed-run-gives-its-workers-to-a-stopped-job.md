@@ -6,8 +6,8 @@
 
 **Cause.** [Such runs leave their jobs open](run-cancels-the-job-that-it-should-resume.md), and a run's coordinator served all open jobs by their age.
 
-**Fix.** A run with `--store` and `--job-id` names its job to its coordinator. That job counts as the oldest, and free workers are kept for it from before its submission, whenever it lacks some and is not stranded. Other jobs are not shut out altogether, since runs that share a store at the same time also share a leader.
+**Fix.** At first a run named its job to its coordinator, which served that job before all others. That [failed under any other leader](second-run-loses-its-worker-to-a-stopped-job.md), so a run's workers now serve its job alone.
 
 **Test.** `run_on_a_kept_store_gives_its_workers_to_its_own_job_before_older_ones_that_were_left_open`.
 
-**Cost.** While such a coordinator leads and its job lacks workers, other jobs get none. They still get any that it leaves over, [even those of a second run](second-run-loses-its-worker-to-a-stopped-job.md).
+**Cost.** A job that was left open gets no workers from the runs of other jobs.

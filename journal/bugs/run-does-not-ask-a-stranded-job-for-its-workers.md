@@ -6,8 +6,8 @@
 
 **Cause.** A run's job [counts as the oldest](resumed-run-gives-its-workers-to-a-stopped-job.md). But the check of which stranded jobs would never yield to it still went by the order of submission.
 
-**Fix.** That check puts the run's job first too.
+**Fix.** At first that check put the run's job first too. Now [no other job gets a run's workers](second-run-loses-its-worker-to-a-stopped-job.md), and no job counts as older than it is.
 
-**Test.** `the_job_of_a_run_gets_the_workers_of_a_stranded_job_that_was_submitted_before_it`.
+**Test.** `the_job_of_a_run_gets_back_its_workers_although_a_stranded_job_was_submitted_before_it`.
 
 **Cost.** None.

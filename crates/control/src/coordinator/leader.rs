@@ -17,13 +17,13 @@ use crate::io::Io;
 use crate::job::history::Historian;
 use crate::job::status::narrator;
 use crate::job::{Context, Job};
-use crate::ledger::{Entry, JobRecord, Ledger, Seat, Stage};
+use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
 use crate::{ConnectionId, Tick};
 
 pub(super) struct Leader {
     io: Io,
-    /// The ledger's open jobs, in its order, but with [`Config::first_job`] before all others.
+    /// The ledger's open jobs, in its order.
     jobs: Vec<Job>,
     /// Of ended jobs, until their histories are in the store.
     historians: Vec<Historian>,
@@ -154,26 +154,7 @@ impl Leader {
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs.extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, false)));
-        if let Some(at) = self.jobs.iter().position(|job| Some(job.id()) == config.first_job.as_ref()) {
-            self.jobs[..=at].rotate_right(1);
-        }
         self.historians.retain_mut(Historian::linger);
-    }
-
-    /// Gives [`Config::first_job`] for as long as the free workers are kept for it. They may join before it is submitted, or
-    /// before its former members count as lost.
-    fn job_to_staff_first<'a>(
-        &self,
-        config: &'a Config,
-        ledger: &Ledger,
-        membership: &Membership,
-    ) -> Option<&'a JobId> {
-        let id = config.first_job.as_ref()?;
-        let Some(record) = ledger.jobs.get(id) else { return Some(id) };
-        let job = self.jobs.first().filter(|job| job.id() == id)?;
-        let is_absent = |seat: &Seat| membership.standing(&seat.worker) != Standing::Present;
-        let lacks_workers = job.lacks_workers() || record.seats().iter().any(is_absent);
-        (lacks_workers && !job.is_stranded()).then_some(id)
     }
 
     /// Oldest first, so that older jobs have first call on free workers.
@@ -218,7 +199,6 @@ impl Leader {
             store_takes_writes: self.io.now() - self.beacon_written_at <= 2 * config.failure_timeout,
         };
         let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
-        let first = self.job_to_staff_first(config, ledger, membership);
         let mut entries = Vec::new();
         let mut keepers = BTreeMap::new();
         for (nth, job) in self.jobs.iter().enumerate() {
@@ -237,7 +217,7 @@ impl Leader {
                 keeper == nth || job.is_checkup() || (is_overdue && !(is_paused && keeper > nth))
             };
             let is_withheld = |it: &mut &WorkerInfo| {
-                first.is_some_and(|id| id != job.id())
+                !membership.may_serve(it, record)
                     || keepers.get(&it.incarnation).is_some_and(|&keeper| !may_take(keeper))
             };
             let withheld = Vec::from_iter(context.free.extract_if(.., is_withheld));

@@ -25,8 +25,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, Build, CoordinatorId, FromCoordinator, JobId, JobKey, Reply, Request, Term, ToCoordinator,
-    WorkerBuild,
+    Beacon, Build, CoordinatorId, FromCoordinator, JobKey, Reply, Request, Term, ToCoordinator, WorkerBuild,
 };
 
 use self::departure::Departure;
@@ -57,8 +56,6 @@ pub struct Config {
     pub retention: Duration,
     /// This process, if the cluster ends with it. Its claims on outputs may then be broken once it is gone.
     pub ephemeral: Option<ProcessName>,
-    /// The job for which this coordinator and its workers were started, if any. It counts as the oldest.
-    pub first_job: Option<JobId>,
     /// The Unix time at which this process's [`Tick`] is zero. It decides nothing. It is shown, and refines the
     /// age that the store gives an inherited job.
     pub unix_time_at_zero: Duration,

@@ -5,6 +5,8 @@
 //! fewer takes the others in as they join. One that could not start even on all the workers that are left waits for
 //! more, but lets younger jobs pass meanwhile. The members of a job that is stranded count as gone.
 //!
+//! A worker that was started for one job does not count for any other. That job passes the queue, but only on such workers.
+//!
 //! A checkup may also borrow the members of paused jobs. It then passes the queue, which may be waiting for those jobs.
 //!
 //! A job takes the build of the coordinator that starts it. Workers of other builds count as workers that the cluster
@@ -89,20 +91,24 @@ impl Preparation {
             }
         };
         let membership = context.membership;
-        let present = membership.joined().count() as u32;
+        let present = membership.joined_for(record).count() as u32;
         let stopped_for = |gap| !membership.expects_anyone() && membership.arrivals_have_stopped(gap);
         let build = context.config.build;
         let lendable = if record.spec.checkup.is_some() { &context.lendable[..] } else { &[] };
-        let available = [&context.free, lendable].concat();
-        let stranded = membership.joined().filter(|it| it.build == build && record.spec.checkup.is_none());
+        let mut available = [&context.free, lendable].concat();
+        let passes = context.ahead.is_some() && available.iter().any(|it| membership.is_kept_for(it, record));
+        available.retain(|it| !passes || membership.is_kept_for(it, record));
+        let stranded =
+            membership.joined_for(record).filter(|it| it.build == build && record.spec.checkup.is_none());
         let stranded = stranded.filter_map(|worker| Some(&context.stranded.get(&worker.incarnation)?.id));
         let cluster = Cluster {
             stranded: stranded.collect(),
             free: available.iter().filter(|worker| worker.build == build).count() as u32,
-            of_other_builds: membership.joined().filter(|worker| worker.build != build).count() as u32,
+            of_other_builds: membership.joined_for(record).filter(|worker| worker.build != build).count()
+                as u32,
             present,
             most: membership.most_workers(),
-            is_steady: stopped_for(if present < membership.most_workers() {
+            is_steady: stopped_for(if (membership.joined().count() as u32) < membership.most_workers() {
                 SHORTFALL_GRACE
             } else {
                 ARRIVAL_GAP
@@ -118,7 +124,10 @@ impl Preparation {
             ),
             None => reason,
         };
-        match (size(&record.spec, &cluster), context.ahead.as_ref().filter(|_| lendable.is_empty())) {
+        match (
+            size(&record.spec, &cluster),
+            context.ahead.as_ref().filter(|_| lendable.is_empty() && !passes),
+        ) {
             (Size::Never(reason), _) => Admission::Fail(with_builds(reason)),
             (Size::TooFew(reason), _) => {
                 Admission::Wait { reason: with_builds(reason), keeps_its_turn: false }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, Report, Term, ToCoordinator, Work,
+    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, JobId, Report, Term, ToCoordinator, Work,
     WorkerInfo,
 };
 use lockstep_store::Error;
@@ -58,6 +58,7 @@ pub(super) struct Coordinators {
     /// Whether the leader should have a report now.
     has_news: bool,
     is_leaving: bool,
+    only_job: Option<JobId>,
     last_complaint: Option<String>,
 }
 
@@ -76,7 +77,7 @@ enum View {
 }
 
 impl Coordinators {
-    pub fn new(io: &Io, store_url: &str, info: WorkerInfo) -> Coordinators {
+    pub fn new(io: &Io, store_url: &str, info: WorkerInfo, only_job: Option<JobId>) -> Coordinators {
         Coordinators {
             io: io.clone(),
             store_url: store_url.to_owned(),
@@ -95,6 +96,7 @@ impl Coordinators {
             beat_check: None,
             has_news: false,
             is_leaving: false,
+            only_job,
             last_complaint: None,
         }
     }
@@ -343,7 +345,8 @@ impl Coordinators {
                 let work = work.take_if(|_| leads).and_then(|work| work()).map(Box::new);
                 let hears_you =
                     contact.has_answered && self.io.now() - contact.heard_at < self.failure_timeout;
-                let report = Report { following, hears_you, is_leaving: self.is_leaving, work };
+                let (is_leaving, only_job) = (self.is_leaving, self.only_job.clone());
+                let report = Report { following, hears_you, is_leaving, only_job, work };
                 outbox.push_back(Action::Send(connection, ToCoordinator::Report(report)));
             }
         }

@@ -20,8 +20,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Build, Directive, FromCoordinator, Incarnation, JobKey, Progress, Resources, ToCoordinator, ToExecutor,
-    Trouble, WorkerInfo,
+    Build, Directive, FromCoordinator, Incarnation, JobId, JobKey, Progress, Resources, ToCoordinator,
+    ToExecutor, Trouble, WorkerInfo,
 };
 
 use self::coordinators::Coordinators;
@@ -46,6 +46,8 @@ pub struct Config {
     pub memory_bytes: u64,
     pub scratch: PathBuf,
     pub build: Build,
+    /// See [`lockstep_protocol::Report::only_job`].
+    pub only_job: Option<JobId>,
 }
 
 /// Names one of a worker's executors. At most one is at work, but a dead one's last words may come late.
@@ -103,7 +105,8 @@ impl Worker {
     /// No two processes may be given the same seed.
     pub fn new(config: Config, seed: u64, now: Tick) -> Worker {
         let io = Io::new(now, seed);
-        let Config { store_url, name, address, machine, threads, memory_bytes, scratch, build } = config;
+        let Config { store_url, name, address, machine, threads, memory_bytes, scratch, build, only_job } =
+            config;
         let worker = name.clone();
         let info = WorkerInfo {
             incarnation: Incarnation(io.nonce()),
@@ -115,7 +118,7 @@ impl Worker {
             build,
         };
         Worker {
-            coordinators: Coordinators::new(&io, &store_url, info),
+            coordinators: Coordinators::new(&io, &store_url, info, only_job),
             resources: Resources { worker, store_url, threads, memory_bytes, scratch, build },
             post: None,
             parked: None,

@@ -353,41 +353,78 @@ fn a_paused_job_that_needs_the_workers_of_an_older_one_gets_them_or_lets_others_
     }
 }
 
+fn add_worker_for(world: &mut World, job: &str) -> usize {
+    world.add_worker_with(|config| config.only_job = Some(id(job)))
+}
+
 #[test]
-fn the_job_of_a_run_gets_the_workers_of_a_stranded_job_that_was_submitted_before_it() {
-    let mut world = World::running(9, all_of("out", 6));
+fn the_job_of_a_run_gets_back_its_workers_although_a_stranded_job_was_submitted_before_it() {
+    let mut world = World::running(6, all_of("out", 6));
     world.checkpoint(7);
     world.checkpoint_on_peers(50);
+    (0..3).for_each(|_| _ = add_worker_for(&mut world, "own"));
     world.submit("own", all_of("own", 3));
-    world.add_coordinator_with(|config| config.first_job = Some(id("own")));
+    world.add_coordinator();
     world.kill_coordinator(0);
     world.run(4 * TIMEOUT);
-    (2..9).for_each(|worker| world.kill_worker(worker));
+    (3..9).for_each(|worker| world.kill_worker(worker));
     world.run(30 * TIMEOUT);
     assert_eq!(states(&mut world, ["job", "own"]), [Paused; 2]);
-    world.add_worker();
-    world.run(40 * TIMEOUT);
+    (0..3).for_each(|_| _ = add_worker_for(&mut world, "own"));
+    world.run(2 * TIMEOUT);
     assert_eq!(states(&mut world, ["job", "own"]), [Paused, Running]);
 }
 
 #[test]
-#[should_panic(expected = "known bug: the stopped job has the second run's worker")]
 fn the_second_of_two_runs_at_once_keeps_its_worker_from_a_job_that_was_left_open() {
     let mut world = World::running(1, spec("out", 1));
     world.checkpoint(7);
     world.kill_coordinator(0);
     world.kill_worker(0);
     for name in ["first", "second"] {
-        world.add_coordinator_with(|config| config.first_job = Some(id(name)));
-        world.add_worker();
+        world.add_coordinator();
+        add_worker_for(&mut world, name);
         world.run(4 * TIMEOUT);
         assert_eq!(world.submit(name, spec(name, 1)), Reply::Submitted);
         world.run(4 * TIMEOUT);
         assert_eq!(world.status_of("first").state, Running);
     }
-    let found = states(&mut world, ["job", "second"]);
-    assert_ne!(found, [Running, Queued], "known bug: the stopped job has the second run's worker");
-    assert_eq!(found, [Paused, Running]);
+    assert_eq!(states(&mut world, ["job", "second"]), [Paused, Running]);
+}
+
+#[test]
+fn the_job_of_a_run_passes_the_queue_but_only_on_its_own_workers() {
+    let mut world = World::running(3, all_of("out", 2));
+    world.submit("older", all_of("older", 3));
+    let own = add_worker_for(&mut world, "own");
+    world.submit("own", all_of("own", 2));
+    world.run(SECOND);
+    assert_eq!(states(&mut world, ["older", "own"]), [Queued; 2]);
+    let other = add_worker_for(&mut world, "own");
+    world.run(SECOND);
+    assert_eq!(states(&mut world, ["older", "own"]), [Queued, Running]);
+    assert_eq!(Vec::from_iter(world.executors.keys().copied()), [0, 1, own, other]);
+}
+
+#[test]
+fn other_jobs_neither_wait_for_the_job_of_a_run_nor_count_on_its_workers() {
+    let mut world = World::default();
+    world.add_coordinator();
+    world.add_worker();
+    let own = add_worker_for(&mut world, "own");
+    world.submit("job", JobSpec { workers: None, ..spec("out", 1) });
+    world.run(2 * SECOND);
+    assert_eq!(world.status().state, Running);
+    assert!(!world.executors.contains_key(&own));
+
+    // The paused job could resume with the run's worker, but cannot have it, and so holds no turn for it.
+    world.checkpoint(7);
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.submit("younger", spec("younger", 1));
+    world.run(SECOND);
+    assert_eq!(states(&mut world, ["job", "younger"]), [Paused, Queued]);
+    assert!(!world.status_of("younger").reason.unwrap().contains("behind job"));
 }
 
 #[test]

@@ -41,10 +41,6 @@ pub struct CoordinatorArgs {
     // store turns it on. journal/local-cluster.md describes that cluster, though not this option.
     #[arg(long, hide = true)]
     pub ephemeral: bool,
-    /// Give workers to this job before all others
-    // Only `run` and `prepare` pass this, since their store may hold jobs that earlier runs have left open.
-    #[arg(long, hide = true, value_parser = values::job_id)]
-    pub first_job: Option<JobId>,
     #[command(flatten)]
     pub policy: PolicyArgs,
 }
@@ -67,6 +63,12 @@ pub struct WorkerArgs {
     /// Workers with the same machine share a network link and fail together [default: the host's name and address]
     #[arg(long, value_name = "NAME")]
     pub machine: Option<String>,
+    /// Serve no job but this one
+    // This keeps a run's workers from the other jobs in its store, a gain that is no matter of speed. It is off because a
+    // lasting worker serves any job. Only `run --store` turns it on. See
+    // journal/bugs/second-run-loses-its-worker-to-a-stopped-job.md.
+    #[arg(long, hide = true, value_parser = values::job_id)]
+    pub only_job: Option<JobId>,
     #[command(flatten)]
     pub resources: ResourceArgs,
 }

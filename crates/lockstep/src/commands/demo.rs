@@ -23,6 +23,7 @@ pub fn demo() -> Result<()> {
         workers: WORKERS,
         resources: ResourceArgs::default(),
         coordinator_options: Vec::new(),
+        only_job: None,
         quiet: true,
     })?;
     let input = InputSpec { edges: runner.cluster.temporary_url("links"), ..InputSpec::default() };

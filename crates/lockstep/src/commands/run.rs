@@ -55,11 +55,10 @@ pub fn run_locally(
     let spec = &mut submission.spec;
     let fitting = || local::workers_that_fit(&resources).max(spec.min_workers.unwrap_or(1));
     let workers = *spec.workers.get_or_insert_with(fitting);
-    let mut coordinator_options = policy.to_words();
-    if let (Some(_), Some(id)) = (&store_url, &submission.id) {
-        coordinator_options.push(format!("--first-job={id}").into());
-    }
-    let plan = ClusterPlan { store_url, workers, resources, coordinator_options, quiet: true };
+    // A lasting store may have other jobs, and another leader.
+    let only_job = store_url.is_some().then(|| submission.id.clone().unwrap_or_else(Submission::new_id));
+    let coordinator_options = policy.to_words();
+    let plan = ClusterPlan { store_url, workers, resources, coordinator_options, only_job, quiet: true };
     Ok(Runner::start(plan)?.run(submission))
 }
 
@@ -83,6 +82,7 @@ impl From<Alarm> for Event {
 pub struct Runner {
     pub cluster: LocalCluster,
     has_lasting_store: bool,
+    only_job: Option<JobId>,
     sender: Sender<Event>,
     events: Receiver<Event>,
 }
@@ -90,15 +90,17 @@ pub struct Runner {
 impl Runner {
     pub fn start(plan: ClusterPlan) -> Result<Runner> {
         let (sender, events) = mpsc::channel();
-        let has_lasting_store = plan.store_url.is_some();
-        Ok(Runner { cluster: LocalCluster::start(plan, sender.clone())?, has_lasting_store, sender, events })
+        let (has_lasting_store, only_job) = (plan.store_url.is_some(), plan.only_job.clone());
+        let cluster = LocalCluster::start(plan, sender.clone())?;
+        Ok(Runner { cluster, has_lasting_store, only_job, sender, events })
     }
 
     /// Always gives the status of a job that has ended, made up here if the cluster could not give one.
     /// A job that a later run could resume is cancelled only by Ctrl-C.
-    pub fn run(&mut self, submission: Submission) -> JobStatus {
+    pub fn run(&mut self, mut submission: Submission) -> JobStatus {
         let mut latest = lockstep_node::describe(&submission.spec, JobStatus::default());
         let is_resumable = self.has_lasting_store && submission.id.is_some();
+        submission.id = submission.id.or(self.only_job.clone());
         let sender = self.sender.clone();
         self.in_background(move |client| {
             // A lasting cluster lets a job wait for its disks, but here somebody waits for the command.

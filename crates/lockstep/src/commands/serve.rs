@@ -25,7 +25,6 @@ pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
         store_bytes_per_second: args.policy.store_bytes_per_second,
         retention: args.policy.retention,
         ephemeral: args.ephemeral,
-        first_job: args.first_job,
     })?)
 }
 
@@ -45,6 +44,7 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         memory_bytes: args.resources.memory_bytes,
         scratch: args.resources.scratch,
         tls: args.resources.tls.unwrap_or_default(),
+        only_job: args.only_job,
     })?)
 }
 
@@ -54,6 +54,7 @@ pub fn cluster(args: ClusterArgs) -> Result<()> {
         workers: args.workers,
         resources: args.resources,
         coordinator_options: args.policy.to_words(),
+        only_job: None,
         quiet: false,
     };
     let (sender, alarms) = mpsc::channel();

@@ -14,6 +14,7 @@ use std::sync::mpsc::Sender;
 use std::thread;
 
 use anyhow::Result;
+use lockstep_protocol::JobId;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -30,6 +31,8 @@ pub struct ClusterPlan {
     /// What is left open is an equal share of the machine.
     pub resources: ResourceArgs,
     pub coordinator_options: Vec<OsString>,
+    /// The one job that the workers serve, if not any.
+    pub only_job: Option<JobId>,
     /// Whether the processes log only what goes wrong.
     pub quiet: bool,
 }
@@ -70,11 +73,13 @@ impl LocalCluster {
             coordinator_options.push("--ephemeral".into());
             format!("{folder}/store")
         });
+        let mut worker_options = share_machine(plan.resources, plan.workers).to_words();
+        worker_options.extend(plan.only_job.map(|id| format!("--only-job={id}").into()));
         let lineup = Lineup {
             store_url: store_url.clone(),
             workers: plan.workers,
             coordinator_options,
-            worker_options: share_machine(plan.resources, plan.workers).to_words(),
+            worker_options,
             quiet: plan.quiet,
         };
         Ok(LocalCluster { supervisor: Supervisor::start(lineup, sweeper, raise)?, store_url, folder })

@@ -52,6 +52,13 @@ pub struct Submission {
     pub code: Option<Bytes>,
 }
 
+impl Submission {
+    /// Draws an id for a job that its user has not named.
+    pub fn new_id() -> JobId {
+        JobId(format!("job-{:012x}", host::random() >> 16))
+    }
+}
+
 /// A job that is in the log.
 pub struct Submitted {
     pub id: JobId,
@@ -87,7 +94,7 @@ impl Client {
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
         let Submission { id, mut spec, code } = submission;
-        let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
+        let id = id.unwrap_or_else(Submission::new_id);
         id.check().map_err(Error::Refused)?;
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
         spec.output = announcing(what, || places::resolve_output(self.finder.store().url(), &spec))?;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_control::coordinator::{Config, Coordinator, Event};
 use lockstep_control::{Tick, log};
-use lockstep_protocol::{Beacon, Build, JobId, Tls};
+use lockstep_protocol::{Beacon, Build, Tls};
 use lockstep_security::Secret;
 use lockstep_store::outputs::check_outside;
 use lockstep_store::{Owned, Store, cluster};
@@ -50,8 +50,6 @@ pub struct CoordinatorOptions {
     pub retention: Duration,
     /// The cluster ends with this process's parent, so its claims on outputs are void once that is gone.
     pub ephemeral: bool,
-    /// The job for which the cluster was started, if any. It gets workers before all others.
-    pub first_job: Option<JobId>,
 }
 
 /// Runs a coordinator, as leader or standby, until SIGTERM or for as long as its store is usable.
@@ -88,7 +86,6 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         store_bytes_per_second: options.store_bytes_per_second,
         retention: options.retention,
         ephemeral: options.ephemeral.then(|| host::process_name(parent_id())).flatten(),
-        first_job: options.first_job,
         unix_time_at_zero: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
     };
     tracing::info!("this coordinator has build {}", config.build);

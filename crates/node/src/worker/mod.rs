@@ -10,7 +10,7 @@ use std::{env, thread};
 
 use lockstep_control::Tick;
 use lockstep_control::worker::{Config, Event, Worker};
-use lockstep_protocol::{Build, Tls, WorkerBuild};
+use lockstep_protocol::{Build, JobId, Tls, WorkerBuild};
 use lockstep_security::{Connection, Introduction, Secret};
 use lockstep_store::{Store, cluster, real_url};
 
@@ -45,6 +45,8 @@ pub struct WorkerOptions {
     /// By default the system's temporary folder.
     pub scratch: Option<PathBuf>,
     pub tls: Tls,
+    /// The one job to serve, if not any.
+    pub only_job: Option<JobId>,
 }
 
 /// Runs a worker until SIGTERM, with or without a coordinator. For each job it starts `<this program> execute`.
@@ -68,6 +70,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         memory_bytes: options.memory_bytes.unwrap_or_else(host::machine_memory_bytes),
         scratch,
         build: options.build,
+        only_job: options.only_job,
     };
     let _span = tracing::error_span!("worker", worker = config.name).entered();
     tracing::info!(

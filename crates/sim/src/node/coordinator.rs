@@ -44,7 +44,6 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         store_bytes_per_second: world.scenario.store_bytes_per_second,
         retention: RETENTION,
         ephemeral: None,
-        first_job: None,
         unix_time_at_zero: Default::default(),
     };
     let mut driver = Driver {

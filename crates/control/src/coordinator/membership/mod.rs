@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Build, CoordinatorId, FromCoordinator, Incarnation, JobKey, LogEnd, Report, Term, WorkerInfo,
+    Build, CoordinatorId, FromCoordinator, Incarnation, JobId, JobKey, LogEnd, Report, Term, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -26,7 +26,7 @@ use self::directives::Told;
 use self::register::Register;
 use super::{Action, Outbox};
 use crate::io::{Io, Operation, Task};
-use crate::ledger::Ledger;
+use crate::ledger::{JobRecord, Ledger};
 use crate::periods::{beat_interval, reconnect_grace, search_spread, step_gap};
 use crate::{ConnectionId, Tick};
 
@@ -106,6 +106,7 @@ struct Contact {
     following: Option<Term>,
     hears_us: bool,
     is_leaving: bool,
+    only_job: Option<JobId>,
     working_on: Option<JobKey>,
     told: Option<Told>,
 }
@@ -209,6 +210,7 @@ impl Membership {
                 following: None,
                 hears_us: false,
                 is_leaving: false,
+                only_job: None,
                 working_on: None,
                 told: None,
             },
@@ -221,6 +223,7 @@ impl Membership {
     pub fn hear(&mut self, connection: ConnectionId, report: &Report) -> Option<Incarnation> {
         let contact = self.contacts.get_mut(&connection)?;
         (contact.following, contact.hears_us) = (report.following, report.hears_you);
+        contact.only_job.clone_from(&report.only_job);
         if report.following.is_some() {
             self.aloof.remove(&contact.worker.incarnation);
         }
@@ -356,6 +359,25 @@ impl Membership {
             .map(|id| &self.contacts[id])
             .filter(|contact| contact.is_present())
             .map(|contact| &contact.worker)
+    }
+
+    /// Those of [`Self::joined`] that [may serve](Self::may_serve) the job.
+    pub fn joined_for(&self, job: &JobRecord) -> impl Iterator<Item = &WorkerInfo> {
+        self.joined().filter(move |worker| self.may_serve(worker, job))
+    }
+
+    /// A worker that was started for one job serves no other, although a checkup may borrow it.
+    pub fn may_serve(&self, worker: &WorkerInfo, job: &JobRecord) -> bool {
+        job.spec.checkup.is_some() || self.only_job(worker).is_none_or(|id| *id == job.id)
+    }
+
+    /// Whether the worker was started for this job, which therefore need not wait its turn for it.
+    pub fn is_kept_for(&self, worker: &WorkerInfo, job: &JobRecord) -> bool {
+        self.only_job(worker) == Some(&job.id)
+    }
+
+    fn only_job(&self, worker: &WorkerInfo) -> Option<&JobId> {
+        self.contact(worker.incarnation)?.only_job.as_ref()
     }
 
     pub fn most_workers(&self) -> u32 {

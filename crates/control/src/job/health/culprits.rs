@@ -131,8 +131,12 @@ impl Culprits {
         // The job waits for a second site if one may come. A crash in a user's code must still end a job that asked for
         // one worker, and so may one that leaves no checkpoint to keep.
         let is_short_handed = attempt.owner_seats().len() < record.started().workers as usize;
-        let has_other_site =
-            || context.membership.joined().any(|it| it.build == record.started().build && is_untried(it));
+        let has_other_site = || {
+            context
+                .membership
+                .joined_for(record)
+                .any(|it| it.build == record.started().build && is_untried(it))
+        };
         let is_worth_a_wait = match kind {
             Kind::Breakdown => record.spec.program.code.is_none() && !record.checkpoints.is_empty(),
             Kind::Refusal => has_loaded || has_other_site(),

@@ -221,13 +221,11 @@ impl<'a> Prospects<'a> {
         let is_own = |worker: &WorkerInfo| {
             !self.record.seats().is_empty() && self.attempt.rank_of(worker.incarnation).is_some()
         };
-        // The job for which the coordinator was started counts as the oldest.
-        let place = |job: &JobRecord| (self.context.config.first_job.as_ref() != Some(&job.id), job.number);
         let is_out_of_reach = |worker: &WorkerInfo| {
-            self.context.stranded.get(&worker.incarnation).is_some_and(|job| place(job) < place(self.record))
+            self.context.stranded.get(&worker.incarnation).is_some_and(|job| job.number < self.record.number)
                 || membership.standing(worker) == Standing::Leaving
         };
-        let others = membership.joined().filter(|it| !is_own(it) && !is_out_of_reach(it));
+        let others = membership.joined_for(self.record).filter(|it| !is_own(it) && !is_out_of_reach(it));
         Context { free: others.collect(), ..self.context.clone() }
     }
 

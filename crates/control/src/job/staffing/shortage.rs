@@ -8,7 +8,7 @@ use lockstep_protocol::{Footprint, WorkerInfo};
 use super::placement::{are_enough, capacity, needed_bytes, usable_bytes};
 use super::{Prospects, Staffing};
 use crate::job::{Context, LiveAttempt};
-use crate::ledger::Start;
+use crate::ledger::{JobRecord, Start};
 use crate::periods::beat_interval;
 
 pub(super) enum Shortage {
@@ -35,7 +35,7 @@ impl Shortage {
                 )
             }
             Shortage::Memory { footprint, room } => {
-                let mut known = known_workers(start, attempt, context);
+                let mut known = known_workers(record, attempt, context);
                 // One that is restarting, or has yet to find a new leader, may be larger than all of these.
                 let membership = context.membership;
                 let awaits_absentees = is_patient
@@ -78,9 +78,13 @@ impl Shortage {
 }
 
 /// Largest first. Busy workers and lost members count.
-fn known_workers<'a>(start: &Start, attempt: &'a LiveAttempt, context: &Context<'a>) -> Vec<&'a WorkerInfo> {
-    let known = attempt.seats().iter().map(|seat| &seat.worker).chain(context.membership.joined());
-    let known = known.filter(|worker| worker.build == start.build);
+fn known_workers<'a>(
+    record: &'a JobRecord,
+    attempt: &'a LiveAttempt,
+    context: &Context<'a>,
+) -> Vec<&'a WorkerInfo> {
+    let known = attempt.seats().iter().map(|seat| &seat.worker).chain(context.membership.joined_for(record));
+    let known = known.filter(|worker| worker.build == record.started().build);
     let by_name: BTreeMap<_, _> = known.map(|worker| (&worker.name, worker)).collect();
     let mut workers = Vec::from_iter(by_name.into_values());
     workers.sort_by_key(|worker| Reverse(usable_bytes(worker)));

@@ -90,7 +90,6 @@ impl World {
             store_bytes_per_second: Some(1000),
             retention: 30 * DAY,
             ephemeral: None,
-            first_job: None,
             unix_time_at_zero: UNIX_TIME_AT_ZERO,
         };
         adjust(&mut config);
@@ -110,6 +109,7 @@ impl World {
             memory_bytes: 100 << 20,
             scratch: "/scratch".into(),
             build: Build::default(),
+            only_job: None,
         };
         adjust(&mut config);
         self.workers.push(Process::new(Worker::new(config, 1000 + index as u64, self.now)));

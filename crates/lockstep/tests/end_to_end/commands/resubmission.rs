@@ -177,6 +177,31 @@ fn run_on_a_kept_store_gives_its_workers_to_its_own_job_before_older_ones_that_w
 }
 
 #[test]
+fn runs_that_share_a_store_keep_their_workers_from_a_job_that_was_left_open_whoever_leads() {
+    let site = Site::new();
+    site.write("edges", "1\t2\n");
+    let cluster = Cluster::new(&site, "store");
+    let run = |output: &str, options: &str| {
+        let common = "--input edges --workers 1 --store store --checkpoint-every 20";
+        let run = site.spawn(&format!("run {ENDLESS} {common} --output {output} {options}"));
+        run.await_log("superstep");
+        run
+    };
+    let stopped = run("stopped", "--job-id stopped");
+    cluster.await_status("stopped", |status| status.checkpoint_superstep.is_some());
+    stopped.signal_group(Signal::TERM);
+    stopped.finish().exited_with(1, &["same command resumes it"]);
+
+    let _leading = run("first", "--job-id first");
+    let is_paused = || cluster.await_status("stopped", |status| status.state == JobState::Paused);
+    let attempt = is_paused().attempt;
+    let _named = run("second", "--job-id second");
+    cluster.await_status("second", |status| status.state == JobState::Running);
+    site.spawn("run wcc --input edges --workers 1 --store store --output unnamed").finish().succeeded();
+    assert_eq!(is_paused().attempt, attempt);
+}
+
+#[test]
 fn the_status_and_the_report_show_the_input_the_output_and_the_options() {
     let site = Site::new();
     let cluster = with_finished_job(&site);
