@@ -30,6 +30,7 @@ The job now waits for a silent worker that may hold the only copy of a partition
 ## Formats and protocol
 
 - The log's format is now 2. A store of format 1 is refused, and left as it is.
+- A job's start names its protocol, so earlier releases refuse a store once this one has started a job in it.
 - The format of prepared graphs is now 5, so they must be prepared again.
 - The protocol has changed, so users' Rust programs must be built again.
 - The names of a job's files in the store end in the job's key. Checkpoints and the saved survey hold a hash of the input.
@@ -63,6 +64,8 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - A job that has started waits for up to 15 minutes for a missing mount under its input. To find those mounts, a listing follows each link: a run over 40,000 links took 8.7 s against 4.8, in one pair of runs on a busy machine.
 - A job waits for a bucket that is over its quota, instead of failing.
 - A `run` with `--store` and `--job-id` leaves its job open after SIGTERM, with its claim on the output.
+- The workers of a `run` with `--store` serve no other job, even while they are idle.
+- A job that is left open across a change of protocol holds up all new jobs in its store, until it is finished or cancelled.
 - A client asks each leader one more question, to learn whether it is reading a copy of the store.
 - A paused job keeps the reserves that it needs, and a spare that has taken over the states of a worker with notice. Queued jobs wait for those.
 - Spools leave up to 1 GiB of their disk free, and renumbering and the sort of string ids leave a margin of memory. A job that fitted only just in those steps is now refused.

@@ -8,7 +8,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
 - [A new leader lets the last worker with notice go unsaved if little is at stake](a-new-leader-lets-the-last-leaver-go-unsaved.md)
-- [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 
 ## Lost data
@@ -153,6 +152,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [After an upgrade, the first new job took away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [On Slurm, a requeue cancelled the job if `sbatch` had been called from a requeued batch job](slurm-inherited-count-of-restarts.md)
 - [A donor with notice was sent away although an owner that had got its states had died](a-donor-is-let-go-after-its-heir-has-died.md)
 - [Workers with notice were let go unsaved as soon as their attempt began to compute](leavers-are-let-go-at-their-first-superstep.md)

@@ -1,22 +1,25 @@
-# After an upgrade, the first new job takes away the way to resume a paused job of the old build
+# After an upgrade, the first new job took away the way to resume a paused job of the old build
 
-**Harm:** starting over. **Status:** open. **Found by:** a tester of the operator's tools.
+**Harm:** starting over. **Status:** fixed. **Found by:** a tester of the operator's tools.
 
 **How it showed.** Found during the fixes. A job ran on `f97c0a9`, and paused when a newer coordinator took over. Its reason said to start the old build again. Once any new job had run,
 the old coordinator refused the store, so the paused job could only be submitted anew.
 
-**Cause.** A release refuses a log that has a field which it does not know, lest it misread the entry. A newer leader logs such fields whether or not a job of an older protocol is open.
+**Cause.** A release refuses a log that has a field which it does not know, lest it misread the entry. A newer leader logged such fields whether or not a job of an older protocol was open.
 
-**Fix.** None has been made. The releases that exist cannot be taught the fields. Each other way costs more than the bug:
+**Fix.** A job's start now names its build's protocol. A start that names none is from an earlier protocol, since the protocol changed together with this fix. While a job of another protocol is open and not yet committed,
+a leader refuses submissions and starts no queued job. The reason names the job and its build, and says to finish it, cancel it, or use another store. Jobs of the same protocol need no old coordinator, so they hold up nothing.
+The leader may still end the older release's jobs. Those entries have a new field only if such a job's commit has been damaged or lost.
+
+The releases that exist cannot be taught the fields, and these ways were rejected:
 
 - The newer leader could leave its fields out. They are what keeps an output from a bare mount point, and a retraction from another's files.
-- It could refuse submissions while such a job is open. That job would then hold up all others, and the entry that pauses it may have a new field too. The log names a job's build, but neither its protocol nor
-  the fields that it knows, so the refusal would also hit every upgrade whose jobs can go on.
+- It could refuse submissions while any job of another build is open. That would also hit every upgrade whose jobs can go on.
 - `FORMAT` could be raised with each new field, so that the newer release left the store alone. Every such upgrade would then need a new store, and forget which ids have run. It stays 2 because it says what a
   newer release can read. An older one refuses an unknown field by name, whatever the number.
 
-[The steps for an upgrade](../../docs/operations.md#upgrading) avoid the case.
+**Test.** `a_release_whose_job_is_open_can_still_read_the_log_after_a_newer_one_has_been_offered_a_job`, `new_jobs_run_once_the_job_of_another_protocol_is_cancelled`
+and `a_paused_job_of_another_build_with_the_same_protocol_holds_up_no_other`.
 
-**Test.** `a_release_whose_job_is_open_can_still_read_the_log_after_a_newer_one_has_taken_a_job` is expected to fail. It reads the log with the fields that a submission had in `f97c0a9`.
-
-**Cost.** None.
+**Cost.** A job that is left open across a change of protocol holds up all others until somebody decides about it. [The steps for an upgrade](../../docs/operations.md#upgrading) avoid the case.
+The protocol is itself a new field, so earlier releases refuse a store once this one has started a job in it.

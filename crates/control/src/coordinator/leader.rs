@@ -192,6 +192,7 @@ impl Leader {
             has_several_jobs: self.jobs.len() > 1,
             has_queue: ledger.open_records().any(|job| job.start.is_none() && job.spec.checkup.is_none()),
             unlogged_size: membership.unlogged_size(ledger),
+            why_closed: ledger.why_closed_to(config.protocol),
             log_obstacle: log.obstacle(),
             is_log_ready: log.is_ready(),
             store_transfers: self.permits.limit() as u32,

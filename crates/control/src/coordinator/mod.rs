@@ -46,6 +46,8 @@ pub struct Config {
     pub url: String,
     /// The jobs that this coordinator starts run on workers of this build alone.
     pub build: Build,
+    /// That build's [`lockstep_protocol::VERSION`].
+    pub protocol: u32,
     pub failure_timeout: Duration,
     /// The least time after which a member that nobody hears is given up. It is at most the failure timeout.
     pub suspicion_timeout: Duration,

@@ -189,7 +189,7 @@ impl OwnBeacon {
             runs_others,
             most_workers,
             has_left: false,
-            version: lockstep_protocol::VERSION,
+            version: self.config.protocol,
             url: self.config.url.clone(),
         }
     }

@@ -98,6 +98,8 @@ pub(crate) struct Context<'a> {
     pub has_queue: bool,
     /// See [`Membership::unlogged_size`]. The first queued job that logs it takes it.
     pub unlogged_size: Option<u32>,
+    /// See [`Ledger::why_closed_to`].
+    pub why_closed: Option<String>,
     pub log_obstacle: Option<String>,
     /// Whether the entries of this step will be appended. Otherwise an earlier append is still on its way.
     pub is_log_ready: bool,
@@ -495,6 +497,10 @@ impl Job {
     fn step_queued(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         if let Some(reason) = health::enforce_time_limit(&self.io, record, &mut self.meter) {
             return vec![failure(reason)];
+        }
+        if let Some(reason) = &context.why_closed {
+            self.meter.show(JobState::Queued, Some(reason.clone()));
+            return Vec::new();
         }
         let start = || Preparation::start(&self.io, context.config, record, &self.output);
         match self.preparation.get_or_insert_with(start).admit(record, context) {

@@ -1,7 +1,8 @@
 //! What the log holds: each decision that must outlive the coordinator that made it.
 //!
 //! Later releases read these types, and all that they contain, by the names of their fields and variants. Give
-//! a new field a default, and see [`crate::sealed::FORMAT`] before any other change.
+//! a new field a default, and see [`crate::sealed::FORMAT`] before any other change. Outside a submission and a start,
+//! leave a field out while it has its default, since an earlier release may still need to read the entries of its own jobs.
 
 use std::sync::Arc;
 
@@ -126,6 +127,9 @@ pub struct Start {
     /// The build of the coordinator that listed the input. Every member of every attempt has it, so the listing, the
     /// saved graph, the checkpoints and the messages are all read by the code that wrote them.
     pub build: Build,
+    /// The protocol of that build. It is 0 if the build is too old to have logged it.
+    #[serde(default)]
+    pub protocol: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

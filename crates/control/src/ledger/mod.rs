@@ -157,6 +157,22 @@ impl Ledger {
         self.open_jobs.iter().map(|id| &self.jobs[id])
     }
 
+    /// Says why no job may be submitted or started under a leader of this protocol, if so.
+    ///
+    /// A job of another protocol can go on only under a coordinator of its own release. That refuses a log with a field which it
+    /// does not know, and the entries of a new job may have one.
+    pub(crate) fn why_closed_to(&self, protocol: u32) -> Option<String> {
+        let mut active =
+            self.open_records().filter(|it| it.stage == Stage::Active && it.spec.checkup.is_none());
+        let (id, build) = active.find_map(|job| {
+            job.start.as_ref().filter(|start| start.protocol != protocol).map(|start| (&job.id, start.build))
+        })?;
+        Some(format!(
+            "job {id} is open and needs a coordinator of build {build}, which might not be able to read this store after \
+             another job; finish job {id} on that build, cancel it, or give new jobs another store"
+        ))
+    }
+
     /// Takes the entries at the log's next position.
     pub fn extend(&mut self, entries: Vec<Entry>) {
         entries.into_iter().for_each(|entry| self.apply(entry));

@@ -79,6 +79,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         address: port.advertised.clone(),
         url: http_port.url.clone(),
         build: options.build,
+        protocol: lockstep_protocol::VERSION,
         failure_timeout: options.failure_timeout,
         suspicion_timeout: options.suspicion_timeout,
         max_queued_jobs: options.max_queued_jobs,

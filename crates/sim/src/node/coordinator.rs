@@ -39,6 +39,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         build: Default::default(),
         failure_timeout: world.scenario.failure_timeout,
         suspicion_timeout: world.scenario.failure_timeout / 5,
+        protocol: lockstep_protocol::VERSION,
         max_queued_jobs: world.scenario.max_queued_jobs,
         max_store_transfers: world.scenario.max_store_transfers,
         store_bytes_per_second: world.scenario.store_bytes_per_second,

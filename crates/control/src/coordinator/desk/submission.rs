@@ -83,6 +83,7 @@ pub(super) fn rule(
 }
 
 fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), String> {
+    ledger.why_closed_to(config.protocol).map_or(Ok(()), Err)?;
     if let Some(holder) = ledger.open_records().find(|job| job.spec.output == spec.output) {
         return Err(format!(
             "the output {} is in use: it is claimed by job {}; wait for that job, cancel it, or choose \

@@ -83,6 +83,7 @@ impl World {
             address: index.to_string(),
             url: format!("http://{index}"),
             build: Build::default(),
+            protocol: lockstep_protocol::VERSION,
             failure_timeout: TIMEOUT,
             suspicion_timeout: SECOND,
             max_queued_jobs: 2,
