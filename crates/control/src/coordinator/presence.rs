@@ -246,16 +246,20 @@ async fn await_vacancy(
                 let round = round.min(beat_interval(timeout) * 5 / 4);
                 let (stuck_on, runs_others) =
                     beacon.as_ref().map_or((None, false), |it| (it.stuck_on, it.runs_others));
+                // A job's members could not follow a coordinator of another protocol, however many other workers would.
+                let would_stop_a_job =
+                    runs_others && beacon.as_ref().is_some_and(|it| it.version != own.config.protocol);
                 let (beat, followers, lacks_workers) =
                     beacon.map_or((None, 0, false), |it| (Some(it.beat), it.workers, it.lacks_workers));
                 let Figures { workers, reach, turns: (job, turns), .. } = own.figures.get();
                 let prolong = |lasted, holds| if holds { lasted + round } else { Duration::ZERO };
                 silent_for = prolong(silent_for, beat == last_beat);
-                outnumbered_for = prolong(outnumbered_for, workers > followers);
-                outreached_for = prolong(outreached_for, lacks_workers && workers > 0 && reach > followers);
+                let may_compare = workers > 0 && !would_stop_a_job;
+                outnumbered_for = prolong(outnumbered_for, may_compare && workers > followers);
+                outreached_for = prolong(outreached_for, may_compare && lacks_workers && reach > followers);
                 stuck_for = prolong(stuck_for, stuck_on.is_some());
                 let turns = if stuck_on == Some(job) { turns } else { 0 };
-                let is_harmless = !runs_others || reach >= followers;
+                let is_harmless = !runs_others || (reach >= followers && !would_stop_a_job);
                 if stuck_for / 2u32.saturating_pow(turns) >= timeout * STUCK_TIMEOUTS && is_harmless {
                     return "storage has long held the leader up";
                 }

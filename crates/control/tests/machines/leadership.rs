@@ -3,7 +3,7 @@
 use lockstep_control::coordinator::Event;
 use lockstep_control::{ConnectionId, log};
 use lockstep_protocol::JobState::{Done, Failed, Paused, Running};
-use lockstep_protocol::{JobSpec, Reply, Request, Term};
+use lockstep_protocol::{Beacon, JobSpec, Reply, Request, Term};
 
 use crate::world::*;
 
@@ -295,6 +295,25 @@ fn a_standby_that_reaches_all_workers_takes_over_from_a_leader_that_reaches_half
     world.run(12 * TIMEOUT);
     assert_eq!(world.coordinators[1].machine.ledger().term(), Term(2));
     assert_eq!(world.status().state, Running);
+}
+
+#[test]
+fn a_standby_with_more_workers_leaves_the_lead_to_another_protocol_while_a_job_runs_there() {
+    let own = lockstep_protocol::VERSION;
+    for (version, runs_others, term) in [(own + 1, true, 1), (own + 1, false, 2), (own, true, 2)] {
+        let mut world = with_standby();
+        // A frozen leader whose beacon goes on plays one that refuses the standby's workers.
+        world.coordinators[0].is_frozen = true;
+        let path = format!("/store/{}", Beacon::path(world.coordinators[0].machine.id()));
+        let last = Beacon::decode(&world.storage.objects[&path]).unwrap();
+        for beat in 0..60 {
+            let beacon =
+                Beacon { beat, version, runs_others, workers: 2, lacks_workers: true, ..last.clone() };
+            world.storage.objects.insert(path.clone(), beacon.encode().into());
+            world.run(SECOND);
+        }
+        assert_eq!(world.coordinators[1].machine.ledger().term(), Term(term), "{version}, {runs_others}");
+    }
 }
 
 #[test]
