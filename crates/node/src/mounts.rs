@@ -262,9 +262,11 @@ impl Mounts {
             true => self.note_of(&format!("{}\0{}", store.url(), point.display()))?,
             false => note.clone(),
         };
+        // The mount may have vanished since the store was set up, and what was seen then says nothing.
+        let is_in_place = || store.check_in_place().ok();
         let has_link = real != Path::new(store.url());
         if point == Path::new("/") && !has_link {
-            return fs::remove_file(note).ok();
+            return is_in_place().and_then(|()| fs::remove_file(note).ok());
         }
         fs::create_dir_all(folder).ok()?;
         let mut others = Vec::from_iter(fs::read_dir(folder).ok()?.flatten().map(|entry| entry.path()));
@@ -278,6 +280,7 @@ impl Mounts {
         };
         for (newer, other) in others.into_iter().enumerate() {
             if newer + 1 >= MOST_NOTES || read_note(&other).is_some_and(is_deleted) {
+                is_in_place()?;
                 fs::remove_file(other).ok();
             }
         }
@@ -299,6 +302,7 @@ impl Mounts {
             format!("{name}/{}{root}", folders.join("/"))
         }));
         let content = format!("{}\n{}\0{}", points.join("\0"), store.url(), hosts.join("\0"));
+        is_in_place()?;
         Store::open(folder.to_str()?).ok()?.put(note.file_name()?.to_str()?, content.into()).ok()
     }
 
@@ -423,6 +427,8 @@ pub(crate) fn unescape(point: &str) -> PathBuf {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_store::cluster;
+
     use super::*;
 
     /// The table of a machine that has a file system at each of these places, besides its root.
@@ -712,6 +718,25 @@ mod tests {
         assert_eq!(point_above("/procession"), None);
         assert!(is_mounted(&Store::open("/proc").unwrap()));
         assert!(!is_mounted(&Store::open("/proc/self").unwrap()));
+    }
+
+    #[test]
+    fn a_mount_that_vanishes_just_before_it_is_noted_changes_no_note() {
+        let site = tempfile::tempdir().unwrap();
+        let point = site.path().canonicalize().unwrap().join("disk");
+        let mounts = |present: &[&Path]| Mounts::new(&table(present), "", Some(site.path().join("notes")));
+        let stores = ["first", "second"].map(|name| Store::open(point.join(name).to_str().unwrap()).unwrap());
+        for store in &stores {
+            store.put(&log::path(0), "first".into()).unwrap();
+            mounts(&[&point]).note(&cluster::in_use(store)).unwrap();
+        }
+        let notes = || stores.each_ref().map(|it| fs::read(mounts(&[]).note_of(it.url()).unwrap()).ok());
+        let before = notes();
+        uncover(&point);
+        for present in [&[][..], &[&*point]] {
+            assert_eq!(mounts(present).note(&cluster::in_use(&stores[0])), None);
+            assert_eq!(notes(), before);
+        }
     }
 
     #[test]

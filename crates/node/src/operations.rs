@@ -35,15 +35,26 @@ pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, E
 
 /// Makes a cluster's store and its secret if they do not exist, and refuses them if a stranger may have done so.
 /// It waits for a mount that is known to be missing, unless the store is meant to be a new one that does not last.
-pub(crate) fn set_up_store(store: &Store, is_ephemeral: bool) -> Result<Secret, Error> {
-    await_store(|| {
-        if !is_ephemeral {
-            check_mounted(store)?;
-        }
-        store.make_private("")?;
-        let secret = Secret::read_or_create(store)?;
-        cluster::check_trusted(store).map(|()| secret)
-    })
+/// With the secret it gives the store [for use](cluster::in_use).
+pub(crate) fn set_up_store(store: &Store, is_ephemeral: bool) -> Result<(Secret, Store), Error> {
+    await_store(|| try_to_set_up(store, || if is_ephemeral { Ok(()) } else { check_mounted(store) }))
+}
+
+/// The mount may vanish at any step. So each look that may anchor the store lies between two checks of the mount.
+fn try_to_set_up(
+    store: &Store,
+    check_mounted: impl Fn() -> Result<(), Error>,
+) -> Result<(Secret, Store), Error> {
+    let in_use = cluster::in_use(store);
+    check_mounted()?;
+    let store = if in_use.check_in_place().is_ok() { &in_use } else { store };
+    check_mounted()?;
+    store.make_private("")?;
+    let secret = Secret::read_or_create(store)?;
+    cluster::check_trusted(store)?;
+    in_use.check_in_place()?;
+    check_mounted()?;
+    Ok((secret, in_use))
 }
 
 #[derive(Clone, Default)]
@@ -177,7 +188,37 @@ fn answering_panics(perform: impl FnOnce() -> Outcome) -> Outcome {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::fs;
+
+    use lockstep_control::log;
+
     use super::*;
+
+    #[test]
+    fn a_mount_that_vanishes_after_it_was_checked_does_not_get_its_store_founded_in_the_bare_point() {
+        for (is_new, last_check) in [false, true].into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+            let site = tempfile::tempdir().unwrap();
+            let (point, away) = (site.path().join("point"), site.path().join("away"));
+            let store = Store::open(point.join("store").to_str().unwrap()).unwrap();
+            fs::create_dir(&point).unwrap();
+            if !is_new {
+                try_to_set_up(&store, || Ok(())).unwrap();
+            }
+            let checks = Cell::new(0);
+            let check_mounted = || {
+                checks.set(checks.get() + 1);
+                if checks.get() == last_check {
+                    fs::rename(&point, &away).and_then(|()| fs::create_dir(&point)).unwrap();
+                }
+                (checks.get() <= last_check).then_some(()).ok_or(Error::Unavailable("unmounted".into()))
+            };
+            let first_entry = try_to_set_up(&store, check_mounted)
+                .and_then(|(_, in_use)| in_use.create(&log::path(0), "first".into()));
+            assert!(matches!(first_entry, Err(Error::Unavailable(_))), "{is_new} {last_check}");
+            assert!(is_new || fs::read_dir(&point).unwrap().count() == 0, "{last_check}");
+        }
+    }
 
     #[test]
     fn a_folder_of_claims_is_made_on_whatever_is_mounted_at_a_point_but_not_in_a_bare_one() {

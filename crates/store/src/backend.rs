@@ -33,6 +33,9 @@ pub(crate) trait Backend: Send + Sync {
     fn make_private(&self, _folder: &str) -> Result<()> {
         Ok(())
     }
+    fn check_in_place(&self) -> Result<()> {
+        Ok(())
+    }
     fn check_trusted(&self, _path: &str) -> Result<()> {
         Ok(())
     }

@@ -83,6 +83,11 @@ impl Store {
         Store { url: self.url.clone(), backend: Arc::new(folder) }
     }
 
+    /// Gives an outage if this store is [anchored](Store::anchored), and its folder is gone or has been replaced.
+    pub fn check_in_place(&self) -> Result<()> {
+        self.call().check_in_place()
+    }
+
     /// Makes a directory that only its owner can enter, and their group if the umask is 007. One that exists keeps
     /// its permissions, unless it is empty and open to all, and must pass [`Store::check_trusted`].
     /// The folder `""` is the root. Buckets have no directories.

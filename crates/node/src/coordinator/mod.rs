@@ -12,7 +12,7 @@ use lockstep_control::{Tick, log};
 use lockstep_protocol::{Beacon, Build, Tls};
 use lockstep_security::Secret;
 use lockstep_store::outputs::check_outside;
-use lockstep_store::{Owned, Store, cluster};
+use lockstep_store::{Owned, Store};
 
 use self::door::Door;
 use self::driver::CoordinatorDriver;
@@ -63,14 +63,14 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         }
         _ => Ok(()),
     })?;
-    let secret = set_up_store(&store, options.ephemeral)?;
+    let (secret, in_use) = set_up_store(&store, options.ephemeral)?;
     if !options.ephemeral {
         // The home may lie on a mount that hangs.
-        let store = store.clone();
+        let store = in_use.clone();
         let _goes_without = event_loop::spawn("note", move || _ = Mounts::of_this_machine().note(&store));
     }
-    let operations = Operations::at_home_in(&cluster::in_use(&store));
-    await_store(|| store.check_atomic_create())?;
+    let operations = Operations::at_home_in(&in_use);
+    await_store(|| in_use.check_atomic_create())?;
     let port = Port::open(&options.listen, options.advertise)?;
     port.raise_priority();
     let http_port = HttpPort::open(&options.http, &port.advertised)?;

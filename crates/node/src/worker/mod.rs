@@ -83,7 +83,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let (inputs, inbox) = mpsc::channel();
     if let Some(listen) = &options.http {
         let (http_port, probes) = (HttpPort::open(listen, &port.advertised)?, inputs.clone());
-        let secret = set_up_store(&store, false)?;
+        let (secret, _) = set_up_store(&store, false)?;
         let probe = move |answer| drop(probes.send(Input::Probe(answer)));
         http_port.serve(&secret, |listener, token| lockstep_http::serve_worker(listener, token, probe))?;
     }

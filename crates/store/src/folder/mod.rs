@@ -176,6 +176,10 @@ impl Backend for Folder {
         directories.settle(&directory, made)
     }
 
+    fn check_in_place(&self) -> Result<()> {
+        self.root.check()
+    }
+
     fn check_trusted(&self, path: &str) -> Result<()> {
         trust::check(&self.file(path))
     }
