@@ -169,9 +169,9 @@ impl Mounts {
     }
 
     /// Identifies a folder above an output, unless it lies in a bare mount point, which is not the disk that is meant.
-    pub fn identify_on_its_disk(&self, folder: &Store) -> Result<String> {
+    pub fn identify_on_its_disk(&self, folder: &Store, holding: Option<&str>) -> Result<String> {
         self.check_output(folder.url())?;
-        outputs::identify(folder)
+        outputs::identify(folder, holding)
     }
 
     /// Gives a missing mount point, and the path of a note that has it for this store under any of its names.
@@ -841,8 +841,8 @@ mod tests {
         let site = tempfile::tempdir().unwrap();
         let point = site.path().canonicalize().unwrap();
         let (folder, listed) = (outputs::open(point.to_str().unwrap()).unwrap(), table(&[&point]));
-        outage(Mounts::new(&table(&[]), &listed, None).identify_on_its_disk(&folder).map(drop));
-        Mounts::new(&listed, &listed, None).identify_on_its_disk(&folder).unwrap();
+        outage(Mounts::new(&table(&[]), &listed, None).identify_on_its_disk(&folder, None).map(drop));
+        Mounts::new(&listed, &listed, None).identify_on_its_disk(&folder, None).unwrap();
     }
 
     #[test]

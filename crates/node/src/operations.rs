@@ -123,9 +123,9 @@ impl Operations {
                 Mounts::of_this_machine().check_output(&url)?;
                 outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
             }
-            Operation::IdentifyFolder(url) => {
-                Mounts::of_this_machine().identify_on_its_disk(&self.store(&url)?).map(Answer::Identity)
-            }
+            Operation::IdentifyFolder { url, holding } => Mounts::of_this_machine()
+                .identify_on_its_disk(&self.store(&url)?, holding.as_deref())
+                .map(Answer::Identity),
             Operation::FindMount(url) => Ok(Answer::Names(Vec::from_iter(mounts::point_above(&url)))),
             Operation::ProbeFolder { url, identity } if identity == Landmark::ANY_MOUNT => {
                 Ok(Answer::Gone(!mounts::is_mounted(&self.store(&url)?)))

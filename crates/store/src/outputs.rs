@@ -55,10 +55,11 @@ pub fn check_folder(output: &Store) -> Result<()> {
     if output.is_local() { output::check(Path::new(output.url())) } else { Ok(()) }
 }
 
-/// Gives what [`is_out_of_sight`] needs to know of a folder.
-pub fn identify(folder: &Store) -> Result<String> {
+/// Gives what [`is_out_of_sight`] needs to know of a folder. It is [`Error::NotFound`] unless that very folder has the
+/// file that `holding` names.
+pub fn identify(folder: &Store, holding: Option<&str>) -> Result<String> {
     let _call = calls::begin_if_folder(&folder.url().into());
-    if folder.is_local() { output::identify(Path::new(folder.url())) } else { Ok(String::new()) }
+    if folder.is_local() { output::identify(Path::new(folder.url()), holding) } else { Ok(String::new()) }
 }
 
 /// Gives the URL of the mount point under a folder, and what [`is_out_of_sight`] needs to know of it. A bucket has none,

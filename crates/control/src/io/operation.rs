@@ -28,7 +28,7 @@ pub enum Operation {
     /// Calls [`lockstep_store::outputs::check_folder`] for the output at this URL.
     CheckOutputFolder(String),
     /// Gives [`Answer::Identity`], from [`lockstep_store::outputs::identify`].
-    IdentifyFolder(String),
+    IdentifyFolder { url: String, holding: Option<String> },
     /// Gives [`Answer::Names`]: the point of the mount that this folder lies on, unless that is the root. It asks no disk.
     FindMount(String),
     /// Gives [`Answer::Gone`], from [`lockstep_store::outputs::is_out_of_sight`]. For [`Landmark::ANY_MOUNT`], it gives

@@ -22,7 +22,7 @@ impl Silence {
         | Operation::MakeClaimsFolder { url, .. }
         | Operation::MakeStaging { url, .. }
         | Operation::CheckOutputFolder(url)
-        | Operation::IdentifyFolder(url) = operation
+        | Operation::IdentifyFolder { url, .. } = operation
             && url.starts_with('/')
         {
             self.review(shared);

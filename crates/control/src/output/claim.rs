@@ -335,7 +335,11 @@ async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<Str
     };
     io.persist(make_staging).await??;
     let trouble = match rehearse(io, output, key).await {
-        Ok(true) => return io.persist(|| output.identify_parent(io)).await,
+        // A folder that lacks the claim lies in the bare point of a mount that has just vanished.
+        Ok(true) => match io.persist(|| output.identify_parent(io, Some(output.claim(key)))).await {
+            Err(Error::NotFound(_)) => return Err(output.out_of_sight(key)),
+            identity => return identity,
+        },
         Ok(false) => "its storage does not list files under that name; choose another".to_owned(),
         Err(error) => {
             format!("{error}; a disk must have hard links, and a bucket must allow copies and deletions")

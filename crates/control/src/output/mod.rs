@@ -103,8 +103,8 @@ impl Output {
             .map(drop)
     }
 
-    async fn identify_parent(&self, io: &Io) -> Result<String, Error> {
-        match io.start(Operation::IdentifyFolder(self.parent_url.clone())).await? {
+    async fn identify_parent(&self, io: &Io, holding: Option<String>) -> Result<String, Error> {
+        match io.start(Operation::IdentifyFolder { url: self.parent_url.clone(), holding }).await? {
             Answer::Identity(identity) => Ok(identity),
             other => panic!("the driver answered a request for an identity with {other:?}"),
         }
@@ -131,7 +131,7 @@ impl Output {
     async fn identify_nearest(&self, io: &Io) -> Option<Landmark> {
         let mut inner = self.clone();
         loop {
-            match inner.identify_parent(io).await {
+            match inner.identify_parent(io, None).await {
                 Ok(identity) => return Some(Landmark { url: inner.parent_url, identity }),
                 Err(_) => inner = Output::at(&inner.parent_url).ok()?,
             }

@@ -98,7 +98,7 @@ impl Storage {
             };
         }
         match operation {
-            Operation::Store { url, .. } | Operation::IdentifyFolder(url)
+            Operation::Store { url, .. } | Operation::IdentifyFolder { url, .. }
                 if self.is_mount_dead && url.starts_with("/data") =>
             {
                 Err(Error::Unavailable("the mount is dead".into()))
@@ -137,10 +137,12 @@ impl Storage {
             | Operation::CheckOutputFolder(_)
             | Operation::MakeClaimsFolder { .. }
             | Operation::MakeStaging { .. } => Ok(Answer::Done),
-            Operation::IdentifyFolder(url) if url.ends_with("/unmade") && self.under(&url).is_empty() => {
+            Operation::IdentifyFolder { url, .. }
+                if url.ends_with("/unmade") && self.under(&url).is_empty() =>
+            {
                 Err(Error::Unavailable("no such directory".into()))
             }
-            Operation::IdentifyFolder(url) => Ok(Answer::Identity(url)),
+            Operation::IdentifyFolder { url, .. } => Ok(Answer::Identity(url)),
             Operation::ProbeFolder { url, .. } if url == "/disk" => {
                 Ok(Answer::Gone(self.under(&url).is_empty()))
             }

@@ -235,7 +235,7 @@ impl Request {
         let url = match &self.operation {
             Operation::Store { url, .. }
             | Operation::CheckOutputFolder(url)
-            | Operation::IdentifyFolder(url)
+            | Operation::IdentifyFolder { url, .. }
             | Operation::ProbeFolder { url, .. }
             | Operation::MakeClaimsFolder { url, .. }
             | Operation::MakeStaging { url, .. } => url,
@@ -283,7 +283,7 @@ impl Request {
                 let changed = || Error::Refused(format!("{path} has changed since it was listed"));
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
             }
-            Operation::IdentifyFolder(url) => Ok(Answer::Identity(url.clone())),
+            Operation::IdentifyFolder { url, .. } => Ok(Answer::Identity(url.clone())),
             Operation::FindMount(_) => Ok(Answer::Names(Vec::new())),
             Operation::ProbeFolder { .. } => Ok(Answer::Gone(false)),
             Operation::CheckOutputFolder(_)

@@ -11,12 +11,12 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use rustix::fs::{
-    Access, AtFlags, CWD, Dir, Mode, OFlags, StatxAttributes, StatxFlags, accessat, openat, statx,
+    Access, AtFlags, CWD, Dir, Mode, OFlags, StatxAttributes, StatxFlags, accessat, openat, statat, statx,
 };
 
 use super::directories::{self, Directories};
 use super::upload::UNFINISHED_PREFIX;
-use super::{Root, io_error};
+use super::{Root, io_error, read_error};
 use crate::outputs::claims_folder;
 use crate::{Error, Result};
 
@@ -112,14 +112,29 @@ pub(crate) fn make_staging(staging: &Path, output: &Path) -> Result<()> {
 }
 
 /// Gives the identities of a folder and of those above it on the same mount, innermost first.
-pub(crate) fn identify(folder: &Path) -> Result<String> {
-    let mut identities = Vec::new();
+///
+/// A mount may go and come back between any two looks by name, so each open folder must lead to the one before it.
+pub(crate) fn identify(folder: &Path, holding: Option<&str>) -> Result<String> {
+    let (mut identities, mut inner) = (Vec::new(), None::<(&Path, Metadata)>);
     for directory in folder.ancestors() {
-        identities
-            .push(identity(&fs::metadata(directory).map_err(|error| io_error("use", directory, error))?));
-        if is_mount_point(directory) {
+        let failed = |error| io_error("use", directory, error);
+        let opened = directories::open_in(CWD, directory).map_err(failed)?;
+        let found = opened.metadata().map_err(failed)?;
+        if let Some((path, expected)) = inner {
+            let name = path.strip_prefix(directory).expect("it is an ancestor");
+            let again = directories::open_in(&opened, name).and_then(|it| it.metadata());
+            if !again.is_ok_and(|it| (it.dev(), it.ino()) == (expected.dev(), expected.ino())) {
+                return Err(Error::Unavailable(format!("{} has just been replaced", path.display())));
+            }
+        } else if let Some(path) = holding {
+            statat(&opened, path, AtFlags::empty())
+                .map_err(|it| read_error(&folder.join(path), it.into()))?;
+        }
+        identities.push(identity(&found));
+        if is_root_of_mount(directory, &opened, &found) {
             break;
         }
+        inner = Some((directory, found));
     }
     Ok(identities.join("/"))
 }
@@ -170,12 +185,15 @@ fn is_mount_point(directory: &Path) -> bool {
 fn mounted_at(directory: &Path) -> Option<Metadata> {
     let opened = directories::open_in(CWD, directory).ok()?;
     let found = opened.metadata().ok()?;
+    is_root_of_mount(directory, &opened, &found).then_some(found)
+}
+
+fn is_root_of_mount(directory: &Path, opened: &File, found: &Metadata) -> bool {
     let parent = directory.parent().and_then(|it| fs::metadata(it).ok());
     // A bind mount has its parent's device.
-    let is_root = parent.is_some_and(|it| it.dev() != found.dev())
-        || statx(&opened, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
-            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
-    is_root.then_some(found)
+    parent.is_some_and(|it| it.dev() != found.dev())
+        || statx(opened, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
+            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 fn check_own(directory: &Path) -> Result<()> {
@@ -255,6 +273,27 @@ mod tests {
             });
             while !remounts.is_finished() {
                 assert!(identify_mount(&point).is_none_or(|(_, identity)| identity != of_bare));
+            }
+        });
+    }
+
+    #[test]
+    fn a_folder_that_holds_a_claim_is_never_identified_with_the_folders_of_its_bare_point() {
+        let site = tempfile::tempdir().unwrap();
+        let [point, disk, bare, next] = ["point", "disk", "bare", "next"].map(|name| site.path().join(name));
+        [&disk, &bare].into_iter().for_each(|it| fs::create_dir_all(it.join("parent")).unwrap());
+        fs::write(disk.join("parent/claim"), "").unwrap();
+        let of_disk = identify(&disk.join("parent"), Some("claim")).unwrap();
+        assert!(matches!(identify(&bare.join("parent"), Some("claim")), Err(Error::NotFound(_))));
+        std::thread::scope(|scope| {
+            let remounts = scope.spawn(|| {
+                for target in [&disk, &bare].into_iter().cycle().take(20_000) {
+                    std::os::unix::fs::symlink(target, &next).unwrap();
+                    fs::rename(&next, &point).unwrap();
+                }
+            });
+            while !remounts.is_finished() {
+                assert!(identify(&point.join("parent"), Some("claim")).ok().is_none_or(|it| it == of_disk));
             }
         });
     }

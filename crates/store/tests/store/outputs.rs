@@ -63,7 +63,7 @@ fn a_folder_is_out_of_sight_if_it_has_been_moved_aside_or_its_disk_is_gone_but_n
     let path = |name: &str| folder.path().join(name);
     let inner = Store::open(path("outer/inner").to_str().unwrap()).unwrap();
     fs::create_dir_all(path("outer/inner")).unwrap();
-    let identity = outputs::identify(&inner).unwrap();
+    let identity = outputs::identify(&inner, None).unwrap();
     let is_out_of_sight = |identity: &str| outputs::is_out_of_sight(&inner, identity).unwrap();
     assert!(!is_out_of_sight(&identity));
     fs::rename(path("outer"), path("aside")).unwrap();
@@ -76,7 +76,7 @@ fn a_folder_is_out_of_sight_if_it_has_been_moved_aside_or_its_disk_is_gone_but_n
 
 #[test]
 fn a_folder_that_was_made_in_a_bare_mount_point_is_not_waited_for_once_the_mount_is_back() {
-    let root = outputs::identify(&Store::open("/").unwrap()).unwrap();
+    let root = outputs::identify(&Store::open("/").unwrap(), None).unwrap();
     let covered = Store::open("/proc/results").unwrap();
     assert_eq!(outputs::is_out_of_sight(&covered, &format!("0@0/0@0/{root}")), Ok(false));
     assert_eq!(outputs::is_out_of_sight(&covered, "0@0/0@0"), Ok(true), "another disk has taken its place");
@@ -147,7 +147,7 @@ fn a_link_in_place_of_the_folder_of_claims_is_refused() {
 fn each_look_at_an_outputs_folder_counts_as_a_call() {
     let looks: [fn(&Store) -> bool; 4] = [
         |folder| outputs::check_folder(folder).is_ok(),
-        |folder| outputs::identify(folder).is_ok(),
+        |folder| outputs::identify(folder, None).is_ok(),
         |folder| outputs::is_out_of_sight(folder, "").is_ok(),
         |folder| outputs::make_staging(folder, folder.url()).is_ok(),
     ];

@@ -296,8 +296,8 @@ impl World {
             _ if self.cut_from_stores.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("cut off".into()))
             }
-            Operation::IdentifyFolder(url) if self.hanging_prefix == Some(&url) => {
-                return self.hanging.push((index, id, Operation::IdentifyFolder(url)));
+            Operation::IdentifyFolder { url, holding } if self.hanging_prefix == Some(&url) => {
+                return self.hanging.push((index, id, Operation::IdentifyFolder { url, holding }));
             }
             operation => self.storage.perform(operation),
         };
