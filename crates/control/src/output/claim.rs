@@ -307,7 +307,12 @@ pub(crate) async fn acquire(
     };
     let spell = ReadOnlySpell::default();
     io.persist(|| async {
-        try_once().await.map_err(|it| if has_written.get() { spell.excuse(&io, it) } else { it })
+        match try_once().await {
+            Err(Error::Refused(_)) if landmark.is_some() && output.is_behind_a_locked_point(&io).await => {
+                Err(output.out_of_sight(key))
+            }
+            outcome => outcome.map_err(|it| if has_written.get() { spell.excuse(&io, it) } else { it }),
+        }
     })
     .await
 }

@@ -517,7 +517,7 @@ impl<'a> Publication<'a> {
         {
             return Err(Setback::Loss(loss.clone()));
         }
-        bear(self.io, self.output, &error, refused_since)?;
+        bear(self.io, self.output, &error, refused_since).await?;
         retries.after(&error).await;
         Ok(failed.into_iter().map(|(copy, _)| copy).collect())
     }
@@ -659,7 +659,7 @@ where
         match try_once().await {
             Ok(result) => return Ok(result),
             Err(error) => {
-                bear(io, output, &error, &mut refused_since)?;
+                bear(io, output, &error, &mut refused_since).await?;
                 retries.after(&error).await;
             }
         }
@@ -667,13 +667,15 @@ where
 }
 
 /// Fails once refusals have come without a break for too long.
-fn bear(io: &Io, output: &Output, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
+async fn bear(io: &Io, output: &Output, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
     *since = since.or(Some(io.now())).filter(|_| is_refusal(error));
     if since.is_some_and(|since| io.now() > since + PATIENCE) {
-        Err(incomplete(output, error))
-    } else {
-        Ok(())
+        if !output.is_behind_a_locked_point(io).await {
+            return Err(incomplete(output, error));
+        }
+        *since = None;
     }
+    Ok(())
 }
 
 fn is_refusal(error: &Error) -> bool {

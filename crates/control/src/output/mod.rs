@@ -146,6 +146,15 @@ impl Output {
             .or(record.landmark.clone())
     }
 
+    /// Whether a refusal comes from a bare mount point that this user may not enter. The folder of claims then cannot be
+    /// listed from above, and yet is known to be missing.
+    async fn is_behind_a_locked_point(&self, io: &Io) -> bool {
+        let claims = || io.store(&self.url_of(&self.claims())).sample_names("", 1);
+        self.url.starts_with('/')
+            && matches!(self.companions(io).await, Err(Error::Refused(_)))
+            && matches!(claims().await, Err(Error::Unavailable(_)))
+    }
+
     fn out_of_sight(&self, key: JobKey) -> Error {
         Error::Unavailable(format!(
             "{} is missing; mount its disk again, or if it is gone for good, make that folder to have the output written again",

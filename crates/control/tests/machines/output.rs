@@ -1590,6 +1590,47 @@ fn no_claim_gets_into_the_bare_mount_point_whenever_its_disk_is_remounted() {
 }
 
 #[test]
+fn a_jobs_start_does_not_name_the_bare_mount_point_as_its_outputs_folder() {
+    let mut world = World::with_workers(2);
+    world.storage.is_away_when_identified = true;
+    world.submit("job", spec("out", 2));
+    world.run(3 * SECOND);
+    world.assert_job(Running, 1, "");
+    assert!(!world.storage.is_away_when_identified);
+    assert!(!world.storage.objects.values().any(|it| String::from_utf8_lossy(it).contains("the bare point")));
+}
+
+/// The output's disk is unmounted, and the cluster's user may not enter the point. Only an anchored store can tell.
+fn lock_the_point(url: &str, call: &StoreCall) -> Option<Outcome> {
+    let is_anchored = url.ends_with(".lockstep/") && matches!(call, StoreCall::SampleNames { .. });
+    let error =
+        if is_anchored { Error::Unavailable("is gone".into()) } else { Error::Refused("denied".into()) };
+    url.starts_with("/data").then_some(Err(error))
+}
+
+#[test]
+fn a_job_outlasts_an_unmounted_disk_whose_bare_point_may_not_be_entered() {
+    let mut world = committed();
+    world.storage.meddler = Some(lock_the_point);
+    world.run(LONG_TIME);
+    world.storage.meddler = None;
+    world.run(30 * SECOND);
+    world.assert_job(Done, 1, "");
+
+    let mut world = World::with_workers(0);
+    world.submit("job", spec("out", 2));
+    world.kill_coordinator(0);
+    (0..2).for_each(|_| world.add_worker());
+    world.storage.meddler = Some(lock_the_point);
+    world.add_coordinator();
+    world.run(30 * SECOND);
+    world.assert_job(Queued, 1, "mount its disk again");
+    world.storage.meddler = None;
+    world.run(30 * SECOND);
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
 fn a_new_job_outlasts_a_disk_that_turns_read_only_for_a_moment_but_not_for_good() {
     fn refuse_if(is_refused: bool) -> Option<Outcome> {
         is_refused.then(|| Err(Error::Refused("Read-only file system".into())))

@@ -44,6 +44,8 @@ pub struct Storage {
     pub is_mount_dead: bool,
     /// For each of the next operations on `/data`, whether it finds a bare mount point there.
     pub remounts: VecDeque<bool>,
+    /// The disk is away for the next look at a folder's identity that comes after a claim.
+    pub is_away_when_identified: bool,
     /// What has been written into that mount point.
     pub strays: Vec<String>,
     /// Staged parts whose upload somebody has aborted, so that only their records are left.
@@ -141,6 +143,12 @@ impl Storage {
                 if url.ends_with("/unmade") && self.under(&url).is_empty() =>
             {
                 Err(Error::Unavailable("no such directory".into()))
+            }
+            Operation::IdentifyFolder { url, holding }
+                if self.under(&url).iter().any(|it| it.contains("/claim-"))
+                    && std::mem::take(&mut self.is_away_when_identified) =>
+            {
+                holding.map_or(Ok(Answer::Identity("the bare point".into())), |it| Err(Error::NotFound(it)))
             }
             Operation::IdentifyFolder { url, .. } => Ok(Answer::Identity(url)),
             Operation::ProbeFolder { url, .. } if url == "/disk" => {

@@ -5,6 +5,8 @@
 //! them has the content that it had when this process first read it.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use parking_lot::Mutex;
@@ -61,6 +63,14 @@ impl Anchor {
 fn is_directory(path: &Path) -> Result<bool> {
     match fs::metadata(path) {
         Err(error) if is_absence(&error) => Ok(false),
+        Err(error) if error.kind() == ErrorKind::PermissionDenied && lies_in_a_leaf(path) => Ok(false),
         found => found.map(|it| it.is_dir()).map_err(|error| io_error("use", path, error)),
     }
+}
+
+/// Whether the nearest directory above that can be looked at has no other in it. A bare mount point is often closed to
+/// users, so that nothing is written there, but its count of links shows that much. On Btrfs its size does.
+fn lies_in_a_leaf(path: &Path) -> bool {
+    let nearest = path.ancestors().find_map(|it| fs::metadata(it).ok());
+    nearest.is_some_and(|it| it.nlink() == 2 || (it.nlink(), it.len()) == (1, 0))
 }

@@ -162,6 +162,32 @@ fn an_anchored_store_that_cannot_be_reached_is_refused_and_not_waited_for() {
 }
 
 #[test]
+fn an_anchored_store_in_a_bare_mount_point_that_may_not_be_entered_is_waited_for() {
+    let site = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::create_dir_all(site.path().join("in use/staging")).unwrap();
+    fs::create_dir(site.path().join("bare")).unwrap();
+    let set_modes = |mode| {
+        for name in ["in use", "bare"] {
+            fs::set_permissions(site.path().join(name), PermissionsExt::from_mode(mode)).unwrap();
+        }
+    };
+    let put = |name: &str| {
+        Store::open(&format!("{}/{name}/staging", site.path().display()))?.anchored(&[]).put("a", "x".into())
+    };
+    let put_without_privileges = || {
+        let mut sets = rustix::thread::capabilities(None).unwrap();
+        sets.effective = rustix::thread::CapabilitySet::empty();
+        rustix::thread::set_capabilities(None, sets).unwrap();
+        (put("in use"), put("bare"))
+    };
+    set_modes(0);
+    let (in_use, bare) = std::thread::scope(|scope| scope.spawn(put_without_privileges).join().unwrap());
+    set_modes(0o700);
+    assert_fails!(in_use, Refused, "check the rights");
+    assert_fails!(bare, Unavailable, "is gone");
+}
+
+#[test]
 fn an_empty_mount_point_or_another_store_in_its_place_is_an_outage() {
     let (folder, parent) = folder();
     let (root, aside) = (folder.path().join("store"), folder.path().join("aside"));
