@@ -13,6 +13,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Lost data
 
 - [A line of `/etc/fstab` guarded nothing if it named its mount point through a link, or had no options](fstab-line-through-a-link-is-overlooked.md)
+- [An unmount while a coordinator started had it found a new store in the bare mount point](unmount-during-a-start-founds-a-store.md)
+- [A remount while a job claimed its output could have the job done in the bare mount point](start-names-the-bare-point.md)
 - [A job that was submitted on a dead mount could take the bare mount point for its disk](bare-point-lends-a-mount-its-identity.md)
 - [A remount of the output's disk during the publication failed a committed job](remount-fails-a-committed-job.md)
 - [A new store was founded in a bare mount point if its path was spelt otherwise](store-founded-anew-under-another-name.md)
@@ -153,6 +155,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Starting over
 
 - [After an upgrade, the first new job took away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
+- [A job failed while its output's disk was unmounted, if its user could not enter the bare mount point](locked-mount-point-fails-the-job.md)
 - [On Slurm, a requeue cancelled the job if `sbatch` had been called from a requeued batch job](slurm-inherited-count-of-restarts.md)
 - [A donor with notice was sent away although an owner that had got its states had died](a-donor-is-let-go-after-its-heir-has-died.md)
 - [Workers with notice were let go unsaved as soon as their attempt began to compute](leavers-are-let-go-at-their-first-superstep.md)
