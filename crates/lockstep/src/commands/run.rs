@@ -8,9 +8,9 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use lockstep_node::{Client, PageLink, Submission};
-use lockstep_protocol::{JobId, JobState, JobStatus};
+use anyhow::{Result, bail};
+use lockstep_node::{Client, PageLink, Submission, Submitted};
+use lockstep_protocol::{JobId, JobState, JobStatus, OptionValue};
 use lockstep_store::real_url;
 
 use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs, UsageError};
@@ -53,13 +53,46 @@ pub fn run_locally(
     policy: &PolicyArgs,
 ) -> Result<JobStatus> {
     let spec = &mut submission.spec;
+    let is_sized_by_machine = spec.workers.is_none();
     let fitting = || local::workers_that_fit(&resources).max(spec.min_workers.unwrap_or(1));
     let workers = *spec.workers.get_or_insert_with(fitting);
     // A lasting store may have other jobs, and another leader.
     let only_job = store_url.is_some().then(|| submission.id.clone().unwrap_or_else(Submission::new_id));
     let coordinator_options = policy.to_words();
     let plan = ClusterPlan { store_url, workers, resources, coordinator_options, only_job, quiet: true };
-    Ok(Runner::start(plan)?.run(submission))
+    Ok(Runner { is_sized_by_machine, ..Runner::start(plan)? }.run(submission))
+}
+
+/// The number of workers is part of what a job is. If the machine chose it, the same command may have chosen another
+/// when it submitted the job, and that one holds.
+fn submit_with_earlier_workers(client: &mut Client, mut submission: Submission) -> Result<Submitted> {
+    let refusal = match job::submit_to_follow(client, submission.clone()) {
+        Err(error) if matches!(error.downcast_ref(), Some(lockstep_node::Error::Refused(_))) => error,
+        outcome => return outcome,
+    };
+    let Some(Ok(earlier)) = submission.id.as_ref().map(|id| client.status(id)) else { return Err(refusal) };
+    let (job, spec) = (&earlier.job, &mut submission.spec);
+    let (fitting, workers) = match (spec.workers, earlier.options.get("workers")) {
+        (Some(fitting), Some(&Some(OptionValue::Count(workers)))) if workers != u64::from(fitting) => {
+            (fitting, workers as u32)
+        }
+        _ => return Err(refusal),
+    };
+    let least = if earlier.state == JobState::Queued { workers } else { workers.div_ceil(2) };
+    if !earlier.state.has_ended() && fitting < spec.min_workers.unwrap_or(least) {
+        bail!(
+            "job {job} has {workers} workers, and this machine fits {fitting}; to resume it, add --workers {workers}"
+        );
+    }
+    spec.workers = Some(workers);
+    let submitted = job::submit_to_follow(client, submission)?;
+    if !earlier.state.has_ended() {
+        display::note(format_args!(
+            "Job {job} has {workers} workers, and this machine is divided among {fitting}. If that leaves it short of \
+             memory, stop this command with SIGTERM and add --workers {workers}."
+        ));
+    }
+    Ok(submitted)
 }
 
 enum Event {
@@ -83,6 +116,8 @@ pub struct Runner {
     pub cluster: LocalCluster,
     has_lasting_store: bool,
     only_job: Option<JobId>,
+    /// Whether the user has left the job's number of workers open.
+    is_sized_by_machine: bool,
     sender: Sender<Event>,
     events: Receiver<Event>,
 }
@@ -92,7 +127,7 @@ impl Runner {
         let (sender, events) = mpsc::channel();
         let (has_lasting_store, only_job) = (plan.store_url.is_some(), plan.only_job.clone());
         let cluster = LocalCluster::start(plan, sender.clone())?;
-        Ok(Runner { cluster, has_lasting_store, only_job, sender, events })
+        Ok(Runner { cluster, has_lasting_store, only_job, is_sized_by_machine: false, sender, events })
     }
 
     /// Always gives the status of a job that has ended, made up here if the cluster could not give one.
@@ -101,11 +136,15 @@ impl Runner {
         let mut latest = lockstep_node::describe(&submission.spec, JobStatus::default());
         let is_resumable = self.has_lasting_store && submission.id.is_some();
         submission.id = submission.id.or(self.only_job.clone());
+        let submit = match is_resumable && self.is_sized_by_machine {
+            true => submit_with_earlier_workers,
+            false => job::submit_to_follow,
+        };
         let sender = self.sender.clone();
         self.in_background(move |client| {
             // A lasting cluster lets a job wait for its disks, but here somebody waits for the command.
             lockstep_node::check_job_mounted(&submission.spec)?;
-            let job = job::submit_to_follow(client, submission)?.id;
+            let job = submit(client, submission)?.id;
             let last = client.wait(&job, |status, link| {
                 let mut events =
                     link.map(Event::PageLink).into_iter().chain([Event::Status(status.clone().into())]);

@@ -44,6 +44,7 @@ const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The remedy for a job that has ended without leaving what the user wants.
 pub const RUN_ANEW: &str = "a job runs only once, so to compute it anew, submit it under another --job-id";
 
+#[derive(Clone)]
 pub struct Submission {
     /// `None` draws a new one.
     pub id: Option<JobId>,

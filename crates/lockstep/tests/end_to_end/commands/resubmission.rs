@@ -155,6 +155,52 @@ fn run_on_a_kept_store_leaves_its_job_open_until_ctrl_c() {
     site.lockstep(&line).exited_with(1, &[EARLIER, "is cancelled"]);
 }
 
+/// With so many threads, this machine fits one worker.
+fn as_on_a_small_machine(line: &str) -> String {
+    format!("{line} --threads {}", std::thread::available_parallelism().unwrap())
+}
+
+#[test]
+fn run_resumes_on_a_machine_that_fits_fewer_workers_or_says_how_many_to_ask_for() {
+    for workers in [2, 3] {
+        let site = Site::new();
+        site.write("edges", "1\t2\n");
+        let cluster = Cluster::new(&site, "store");
+        let line = format!(
+            "run {ENDLESS} --input edges --output out --store store --job-id nightly --checkpoint-every 20"
+        );
+        let mut saved = None;
+        let mut advance = |line: &str| {
+            let run = site.spawn(line);
+            run.await_log("superstep");
+            saved = saved.and(cluster.await_status("nightly", |_| true).checkpoint_superstep.max(saved));
+            saved = cluster
+                .await_status("nightly", |status| status.checkpoint_superstep > saved)
+                .checkpoint_superstep;
+            run.signal_group(Signal::TERM);
+            run.finish().exited_with(1, &["same command resumes it"]);
+        };
+        advance(&format!("{line} --workers {workers} --threads 1"));
+        let again = as_on_a_small_machine(&line);
+        if workers == 2 {
+            advance(&again);
+            site.lockstep(&format!("{again} --undirected")).exited_with(1, &["other options"]);
+            site.lockstep(&format!("{again} --workers 1")).exited_with(1, &["other options"]);
+        } else {
+            site.lockstep(&again).exited_with(1, &["to resume it, add --workers 3"]);
+        }
+    }
+}
+
+#[test]
+fn run_gives_its_finished_job_on_a_machine_that_fits_fewer_workers() {
+    let site = Site::new();
+    site.write("edges", "1\t2\n");
+    let line = "run wcc --input edges --output out --store store --job-id nightly";
+    site.lockstep(&format!("{line} --workers 3 --threads 1")).succeeded();
+    site.lockstep(&as_on_a_small_machine(line)).exited_with(0, &[EARLIER, "is done"]);
+}
+
 #[test]
 fn run_on_a_kept_store_gives_its_workers_to_its_own_job_before_older_ones_that_were_left_open() {
     let site = Site::new();
