@@ -360,6 +360,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Memory
 
+- [A worker passed `--memory` while it wrote long lists of string ids](lists-of-ids-are-written-beyond-the-memory-limit.md)
 - [A small Parquet file could take far more than a worker's memory](a-small-parquet-file-unpacks-beyond-the-memory-limit.md)
 - [The pages of the binary took a worker beyond a small memory limit](code-pages-pass-the-memory-limit.md)
 - [Workers took several times their memory while they decoded ordinary inputs](decoders-pass-the-memory-limit.md)

@@ -12,4 +12,4 @@ That fix failed for longer ids: with 16,000 bytes and 72 MiB, the peak was 101 M
 
 **Test.** `long_ids_are_written_within_the_memory_limit` and `ids_of_many_kibibytes_are_written_within_the_memory_limit`.
 
-**Cost.** Parquet output with more than 32 bytes of text in a row has up to four times as many row groups. String ids are decoded once more, to find the longest. A batch is sized for one id in each cell, so a column that holds long lists of ids can still outgrow the allowance.
+**Cost.** Parquet output with more than 32 bytes of text in a row has up to four times as many row groups. String ids are decoded once more, to find the longest. [Lists of ids](lists-of-ids-are-written-beyond-the-memory-limit.md) took another fix.

@@ -1,6 +1,8 @@
 //! Gives the ids in a job's results the type that they had in its input: those in the column `id`, and those in the
 //! columns that the program declares to hold ids.
 
+use std::ops::Range;
+
 use lockstep_engine::{Computation, Plan, Result, Traits, parallel_map};
 use lockstep_formats::{self as formats, IdType, Integer};
 use lockstep_net::Mesh;
@@ -53,6 +55,19 @@ impl<'a> IdWriter<'a> {
         match self {
             IdWriter::Strings(spellings) => spellings.longest_bytes(shard),
             IdWriter::Integers { .. } => size_of::<u64>(),
+        }
+    }
+
+    /// How many string ids each of these rows has in lists, if the program writes such lists.
+    pub fn count_listed_strings(
+        &self,
+        computation: &dyn Computation,
+        shard: usize,
+        vertices: Range<usize>,
+    ) -> Option<Vec<usize>> {
+        match self {
+            IdWriter::Strings(spellings) => spellings.count_listed(computation, shard, vertices),
+            IdWriter::Integers { .. } => None,
         }
     }
 

@@ -148,17 +148,40 @@ fn encode(
     let mut written = 0;
     for shard in shards {
         let vertices = plan.shards[shard].ids.len();
-        let batch_vertices =
-            (BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1)).clamp(1, BATCH_VERTICES);
+        let batch_ids = BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1);
+        let batch_vertices = batch_ids.clamp(1, BATCH_VERTICES);
         for first in (0..vertices).step_by(batch_vertices) {
             let batch = first..vertices.min(first + batch_vertices);
-            written += batch.len() as u64;
-            let (ids, results) = rows(shard, batch);
-            writer
-                .write(id_writer.view(&ids), &Vec::from_iter(results.iter().map(|it| id_writer.view(it))))?;
+            let pieces = match id_writer.count_listed_strings(computation, shard, batch.clone()) {
+                Some(counts) => cut_by_ids(first, &counts, batch_ids),
+                None => vec![batch],
+            };
+            for piece in pieces {
+                written += piece.len() as u64;
+                let (ids, results) = rows(shard, piece);
+                let columns = Vec::from_iter(results.iter().map(|it| id_writer.view(it)));
+                writer.write(id_writer.view(&ids), &columns)?;
+            }
         }
     }
     writer.finish().map(|_| written)
+}
+
+/// Divides the rows from `first` on, which hold so many ids each, into ranges of one row or of no more than `most_ids`.
+fn cut_by_ids(first: usize, counts: &[usize], most_ids: usize) -> Vec<Range<usize>> {
+    let (mut pieces, mut held_ids) = (Vec::<Range<usize>>::new(), 0);
+    for (row, &count) in (first..).zip(counts) {
+        match pieces.last_mut() {
+            Some(piece) if held_ids + count <= most_ids => {
+                (piece.end, held_ids) = (row + 1, held_ids + count)
+            }
+            _ => {
+                pieces.push(row..row + 1);
+                held_ids = count;
+            }
+        }
+    }
+    pieces
 }
 
 /// Keeps the real error, which would lose its kind on its way through the encoder.
@@ -197,6 +220,14 @@ mod tests {
         assert_ne!(first, second);
         let part = format!(".result.lockstep/staging-0123456789abcdef/{first}/part-00000.tsv");
         assert!(lockstep_store::Owned::Client.has_file(&part));
+    }
+
+    #[test]
+    fn rows_with_lists_are_cut_by_their_ids_and_none_is_left_out() {
+        assert_eq!(
+            cut_by_ids(10, &[9, 0, 2, 3, 1, 9, 9, 0], 5),
+            [10..11, 11..14, 14..15, 15..16, 16..17, 17..18]
+        );
     }
 
     #[test]

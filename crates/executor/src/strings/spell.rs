@@ -2,9 +2,11 @@
 //!
 //! A shard asks for each id once, so a label that half of the graph shares costs one string for each shard.
 
+use std::ops::Range;
+
 use lockstep_engine::{Computation, Error, Plan, Result};
 use lockstep_graph::Packed;
-use lockstep_program::Column;
+use lockstep_program::{Column, NamedColumn};
 
 use super::exchange::{Letter, exchange};
 use super::{Bounds, runs};
@@ -74,6 +76,25 @@ impl<'a> Spellings<'a> {
             (0..letter.strings.len()).map(move |place| cursor.get(place).len())
         });
         lengths.max().unwrap_or(0)
+    }
+
+    /// How many ids each of these rows has in lists, unless no column is a list of ids.
+    pub fn count_listed(
+        &self,
+        computation: &dyn Computation,
+        shard: usize,
+        vertices: Range<usize>,
+    ) -> Option<Vec<usize>> {
+        let lists = |(name, column): NamedColumn| match column {
+            Column::Text(lists) if self.id_columns.contains(&name) => Some(lists),
+            _ => None,
+        };
+        computation.results(shard, 0..0).into_iter().find_map(lists)?;
+        let mut counts = vec![0; vertices.len()];
+        for column in computation.results(shard, vertices).into_iter().filter_map(lists) {
+            counts.iter_mut().zip(column).for_each(|(count, list)| *count += items(&list).count());
+        }
+        Some(counts)
     }
 
     /// Turns a column of a shard's output to strings, if it holds ids.

@@ -6,6 +6,8 @@ struct Linkers {
     /// A vertex that must exist. It is read as a plain number, which only the engine can tell from a string's.
     needed: Option<VertexId>,
     sources: Vec<VertexId>,
+    /// How many times a list has each linker.
+    copies: usize,
 }
 
 impl Program for Linkers {
@@ -16,14 +18,15 @@ impl Program for Linkers {
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         let sources = parameters.optional_vertices("source")?.unwrap_or_default();
-        Ok(Linkers { needed: parameters.optional("needed")?, sources })
+        let copies = parameters.optional("copies")?.unwrap_or(1);
+        Ok(Linkers { needed: parameters.optional("needed")?, sources, copies })
     }
 
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         if vertex.superstep() == 0 {
             vertex.send_to_neighbours(vertex.id());
         }
-        vertex.value.extend(messages);
+        vertex.value.extend(messages.flat_map(|linker| std::iter::repeat_n(linker, self.copies)));
         vertex.vote_to_halt();
     }
 

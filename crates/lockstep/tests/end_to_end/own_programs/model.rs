@@ -78,6 +78,29 @@ fn data_of_varying_size_outlive_a_lost_worker_and_the_master_ends_the_job_with_a
 }
 
 #[test]
+fn long_lists_of_string_ids_are_written_within_the_memory_limit() {
+    const LIMIT_MIB: u64 = 96;
+    const COPIES: usize = 400;
+    let (site, linker) = (Site::new(), "p".repeat(1000));
+    site.write("edges.tsv", String::from_iter((0..200).map(|nth| format!("{linker}\tt{nth}\n"))));
+    // Among so many others, the vertices that have lists lie in one partition.
+    site.write("vertices.tsv", String::from_iter((0..20_000).map(|nth| format!("v{nth}\n"))));
+    let line = format!(
+        "run --input edges.tsv --vertices vertices.tsv --vertex-column 1 --ids string --no-header --copies {COPIES} \
+         --output out --output-format tsv --report report.json --workers 1 --threads 1 --memory {LIMIT_MIB}MiB"
+    );
+    spawn(&site, &binary("linkers"), &line).finish().succeeded();
+    let report = site.report("report.json");
+    assert!(report.workers[0].peak_memory_bytes <= LIMIT_MIB << 20, "{report:?}");
+    let (rows, list) =
+        (fs::read_to_string(site.path("out/part-00000.tsv")).unwrap(), vec![linker; COPIES].join(" "));
+    assert_eq!(
+        (rows.lines().count(), rows.lines().filter(|row| row.ends_with(&list)).count()),
+        (20_201, 200)
+    );
+}
+
+#[test]
 fn with_string_ids_a_list_of_ids_holds_strings_and_no_other_option_names_a_vertex() {
     let site = Site::new();
     site.write("edges.tsv", "source\ttarget\n10\t1\n2\t1\n1\t3\nNew York\t3\n");
