@@ -129,9 +129,15 @@ for entry in "${nodes[0]}" "${nodes[-1]}"; do
     keep_running coordinator --nodelist="$node" lockstep coordinator "${coordinator_options[@]}" \
         --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
 done
+watcher=(--output=/dev/null --error=/dev/null
+    bash -c "$(declare -f watch_script requeue_if_killed requeue_without_node); watch_script $SLURMD_NODENAME")
 if ((${#nodes[@]} > 1)); then
-    keep_running watcher --exclude="$SLURMD_NODENAME" --output=/dev/null --error=/dev/null \
-        bash -c "$(declare -f watch_script requeue_if_killed requeue_without_node); watch_script $SLURMD_NODENAME" &
+    keep_running watcher --exclude="$SLURMD_NODENAME" "${watcher[@]}" &
+fi
+# Slurm gives that one the next node, which may well share this node's power supply or switch.
+last_node=${nodes[-1]%% *}
+if ((${#nodes[@]} > 2)) && [[ $last_node != "$SLURMD_NODENAME" ]]; then
+    keep_running watcher --nodelist="$last_node" "${watcher[@]}" &
 fi
 # A coordinator may start later than `lockstep status` waits for one.
 until cancel_abandoned_jobs || ((SECONDS > 90)); do

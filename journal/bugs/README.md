@@ -281,6 +281,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Hangs
 
 - [A standby of another protocol took the lead from a running job, and the guide's way to resume that job did not work](standby-of-another-protocol-stops-a-job.md)
+- [A Slurm batch job held its nodes for ever if its first two were lost together](slurm-first-two-nodes-lost.md)
 - [A job that was submitted on a dead or hung mount stayed queued after the disk was back](job-of-a-dead-mount-never-claims-its-output.md)
 - [A job that had paused in a recovery kept an older job waiting for 24 failure timeouts after it had saved its checkpoint](a-salvaged-job-keeps-its-workers.md)
 - [The note of a store that was named through a link stopped new stores in unrelated mount points](note-of-a-linked-store-holds-unrelated-mount-points.md)

@@ -200,6 +200,23 @@ def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(own_sl
         slurm("scontrol", "update", "NodeName=n1", "State=RESUME")
 
 
+def test_the_loss_of_the_first_two_nodes_together_requeues_the_batch_job(own_slurm, tmp_path):
+    slurm, lost = own_slurm, {"SLURMD_NODENAME=n1", "SLURMD_NODENAME=n2"}
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB)
+    batch.await_checkpoint()
+    on_nodes = [pid for pid, (_, settings) in batch.processes().items() if lost & settings]
+    daemons = step_daemons_of(on_nodes)
+    send(signal.SIGSTOP, [*daemons, *on_nodes])
+    try:
+        send(signal.SIGKILL, [-group for group in groups_of(on_nodes)])
+        slurm("scontrol", "update", "NodeName=n1,n2", "State=DOWN", "Reason=test")
+        eventually("it is requeued", lambda: "Restarts=1" in slurm("scontrol", "show", "job", batch.id))
+    finally:
+        send(signal.SIGKILL, daemons)
+    eventually("it waits", lambda: slurm("squeue", "-h", "-j", batch.id, "-o", "%T").strip() == "PENDING")
+    assert batch.last_status()["checkpoint_superstep"]
+
+
 @pytest.mark.parametrize("fault", ["shut down", "set down"])
 def test_a_first_node_that_is_taken_away_alive_requeues_the_batch_job(own_slurm, tmp_path, fault):
     slurm = own_slurm
