@@ -35,6 +35,12 @@ if [[ ${SLURM_RESTART_COUNT:-} &&
     $(squeue --jobs="$batch_job" --noheader --Format=State,RestartCnt) =~ ^RUNNING\ +0\ *$ ]]; then
     unset SLURM_RESTART_COUNT
 fi
+# The same goes for the amounts of memory that this allocation does not name. The workers and srun would both heed them.
+case $(scontrol --oneliner show job "$batch_job") in
+*" MinMemoryNode=0 "*) unset SLURM_MEM_PER_NODE SLURM_MEM_PER_CPU ;;
+*" MinMemoryNode="*) unset SLURM_MEM_PER_CPU ;;
+*" MinMemoryCPU="*) unset SLURM_MEM_PER_NODE ;;
+esac
 # An open job that the user has named has a note here, with the id of its batch job. A shell cannot write in a bucket.
 notes=$store/slurm
 [[ $store != *://* ]] || notes=${XDG_STATE_HOME:-${HOME:-}/.local/state}/lockstep/slurm/$store

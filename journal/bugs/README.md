@@ -376,6 +376,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [On Slurm, workers got the memory of the batch job that had called `sbatch`](slurm-inherited-memory.md)
 - [The same `run` did not resume its job on a machine with another number of cores](same-run-is-refused-on-other-cores.md)
 - [A stream that failed was reported as a store that does not answer, and Ctrl-C in one as a wrong call](failed-stream-is-blamed-on-the-store.md)
 - [Three new checks of input refused good edges](checks-of-input-refuse-good-tables.md)

@@ -390,3 +390,17 @@ def test_the_exit_code_is_that_of_a_failed_job_or_of_wrong_usage(slurm, tmp_path
     misused = Batch(slurm, tmp_path_factory.mktemp("misused"), "sssp", *GRAPH)
     assert (failed.end(), misused.end()) == (("FAILED", 1), ("FAILED", 2))
     assert "which is not a vertex" in failed.log.read_text()
+
+
+@pytest.mark.parametrize(
+    ("own", "inherited"),
+    [("--mem=0", "NODE"), ("--mem=0", "CPU"), ("--mem=1000", "CPU"), ("--mem-per-cpu=1000", "NODE")],
+)
+def test_workers_do_not_get_the_memory_of_the_batch_job_that_called_sbatch(slurm, tmp_path, own, inherited):
+    allocation = ("--cpus-per-task=1", own, f"--export=ALL,SLURM_MEM_PER_{inherited}=10")
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=allocation)
+    batch.await_checkpoint()
+    limits = {it["memory_bytes"] for it in status(batch.store)["workers"]}
+    slurm("scancel", batch.id)
+    batch.end()
+    assert min(limits) > 900 << 20 if own == "--mem=0" else limits == {900 << 20}
