@@ -376,6 +376,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [A `job_id=` that was no string raised `TypeError`, and left its job running](job-id-that-is-no-string.md)
 - [On Slurm, workers got the memory of the batch job that had called `sbatch`](slurm-inherited-memory.md)
 - [The same `run` did not resume its job on a machine with another number of cores](same-run-is-refused-on-other-cores.md)
 - [A stream that failed was reported as a store that does not answer, and Ctrl-C in one as a wrong call](failed-stream-is-blamed-on-the-store.md)

@@ -40,7 +40,10 @@ class LoadOptions(TypedDict, total=False):
     min_workers: int
     """Pause when fewer workers than this are left. By default, half."""
     job_id: str
-    """The job's name in `lockstep status`. The same job under the same name is not run a second time."""
+    """The job's name in `lockstep status`. The same job under the same name is not run a second time.
+
+    Only a call that has files and `output=` can be the same job as an earlier one.
+    """
     # Outside a terminal or a notebook this is off; no reason is recorded, and there is no measured gain. Turn
     # it on to follow a script's job in its log. journal/python-package.md says how progress is drawn.
     progress: bool
@@ -128,11 +131,17 @@ def run(
         progress = Progress(options.get("progress"))
         try:
             words = [*words, *option_words(values), *flags]
-            return cluster.run(words, options.get("job_id"), progress, folders)
+            job_id = options.get("job_id")
+            return cluster.run(words, None if job_id is None else str(job_id), progress, folders)
         except JobError as error:
             message = str(error)
             for url, name in table_names.items():
                 message = message.replace(url, name)
+            if folders and "exists, with other options" in message:
+                message += (
+                    ". A call with a table, or without `output=`, is always another job; "
+                    "to follow the earlier one, use `lockstep wait`"
+                )
             error.args = (_in_python(message),)
             raise
 

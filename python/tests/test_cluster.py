@@ -42,6 +42,14 @@ def test_the_plain_functions_use_a_connection_until_it_is_closed(store):
     assert (state_of("there", cluster), state_of("here", cluster)) == ("done", None)
 
 
+def test_a_job_id_may_be_a_number_and_a_table_is_always_another_job(store):
+    with lockstep.connect(store) as cluster:
+        with cluster.wcc(EDGES, job_id=20270106) as components:
+            assert (components.report["job"], components.to_dict()) == ("20270106", COMPONENTS)
+        with pytest.raises(lockstep.JobError, match="other options.*with a table.*lockstep wait"):
+            cluster.wcc(EDGES, job_id=20270106)
+
+
 def test_a_job_id_may_look_like_an_option(store):
     with lockstep.connect(store) as cluster, cluster.wcc(EDGES, job_id="-x") as components:
         assert (components.to_dict(), state_of("-x", cluster)) == (COMPONENTS, "done")
