@@ -71,6 +71,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Wrong answers
 
 - [A job answered for a part of its graph if one of its input's disks was not mounted](input-on-a-missing-disk-is-left-out.md)
+- [The header that `csv.reader` gives became an edge](header-row-of-a-list-becomes-an-edge.md)
 - [A Dask frame or a database's cursor was read by position, as another graph](dask-frame-is-read-by-position.md)
 - [A batch that differed from the schema of its Arrow reader was read as other edges](batch-of-another-type-is-read-as-other-edges.md)
 - [`verify --cache` used the answers of another build](cached-answer-outlives-its-build.md)

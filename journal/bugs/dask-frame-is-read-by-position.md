@@ -10,6 +10,8 @@
 
 **Test.** `test_names_decide_wherever_an_object_keeps_them`, `test_the_names_of_a_cursors_columns_decide_unless_numbers_are_given`,
 `test_a_cursor_with_the_same_name_twice_goes_by_position_only_if_it_has_no_other` and `test_what_could_mean_another_graph_is_refused_with_advice`.
-They imitate Dask. The real Dask was tried by hand.
+A second look found that a Dask Series as `source=` lost its index, and that a cursor's names that are numbers were taken for positions:
+`test_a_dask_series_with_an_index_of_its_own_is_no_list_of_sources` and `test_a_cursors_names_that_are_numbers_are_still_names`.
+The tests imitate Dask. The real Dask was tried by hand.
 
 **Cost.** Some objects that were read rightly by position now need `columns=` or a conversion, as a pandas frame or Series with the same labels does. What a cursor's `fetchall` returns has no names, and still goes by position.

@@ -9,7 +9,7 @@ import numpy
 import pyarrow as pa
 
 from .errors import UsageError
-from .inputs import has_default_index, is_a, is_networkx_view
+from .inputs import computed, has_default_index, is_a, is_networkx_view
 
 
 def option_words(options: Mapping[str, object]) -> list[str]:
@@ -40,6 +40,7 @@ def flag(name: str, given: object) -> bool | None:
 
 def values_of(name: str, given: Any) -> list[Any]:
     """Gives the items of a collection, or else the one value. Iterating must not leave out part of it."""
+    given = computed(given)
     if isinstance(given, Mapping) and not is_networkx_view(given):
         raise UsageError(
             f"`{name}` takes no dictionary, because its values would be ignored; "

@@ -5,6 +5,7 @@ An object without names is read by position if it can mean only one thing. Anyth
 with what to pass instead.
 """
 
+import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
@@ -46,14 +47,20 @@ VERTICES = Role("vertices", "vertex_column", ("id",), 1)
 INITIAL = Role("initial", "initial_columns", ("id", "value"), 2)
 ROLES = EDGES, VERTICES, INITIAL
 
+# These are the engine's well-known names for a source and a target, from crates/formats/src/reader/names.rs.
+VERTEX_WORDS = "(id|node|vertex|page|url|user)*"
+END_NAMES = [
+    re.compile(f"{VERTEX_WORDS}({words}){VERTEX_WORDS}")
+    for words in ("src|source|from|origin", "dst|dest|destination|target|tgt|to")
+]
+
 ROW_LABELS = "row label"
 """The column that is made of a pandas index which has no name, but which might hold the ids."""
 
 
 def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
     """With `columns`, columns without names are called "0", "1" and so on, and no shape is ambiguous."""
-    if hasattr(type(data), "__dask_graph__") and _has_labels(data):
-        data = data.compute()
+    data = computed(data)
     if is_a(data, "pandas", "DataFrame"):
         return _from_frame(data, role, columns)
     if is_a(data, "pandas", "Series"):
@@ -99,6 +106,11 @@ def as_reader(data: ArrowStream) -> pa.RecordBatchReader:
 def is_a(data: Any, module: str, name: str) -> bool:
     """Imports nothing, as the module need not be installed."""
     return isinstance(data, getattr(sys.modules.get(module), name, ()))
+
+
+def computed(data: Any) -> Any:
+    """Gives pandas' own object for a frame or a Series of Dask's, and anything else as it is."""
+    return data.compute() if hasattr(type(data), "__dask_graph__") and _has_labels(data) else data
 
 
 def _has_labels(data: Any) -> bool:
@@ -210,6 +222,8 @@ def _named(named: Iterable[tuple[Any, Any]], role: Role, columns: Columns) -> pa
 def _unnamed(values: Sequence[Any], role: Role, columns: Columns) -> pa.Table:
     if columns:
         return _named(enumerate(values), role, columns)
+    if role is EDGES:
+        _check_first_row([next(iter(it), None) for it in values])
     if not role.required <= len(values) <= len(role.names):
         advice = f"; choose some by number, as in `{role.option}={_numbers(role.required)}`"
         raise ValueError(
@@ -217,6 +231,17 @@ def _unnamed(values: Sequence[Any], role: Role, columns: Columns) -> pa.Table:
             + (advice if len(values) > role.required else "")
         )
     return _named(zip(role.names, values, strict=False), role, None)
+
+
+def _check_first_row(row: list[Any]) -> None:
+    """`csv.reader` and a spreadsheet give their header as a row, whose words would become ids."""
+    words = {"".join(filter(str.isalnum, it)).lower() for it in row if isinstance(it, str)}
+    if all(any(map(name.fullmatch, words)) for name in END_NAMES):
+        raise ValueError(
+            f"its first row {tuple(row)} could be a header; if it is, pass "
+            "`pandas.DataFrame(rows[1:], columns=rows[0])`, and if it is an edge, "
+            f"pass `columns={_numbers(min(len(row), 3))}`"
+        )
 
 
 def _numbers(count: int) -> object:
@@ -287,7 +312,9 @@ def _from_cursor(cursor: Any, role: Role, columns: Columns) -> pa.Table:
     are_bare = set(map(type, rows)) <= {tuple, list} and set(map(len, rows)) == {len(names)}
     # Two columns of one name, as from `select a.id, b.id`, can only go by position.
     is_by_position = len(names) == 2 and names[0] == names[1]
-    if not are_bare or is_by_position or columns and set(columns) <= set(map(str, range(len(names)))):
+    if columns and not set(columns) <= set(names):
+        is_by_position = is_by_position or set(columns) <= set(map(str, range(len(names))))
+    if not are_bare or is_by_position:
         return _from_rows(rows, role, columns)
     if not columns and len(set(names)) < len(names):
         raise ValueError(

@@ -193,6 +193,20 @@ def test_a_cursor_with_the_same_name_twice_goes_by_position_only_if_it_has_no_ot
         cluster.bfs(cursor_of("weight, src as id, dst as id"), 3)
 
 
+def test_a_cursors_names_that_are_numbers_are_still_names(cluster):
+    assert cluster.bfs(cursor_of('dst as "1", src as "0"'), 3, columns=["0", "1"]).to_dict()[2] == 1
+
+
+def test_a_dask_series_with_an_index_of_its_own_is_no_list_of_sources(cluster):
+    with pytest.raises(lockstep.UsageError, match="an index of its own"):
+        cluster.bfs(ROWS, DaskFrame(pandas.Series([1], [3])))
+
+
+def test_a_first_row_may_have_one_well_known_name_or_else_needs_columns(cluster):
+    assert cluster.bfs([("source", "a"), ("a", "target")], "source").to_dict()["target"] == 2
+    assert cluster.bfs([("source", "target")], "source", columns=[0, 1]).to_dict()["target"] == 1
+
+
 def test_a_key_that_the_first_record_lacks_is_still_read(cluster):
     assert cluster.sssp([{"src": 1, "dst": 2}, {"src": 2, "dst": 3, "weight": 7}], 1).to_dict()[3] == 8
 
@@ -257,6 +271,11 @@ UNCLEAR = {
     "level and column": (FRAME.groupby(["src", "dst"]).agg({"dst": "count"}), "both named 'dst'"),
     "level and column 0": (pandas.DataFrame(ROWS).groupby([0, 1]).size().to_frame(), "both named 0"),
     "some rows with names": ([(1, 2), *database_rows()], "give every row names"),
+    "header": ([["Target", "source"], ["a", "b"], ["b", "c"]], r"could be a header.*columns=\[0, 1\]"),
+    "header in a frame": (
+        pandas.DataFrame([["FromNodeId", "to_id"], ["a", "b"], ["b", "c"]]),
+        "could be a header",
+    ),
     "another library's frame": (ForeignFrame(pandas.DataFrame(ENDS)[["dst", "src"]]), "convert it to pandas"),
     "masked": (numpy.ma.masked_equal([[1, 2, 0]] * 4, 0), "masked"),
     "neighbours": ({1: [2, 3], 2: [3, 1]}, "networkx.DiGraph"),
