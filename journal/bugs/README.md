@@ -6,6 +6,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
+- [A job reads what a missing mount uncovers, if the mount lies above its whole input or behind a link deep within it](missing-mount-uncovers-an-old-input.md)
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
 - [A new leader lets the last worker with notice go unsaved if little is at stake](a-new-leader-lets-the-last-leaver-go-unsaved.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)

@@ -9,9 +9,10 @@
 **Fix.** Before and after it lists an input, the coordinator looks for a listed point that is not mounted, and that lies in the input's folder or that its glob can reach into. The job waits for that disk.
 `run` refuses such an input instead, and so does Python if its own machine lists the mount and lacks it.
 
-A missing mount above the whole input does not count. Such an input usually has no files, which fails the job, and machines [often list a disk that they do not have](missing-mount-stops-stores-that-are-not-on-it.md) at a folder that is in use.
-Nor does a point count that is reached only by a link within the input, or by a glob that has a slash between braces.
+A link that lies directly in that folder counts too, if it leads to such a point or above it. And if any mount of the machine has changed during the listing, while such a point has shown no files, the input is listed again,
+since the disk may have been away just then. The first fix lacked both. [A missing mount above the whole input, or behind a deeper link](missing-mount-uncovers-an-old-input.md), is still not noticed.
 
-**Test.** `no_input_is_listed_while_a_disk_that_it_reaches_into_is_missing` and `a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it`.
+**Test.** `no_input_is_listed_while_a_disk_that_it_reaches_into_is_missing`, `a_listing_is_in_doubt_only_for_a_listed_disk_within_the_input_that_has_shown_no_files` and `a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it`.
 
 **Cost.** Each listing reads the tables of mounts twice. An input with such a point in it needs that line removed or marked `noauto`.
+An input that spans a listed disk without files is listed until one listing sees no change of any mount.

@@ -3,6 +3,7 @@
 //! A mount that is gone leaves a folder that is just like a new one, or has what it had before the mount, so the evidence must lie elsewhere. A coordinator
 //! leaves a *note* in its user's home of the mount point under its store, and `/etc/fstab` may name it too.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
@@ -10,9 +11,11 @@ use std::sync::mpsc;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs};
 
+use lockstep_control::io::{Answer, Outcome};
 use lockstep_control::log;
 use lockstep_protocol::{InputSpec, JobSpec};
 use lockstep_store::{Error, Result, Store, calls, outputs, real_url, start_thread};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Nothing tells a mount that is gone for good from one that is missing, so the oldest notes give way.
 const MOST_NOTES: usize = 256;
@@ -153,10 +156,9 @@ impl Mounts {
     /// Gives an outage if an input reaches into a mount point that the table lists, and nothing is mounted there.
     pub fn check_input_on(&self, machine: &str, input: &InputSpec) -> Result<()> {
         for url in lockstep_formats::urls_of(input) {
-            let is_reached = |point: &Path| {
-                !self.present.iter().any(|it| it.starts_with(point))
-                    && lockstep_formats::reaches_into(&url, &point.to_string_lossy())
-            };
+            let reaches = reach_of(&url);
+            let is_reached =
+                |point: &Path| !self.present.iter().any(|it| it.starts_with(point)) && reaches(point);
             if let Some(point) = self.find_missing(url.as_ref(), is_reached) {
                 return Err(Error::Unavailable(format!(
                     "the input {url} may have files on a file system at {}, and nothing is mounted there on {machine}; \
@@ -166,6 +168,21 @@ impl Mounts {
             }
         }
         Ok(())
+    }
+
+    /// Gives an outage if the input reaches into a listed point that is none of those on which its files were found.
+    fn check_all_have_files(mut self, input: &InputSpec, with_files: &[&str]) -> Result<()> {
+        for url in lockstep_formats::urls_of(input) {
+            let reaches = reach_of(&url);
+            self.present
+                .retain(|point| with_files.iter().any(|it| point == Path::new(it)) || !reaches(point));
+        }
+        self.check_input_on("", input).map_err(|_| {
+            Error::Unavailable(format!(
+                "mounts have changed while the input {} was listed, and one of its disks has shown no files",
+                input.edges
+            ))
+        })
     }
 
     /// Identifies a folder above an output, unless it lies in a bare mount point, which is not the disk that is meant.
@@ -325,6 +342,36 @@ pub fn check_job_mounted(spec: &JobSpec) -> Result<()> {
     let mounts = Mounts::of_this_machine();
     mounts.check_output_on("this machine", &real_url(&spec.output)?)?;
     mounts.check_input_on("this machine", &spec.input)
+}
+
+/// Gives a test of whether an input could have files in a mount point that does not lie above it.
+fn reach_of(url: &str) -> impl Fn(&Path) -> bool {
+    let linked = LazyCell::new(|| lockstep_formats::linked_from(url));
+    move |point| {
+        lockstep_formats::reaches_into(url, &point.to_string_lossy())
+            || linked.iter().any(|target| point.starts_with(target))
+    }
+}
+
+/// Gives the outcome of `list`, unless a listed disk within the input was missing meanwhile, or may have been.
+pub(crate) fn list_input(input: &InputSpec, list: impl FnOnce() -> Outcome) -> Outcome {
+    let table = fs::File::open("/proc/self/mounts");
+    let check = || {
+        let mounts = Mounts::of_this_machine();
+        mounts.check_input_on("the coordinator's machine", input).map(|()| mounts)
+    };
+    check()?;
+    let (listed, now) = (list(), check()?);
+    // The open table tells of any change, even one that has been undone.
+    let has_changed = |table: fs::File| {
+        poll(&mut [PollFd::new(&table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(1)
+    };
+    if let Ok(Answer::Input { mounts, .. }) = &listed
+        && table.is_ok_and(has_changed)
+    {
+        now.check_all_have_files(input, &Vec::from_iter(mounts.iter().map(|it| it.url.as_str())))?;
+    }
+    listed
 }
 
 /// Gives the point of the mount that a real path lies on, unless that is the root. It asks no disk, since that may hang.
@@ -813,6 +860,8 @@ mod tests {
         let point = root.join("in/d1/disk");
         fs::create_dir_all(&point).unwrap();
         std::os::unix::fs::symlink("in", root.join("link")).unwrap();
+        fs::create_dir(root.join("farm")).unwrap();
+        std::os::unix::fs::symlink(&point, root.join("farm/d1")).unwrap();
         let listed = table(&[&point]);
         let check = |present: &str, name: &str| {
             let url = format!("{}/{name}", root.display());
@@ -822,18 +871,58 @@ mod tests {
             ];
             inputs.map(|input| Mounts::new(present, &listed, None).check_input_on("this machine", &input))
         };
-        for name in
-            ["in", "link/", "in/d*", "in/d*/*/*.tsv", "in/{d0,d1}/disk/a/*.tsv", "in/**/*.tsv", "*/d1/**"]
-        {
+        for name in [
+            "in",
+            "link/",
+            "in/d*",
+            "in/d*/*/*.tsv",
+            "in/{d0,d1}/disk/a/*.tsv",
+            "in/**/*.tsv",
+            "farm",
+            "farm/*/*.tsv",
+            "{in/d0/disk,in/d1/disk/a}/*.tsv",
+            "*/d1/**",
+        ] {
             assert!(
                 check(&table(&[]), name).map(outage).iter().all(|it| it.contains("in/d1/disk,")),
                 "{name}"
             );
             assert_eq!(check(&listed, name), [Ok(()), Ok(())], "{name}");
         }
-        for name in ["in/d0", "in/*.tsv", "in/d*/*.tsv", "in/e*/**", "in/d1/disk", "in/d1/disk/*.tsv", "i"] {
+        for name in [
+            "in/d0",
+            "in/*.tsv",
+            "in/d*/*.tsv",
+            "in/e*/**",
+            "farm/*.tsv",
+            "in/{d1",
+            "in/d1/disk",
+            "in/d1/disk/*.tsv",
+            "i",
+        ] {
             assert_eq!(check(&table(&[]), name), [Ok(()), Ok(())], "{name}");
         }
+    }
+
+    #[test]
+    fn a_listing_is_in_doubt_only_for_a_listed_disk_within_the_input_that_has_shown_no_files() {
+        let listed = table(&["/in", "/in/d0", "/in/d1", "/other"].map(Path::new));
+        let input = InputSpec { edges: "/in".into(), ..InputSpec::default() };
+        let check = |points| Mounts::new(&listed, &listed, None).check_all_have_files(&input, points);
+        outage(check(&["/in/d0"]));
+        check(&["/in/d0", "/in/d1"]).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug: the old copy would be read")]
+    fn an_old_copy_of_the_input_that_a_missing_mount_uncovers_is_not_read() {
+        let site = tempfile::tempdir().unwrap();
+        let point = site.path().canonicalize().unwrap();
+        fs::write(point.join("edges.tsv"), "1 2").unwrap();
+        let input = InputSpec { edges: point.to_str().unwrap().into(), ..InputSpec::default() };
+        let outcome =
+            Mounts::new(&table(&[]), &table(&[&point]), None).check_input_on("this machine", &input);
+        assert!(outcome.is_err(), "known bug: the old copy would be read");
     }
 
     #[test]

@@ -112,10 +112,7 @@ impl Operations {
         match operation {
             Operation::Store { url, path, call } => call_store(&self.store(&url)?, &path, call),
             Operation::ListInput(input) => {
-                let check = || Mounts::of_this_machine().check_input_on("the coordinator's machine", &input);
-                check()?;
-                let listed = inspector::ask(Question::List(input.clone()));
-                check().and(listed)
+                mounts::list_input(&input, || inspector::ask(Question::List(input.clone())))
             }
             Operation::FindInput(input) => inspector::ask(Question::Find(input)),
             Operation::CheckInput(listing) => inspector::ask(Question::Check(listing.into())),

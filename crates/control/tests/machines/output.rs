@@ -1539,7 +1539,7 @@ fn a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old
         let mut world = marked_over_a_replaced_part("s3://data/out");
         match is_anothers {
             true => world.storage.sources.remove("s3://data/out/_SUCCESS").map(drop).unwrap(),
-            false => world.storage.delete_under("s3://data/.out.lockstep"),
+            false => world.storage.objects.retain(|url, _| !url.contains("/staging-")),
         }
         world.wake_coordinator(0);
         world.run(8 * SECOND);

@@ -200,10 +200,25 @@ pub fn reaches_into(url: &str, real_folder_url: &str) -> bool {
         let mut names = Vec::from_iter(pattern.split_terminator('/').take(path.split('/').count()));
         names.truncate(names.iter().position(|name| *name == "**").map_or(usize::MAX, |index| index + 1));
         let start = names.join("/");
-        Some(matcher(root, &start).ok()?(path))
+        // A pattern cannot be cut between braces, so such a one may reach anywhere under its root.
+        Some(matcher(root, &start).map_or_else(|_| matcher(root, pattern).is_ok(), |is_match| is_match(path)))
     };
     path_under(url, real_folder_url).is_some_and(|path| is_visible(path, ""))
         || split_glob(url).ok().flatten().and_then(by_glob) == Some(true)
+}
+
+/// Gives the real paths of the links that lie directly in an input's folder, or in its glob's root, and by which it could have files.
+pub fn linked_from(url: &str) -> Vec<String> {
+    if !url.starts_with('/') {
+        return Vec::new();
+    }
+    let _call = lockstep_store::calls::begin_if_folder(&url.into());
+    let glob = if Path::new(url).is_dir() { None } else { split_glob(url).ok().flatten() };
+    let Ok(root) = real_url(glob.map_or(url, |(root, _)| root)) else { return Vec::new() };
+    let entries = fs::read_dir(root).into_iter().flatten().flatten();
+    let links = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink())).map(|it| it.path());
+    let links = links.filter(|it| it.is_dir()).filter_map(|it| it.into_os_string().into_string().ok());
+    links.filter(|link| reaches_into(url, link)).filter_map(|link| real_url(&link).ok()).collect()
 }
 
 fn path_under<'a>(root: &str, real: &'a str) -> Option<&'a str> {
