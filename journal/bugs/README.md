@@ -9,6 +9,10 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job reads what a missing mount uncovers, if the mount lies above its whole input or behind a link deep within it](missing-mount-uncovers-an-old-input.md)
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
 - [A new leader lets the last worker with notice go unsaved if little is at stake](a-new-leader-lets-the-last-leaver-go-unsaved.md)
+- [In a bucket, a job that fails on a part that was replaced during the marker's copy leaves `_SUCCESS`](failed-job-leaves-its-marker-over-a-replaced-part.md)
+- [A cluster that is started on a copy of the store finishes a live job's output, and the live job then fails](cluster-on-a-copy-fails-the-live-job.md)
+- [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
+- [The second of two runs at once loses its worker to a job that was left open](second-run-loses-its-worker-to-a-stopped-job.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 
 ## Lost data
@@ -159,6 +163,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [After an upgrade, the first new job took away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A job failed while its output's disk was unmounted, if its user could not enter the bare mount point](locked-mount-point-fails-the-job.md)
 - [On Slurm, a requeue cancelled the job if `sbatch` had been called from a requeued batch job](slurm-inherited-count-of-restarts.md)
+- [The copies of a member that was lost after writing its part were not made again](a-member-lost-after-writing-is-not-replaced.md)
+- [Workers with notice left unsaved if no barrier came in time, as under a new leader](a-new-leader-lets-the-last-leaver-go-unsaved.md)
 - [A donor with notice was sent away although an owner that had got its states had died](a-donor-is-let-go-after-its-heir-has-died.md)
 - [Workers with notice were let go unsaved as soon as their attempt began to compute](leavers-are-let-go-at-their-first-superstep.md)
 - [Workers with notice idled for 18 seconds beside a silent member, and saved nothing](leavers-idle-beside-a-silent-member.md)

@@ -775,18 +775,17 @@ impl Job {
                     context.ahead.get_or_insert_with(|| self.id.clone());
                     return Some(JobEvent::Attempt { roster, reason: Some(reason) });
                 }
-                // What workers with notice cannot hand to others may still reach the store, if that has not been tried in vain.
-                // Those that are kept in any case lose nothing by trying again.
-                let saves_for_leavers = awaits_donors || (needs_leavers && !has_given_leavers_up);
+                // What workers with notice cannot hand to others may still reach the store. Their wait may have run out for want of
+                // a barrier, which a salvage does not need. A paused job computes nothing that a longer wait could waste.
                 let is_logged = record.paused_for().is_some();
-                let is_unsaved = if (must_save || saves_for_leavers) && is_logged && !has_lent {
+                let is_unsaved = if (must_save || needs_leavers) && is_logged && !has_lent {
                     self.salvager.step(&self.io, record, attempt, context)
                 } else {
                     self.salvager.rest();
                     true
                 };
                 // Until the pause is in the log, an entry that seats the leavers may be on its way.
-                let keeps_leavers = !is_logged || awaits_donors || (saves_for_leavers && is_unsaved);
+                let keeps_leavers = !is_logged || awaits_donors || (needs_leavers && is_unsaved);
                 if !keeps_leavers {
                     attempt.dismiss_leavers(membership);
                     self.reserves.dismiss_leavers();

@@ -387,10 +387,37 @@ fn saved_by_last_leaver(has_new_leader: bool) -> Option<u64> {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the leaver has gone unsaved")]
 fn the_last_leaver_saves_the_checkpoint_under_a_new_leader_although_little_is_at_stake() {
     assert_eq!(saved_by_last_leaver(false), Some(50));
-    assert_eq!(saved_by_last_leaver(true), Some(50), "known bug: the leaver has gone unsaved");
+    assert_eq!(saved_by_last_leaver(true), Some(50), "the leaver has gone unsaved");
+}
+
+#[test]
+fn the_last_leaver_of_a_paused_job_saves_the_checkpoint_although_a_new_leader_expects_a_dead_member() {
+    let mut world = barely_unsaved(2);
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.kill_coordinator(0);
+    world.give_notice(1);
+    world.run(GRACE);
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
+}
+
+#[test]
+fn members_that_all_get_notice_save_their_checkpoint_although_no_barrier_comes_in_time() {
+    // The job does not wait at all for the longer supersteps, and waits in vain for the shorter.
+    for (seconds, wait) in [(60, SECOND), (1, 16 * SECOND)] {
+        let mut world = unsaved(2, 2, 2);
+        for worker in 0..2 {
+            world.executor(worker).progress.own.timing.superstep_micros *= seconds;
+            world.hold(worker, 50, &[0, 1]);
+        }
+        world.run(MOMENT);
+        (0..2).for_each(|worker| world.give_notice(worker));
+        world.run(wait);
+        assert!(world.workers.iter().all(|worker| worker.is_dead));
+        assert_eq!(world.status().checkpoint_superstep, Some(50));
+    }
 }
 
 /// The members have resumed at superstep 50 and compute. Each has timed so many supersteps, of a tenth of a second.

@@ -106,7 +106,6 @@ fn losing_a_worker_that_has_written_its_part_costs_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the last checkpoint is left with single copies")]
 fn the_copies_of_a_worker_that_is_lost_after_writing_its_part_are_made_again_if_the_others_write_for_long() {
     let mut world = World::running(4, JobSpec { checkpoint_every: Some(100), ..spec("out", 3) });
     world.checkpoint_on_peers(50);
@@ -116,7 +115,68 @@ fn the_copies_of_a_worker_that_is_lost_after_writing_its_part_are_made_again_if_
     world.kill_worker(1);
     world.run(24 * TIMEOUT);
     let is_remedied = world.plan().attempt.0 > 1 || world.executor(0).orders.checkpoint_due;
-    assert!(is_remedied, "known bug: the last checkpoint is left with single copies");
+    assert!(is_remedied, "the last checkpoint is left with single copies");
+}
+
+/// The members write, and have their last checkpoint on the peers alone. Each holds for the one before it.
+fn writing(members: u32, min_workers: u32) -> World {
+    let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", members) };
+    let mut world = World::running(members as usize, spec);
+    write_from_the_last_checkpoint(&mut world);
+    world
+}
+
+fn write_from_the_last_checkpoint(world: &mut World) {
+    world.checkpoint_on_peers(50);
+    world.executors.values_mut().for_each(|executor| executor.progress.phase = Phase::Writing);
+    world.run(MOMENT);
+}
+
+fn lose_after_writing(world: &mut World, worker: usize) {
+    world.write_part(worker);
+    world.run(MOMENT);
+    world.kill_worker(worker);
+}
+
+#[test]
+fn a_job_bears_single_copies_for_as_long_as_it_had_been_writing_and_twice_as_long_the_next_time() {
+    let mut world = writing(5, 1);
+    for (attempt, worker) in [(1, 1), (2, 2)] {
+        world.run(6 * TIMEOUT);
+        lose_after_writing(&mut world, worker);
+        world.run(attempt * 6 * TIMEOUT);
+        assert_eq!(world.plan().attempt.0, attempt);
+        world.run(TIMEOUT / 2);
+        assert_eq!(world.plan().attempt.0, attempt + 1);
+        write_from_the_last_checkpoint(&mut world);
+    }
+    world.finish();
+    world.assert_job(Done, 3, "");
+}
+
+#[test]
+fn no_part_is_written_again_for_single_copies_if_that_is_needless_or_would_do_harm() {
+    type Setup = fn(&mut World);
+    let cases: [(&str, u32, u32, Setup); 7] = [
+        ("the job would pause", 4, 4, |_| {}),
+        ("no holder is left", 2, 1, |_| {}),
+        ("both copies are gone", 4, 1, |world| lose_after_writing(world, 2)),
+        ("the store has the checkpoint", 4, 1, |world| world.checkpoint(50)),
+        ("the store will have it", 4, 1, |world| world.save_snapshot(1, 50)),
+        ("the peers have only an older one", 4, 1, |world| world.advance_to(60)),
+        ("the output is full", 4, 1, |world| {
+            world.executor(0).progress.waiting_for = Some("No space left on device".into())
+        }),
+    ];
+    for (case, members, min_workers, set_up) in cases {
+        let mut world = writing(members, min_workers);
+        set_up(&mut world);
+        lose_after_writing(&mut world, 1);
+        world.run(8 * TIMEOUT);
+        world.finish();
+        let status = world.status();
+        assert_eq!((status.state, status.attempt.0), (Done, 1), "{case}");
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@
 //!
 //! If they alone have part of the checkpoint on the peers and other workers could take that, the wait also leaves them
 //! time to hand it on as donors, unless the upload is on course to end within the notice. If no worker could, members that
-//! are still loading pause, and salvage what they hold.
+//! are still loading pause, and salvage what they hold. So do the others once their wait is over, in what is left of the notice.
 
 use std::time::Duration;
 

@@ -3,6 +3,7 @@
 //! | A member | Is found by | Its attempt ends | Evicted |
 //! |---|---|---|---|
 //! | Is lost | `evidence` | By the `diagnosis` | No |
+//! | Is lost after writing its part | `single_copies` | Only if the others write for long | No |
 //! | Breaks down, or is refused by storage | `culprits` | By the `diagnosis` | Unless the fault is the job's |
 //! | Is frozen or cut off, by its peers' word | `silence` | As if it were lost, if the job can spare it | No |
 //! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
@@ -28,6 +29,7 @@ mod handover;
 mod links;
 mod loss;
 mod silence;
+mod single_copies;
 mod slow_links;
 mod store_silence;
 mod stranded;
@@ -45,6 +47,7 @@ use self::cost::Rollback;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::silence::Silences;
+use self::single_copies::SingleCopies;
 use self::slow_links::SlowLinks;
 use self::stranded::Stranded;
 use super::pace::Pace;
@@ -123,6 +126,7 @@ pub(super) struct Monitor {
     evicted: Option<(Departure, Tick)>,
     slow_links: SlowLinks,
     stranded: Stranded,
+    single_copies: SingleCopies,
     backoff: Backoff,
     bars: Bars,
 }
@@ -138,6 +142,7 @@ impl Monitor {
             evicted: None,
             slow_links: SlowLinks::default(),
             stranded: Stranded::default(),
+            single_copies: SingleCopies::default(),
             backoff: Backoff::default(),
             bars: Bars::default(),
         }
@@ -151,6 +156,7 @@ impl Monitor {
         self.evicted = None;
         self.slow_links.begin_attempt();
         self.stranded.begin_attempt();
+        self.single_copies.begin_attempt();
         self.bars.swaps.clear();
         seats.iter().for_each(|seat| self.bars.lift(seat.worker.incarnation, &seat.worker.machine));
     }
@@ -228,6 +234,7 @@ impl Monitor {
     }
 
     /// Evicts members of an attempt that is sound, if the job is better off without them and can go on at once.
+    /// It also ends one that has long been left with single copies.
     pub fn shed_members(
         &mut self,
         record: &JobRecord,
@@ -256,6 +263,9 @@ impl Monitor {
             let verdict = Verdict { evictions, ..Verdict::default() };
             verdict.impose(&mut self.bars, attempt, now, timeout);
             verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
+            self.io.step_soon();
+        } else if let Some(reason) = self.single_copies.examine(&self.io, &prospects) {
+            self.diagnosis.end_attempt(reason);
             self.io.step_soon();
         }
     }
