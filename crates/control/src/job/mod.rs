@@ -40,7 +40,7 @@ use rustc_hash::FxHashSet;
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
-use self::checkpoints::{Pacer, RollCall, Salvager, Sweeper};
+use self::checkpoints::{Pacer, Rescue, RollCall, Salvager, Sweeper};
 use self::ending::{Ending, Precommit, Recognition, Suspicion};
 use self::health::{Health, Monitor};
 use self::history::Historian;
@@ -162,6 +162,7 @@ pub(crate) struct Job {
     pacer: Pacer,
     roll_call: RollCall,
     salvager: Salvager,
+    rescue: Rescue,
     sweeper: Sweeper,
     precommit: Option<Precommit>,
     ending: Ending,
@@ -209,6 +210,7 @@ impl Job {
             pacer: Pacer::default(),
             roll_call: RollCall::default(),
             salvager: Salvager::default(),
+            rescue: Rescue::default(),
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
@@ -487,7 +489,7 @@ impl Job {
         self.pacer.begin_attempt(is_move);
         self.roll_call = RollCall::default();
         self.salvager.rest();
-        self.precommit = None;
+        (self.rescue, self.precommit) = Default::default();
     }
 
     fn retire_attempt(&mut self, membership: &Membership) -> Option<LiveAttempt> {
@@ -670,6 +672,23 @@ impl Job {
     ) -> Option<JobEvent> {
         let is_obstructed = self.log_obstacle(context).is_some();
         let attempt = self.attempt.as_mut().expect("the caller has checked");
+        let has_lent = record.seats().iter().any(|seat| context.lent.contains(&seat.worker.incarnation));
+        if self.keeps_workers && !has_lent {
+            self.rescue.step(&self.io, record, attempt, (self.monitor.bars(), &mut self.salvager), context);
+            if let Rescue::Asking(_) | Rescue::Saving = self.rescue {
+                context.ahead.get_or_insert_with(|| self.id.clone());
+            }
+            if self.rescue == Rescue::Saving {
+                attempt.halt();
+                let why =
+                    "the job saves its checkpoint before it goes on without the workers that are cut off";
+                self.meter.show(JobState::Paused, Some(format!("{reason}; {why}")));
+                return record.paused_for().is_none().then_some(JobEvent::Paused(reason));
+            } else if let Rescue::Asking(_) = self.rescue {
+                self.meter.show_recovery(record, attempt, reason);
+                return None;
+            }
+        }
         // After a further loss, an evicted worker may have the only copies left. If it is at fault, it is evicted again.
         if attempt.risks_checkpoint_without(record, |rank| attempt.is_lost(rank, context.membership)) {
             self.reserves.workers().for_each(|worker| self.monitor.let_off(worker));
@@ -690,7 +709,6 @@ impl Job {
             } else {
                 !self.io.has_reached(turn_ends)
             };
-        let has_lent = record.seats().iter().any(|seat| context.lent.contains(&seat.worker.incarnation));
         if has_lent && matches!(staffing, Staffing::Ready(_) | Staffing::FallBack(_)) {
             staffing = Staffing::Pause("the job will resume once a checkup has tried its workers".into());
         } else if gives_way && matches!(staffing, Staffing::Ready(_)) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::JobState::{Done, Queued, Recovering, Running};
+use lockstep_protocol::JobState::{Done, Paused, Queued, Recovering, Running};
 use lockstep_protocol::{CheckpointId, Footprint, JobSpec, Phase, Rank, Trouble};
 
 use crate::world::*;
@@ -131,6 +131,89 @@ fn a_link_that_stays_cut_during_a_recovery_is_tried_only_twice_more() {
     let left = world.member_names();
     let ends = left.iter().filter(|name| ["w0", "w4"].contains(&name.as_str())).count();
     assert_eq!((world.plan().attempt.0, left.len(), ends), (5, 6, 1), "{left:?}");
+}
+
+/// Once the links have been silent for the failure timeout, each member names the first that it cannot reach.
+fn break_links(world: &mut World, is_broken: impl Fn(usize, usize) -> bool) {
+    world.run(TIMEOUT);
+    let attempt = world.plan().attempt;
+    let members = world.executors.iter().filter(|(_, it)| it.progress.attempt == attempt);
+    let members = Vec::from_iter(members.map(|(&worker, it)| (worker, it.rank)));
+    for &(near, _) in &members {
+        if let Some(&(_, rank)) = members.iter().find(|&&(far, _)| far != near && is_broken(near, far)) {
+            world.complain(near, Trouble::Unreachable(rank));
+        }
+    }
+    world.run(2 * SECOND);
+}
+
+#[test]
+fn joiners_that_cannot_reach_the_members_go_at_once_however_many_they_are() {
+    for members in [1, 2, 3] {
+        let mut job = ComputingJob::new(8, JobSpec { min_workers: Some(1), ..spec("out", 8) });
+        (members..8).for_each(|worker| job.world.kill_worker(worker));
+        job.run(3 * SECOND);
+        job.world.checkpoint_on_peers(50);
+        let before = executor_ids(&job.world);
+        job.world.never_resumes = true;
+        (members..8).for_each(|_| job.world.add_worker());
+        while job.world.status().moves == 0 {
+            job.run(SECOND / 10);
+        }
+        break_links(&mut job.world, |a, b| (a < members) != (b < members));
+        let mut names = job.world.member_names();
+        names.sort();
+        assert_eq!(names, ["w0", "w1", "w2"][..members]);
+        assert_eq!(executor_ids(&job.world)[..members], before);
+    }
+}
+
+#[test]
+fn a_newcomer_is_not_blamed_for_a_member_that_is_cut_off_from_others_too() {
+    let mut world = with_copies(7, 6);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.kill_worker(0);
+    world.run(SECOND);
+    (0..3).for_each(|_| break_links(&mut world, |a, b| a == 3 || b == 3));
+    let names = world.member_names();
+    assert!(names.contains(&"w6".into()) && !names.contains(&"w3".into()), "{names:?}");
+}
+
+/// The job's four workers split into two halves for good, and its third attempt ends in evictions. Each has the states
+/// of its own rank, and of so many before it.
+fn split_in_halves(copies: u32, prepare: fn(&mut Executor)) -> World {
+    let mut world = with_copies(4, 4);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    (0..4).for_each(|rank| {
+        world.hold(rank as usize, 50, &Vec::from_iter((0..=copies).map(|it| (rank + 4 - it) % 4)))
+    });
+    for attempt in 1..=3 {
+        world.executors.values_mut().filter(|_| attempt == 3).for_each(prepare);
+        break_links(&mut world, |a, b| a / 2 != b / 2);
+    }
+    world
+}
+
+#[test]
+fn members_that_are_cut_off_from_each_other_save_the_checkpoint_before_evictions_would_lose_it() {
+    let world = split_in_halves(0, |_| {});
+    let plan = world.plan();
+    assert!(plan.members < 4);
+    assert_eq!(plan.restore.map(|it| it.id.superstep), Some(50));
+}
+
+#[test]
+fn nothing_is_saved_before_evictions_that_leave_the_job_all_of_its_checkpoint() {
+    let plan = split_in_halves(2, |_| {}).plan();
+    assert!(plan.members < 4 && plan.restore.is_none());
+}
+
+#[test]
+fn members_that_are_cut_off_and_cannot_save_hold_the_job_up_only_for_a_while() {
+    let mut world = split_in_halves(0, |it| it.progress.cannot_save = Some("the store is down".into()));
+    world.assert_job(Paused, 3, "saves its checkpoint");
+    world.run(24 * TIMEOUT);
+    assert!(world.plan().attempt.0 == 4 && world.plan().members < 4);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Which saved state goes in the log. `interval` says when a checkpoint is due, `roll_call` whether its files are
-//! in the store, and `sweeper` when it may go. `salvage` gets one from the members of a paused job.
+//! in the store, and `sweeper` when it may go. `salvage` gets one from the members of a paused job, and `rescue`
+//! pauses a job for that before evictions would lose it.
 //!
 //! Invariant: a checkpoint is logged only when the files of one snapshot, which one attempt took at one barrier, hold every
 //! partition's state, and the log, with that entry, names a saved graph file for every partition,
@@ -7,6 +8,7 @@
 //! the graph is then built from the input again.
 
 mod interval;
+mod rescue;
 mod roll_call;
 mod salvage;
 mod sweeper;
@@ -15,6 +17,7 @@ use lockstep_protocol::{Checkpoint, PartitionId, SavedFile, Trouble};
 use rustc_hash::FxHashSet;
 
 pub(super) use self::interval::Pacer;
+pub(super) use self::rescue::Rescue;
 pub(super) use self::roll_call::{Findings, RollCall, look};
 pub(super) use self::salvage::Salvager;
 pub(super) use self::sweeper::Sweeper;

@@ -63,12 +63,8 @@ impl Salvager {
         context: &Context,
     ) -> bool {
         let timeout = context.config.failure_timeout;
-        let is_able = |rank| {
-            !attempt.is_lost(rank, context.membership)
-                && attempt.work(rank).is_none_or(|work| !work.has_lost_executor)
-        };
-        let has_answered = |rank| attempt.progress(rank).is_some_and(|it| it.holdings.is_some());
-        let have_all_answered = attempt.ranks().all(|rank| has_answered(rank) || !is_able(rank));
+        let is_able = |rank| is_able(rank, attempt, context);
+        let have_all_answered = have_all_answered(attempt, context);
         let wanted = newest_held(record, attempt, is_able).filter(|_| have_all_answered);
         let gets_on = |(rank, Work { progress, .. }): (Rank, &Work)| {
             is_able(rank)
@@ -102,6 +98,30 @@ impl Salvager {
         attempt.order_salvage(wanted.map_or(Salvage::Report, Salvage::Save));
         is_pending && !is_overdue
     }
+}
+
+/// Whether the members have a checkpoint to save that they would not have without those that are going, once all have answered.
+pub(super) fn depends_on(
+    record: &JobRecord,
+    attempt: &LiveAttempt,
+    context: &Context,
+    is_going: impl Fn(Rank) -> bool,
+) -> Option<bool> {
+    let is_able = |rank| is_able(rank, attempt, context);
+    have_all_answered(attempt, context).then(|| {
+        newest_held(record, attempt, is_able)
+            > newest_held(record, attempt, |rank| is_able(rank) && !is_going(rank))
+    })
+}
+
+fn is_able(rank: Rank, attempt: &LiveAttempt, context: &Context) -> bool {
+    !attempt.is_lost(rank, context.membership)
+        && attempt.work(rank).is_none_or(|work| !work.has_lost_executor)
+}
+
+fn have_all_answered(attempt: &LiveAttempt, context: &Context) -> bool {
+    let has_answered = |rank| attempt.progress(rank).is_some_and(|it| it.holdings.is_some());
+    attempt.ranks().all(|rank| has_answered(rank) || !is_able(rank, attempt, context))
 }
 
 /// Gives the checkpoint to log, once the files that the members have saved hold all of one that is ahead of the store's.

@@ -16,6 +16,7 @@ use super::culprits::{Culprits, Kind, LEAST_REFUSAL_SECONDS, Ruling};
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::links::BrokenLinks;
+use super::newcomers::Newcomers;
 use super::silence::Silences;
 use super::slow_links::SlowLinks;
 use super::store_silence::StoreSilence;
@@ -74,12 +75,14 @@ pub(super) struct Diagnosis {
     search: Option<Task<Findings>>,
     pub lacks_checkpoint_files: bool,
     store_silence: StoreSilence,
+    newcomers: Newcomers,
 }
 
 impl Diagnosis {
     pub fn begin_attempt(&mut self) {
         (self.failing_since, self.losses, self.verdict, self.second_opinion) = Default::default();
         (self.shared_outage, self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
+        self.newcomers.begin_attempt();
     }
 
     pub fn examine(
@@ -93,6 +96,7 @@ impl Diagnosis {
     ) -> Health {
         let computed = meter.tally().status.seconds.compute;
         self.note_progress(record, attempt, computed);
+        self.newcomers.observe(attempt);
         let search = self.search_for_missing_files(io, attempt, context, meter);
         // The input may be needed only because a member is mistaken about the saved graph.
         if search.as_ref().is_ok_and(Vec::is_empty) {
@@ -164,7 +168,12 @@ impl Diagnosis {
         let timeout = context.config.failure_timeout;
         let links_persist =
             evidence.only_links && self.links.persist(&evidence.links, attempt, timeout, backoff.caution());
-        if !io.has_reached(self.verdict_due(io.now(), &evidence, links_persist, attempt, timeout)) {
+        // The job loses nothing with a newcomer, so earlier evictions call for no caution about one.
+        let suspects_newcomers = evidence.only_links
+            && self.newcomers.are_involved(&evidence.links, attempt)
+            && self.links.persist(&evidence.links, attempt, timeout, 1);
+        let may_evict = links_persist || suspects_newcomers;
+        if !io.has_reached(self.verdict_due(io.now(), &evidence, may_evict, attempt, timeout)) {
             return Health::Failing(reason);
         }
         let crowding = |is_certain| Some(Crowding { members: attempt.owner_seats().len(), is_certain });
@@ -173,7 +182,13 @@ impl Diagnosis {
         let mut verdicts = vec![unfit];
         let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
         let was_outage = silences.was_shared(io.now(), timeout);
-        if links_persist
+        let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
+        if suspects_newcomers
+            && !was_outage
+            && let Some(verdict) = self.newcomers.blame(&evidence.links, &prospects)
+        {
+            verdicts.push(verdict);
+        } else if links_persist
             && !self.links.are_excused(&evidence.links, &slow_machines, (record, attempt), was_outage)
         {
             verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, bars));

@@ -10,6 +10,7 @@
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
 //! | Cannot reach the store | `store_silence` | By the `diagnosis` | Yes |
 //! | Cannot reach its peers | `links` | By the `diagnosis` | If that persists |
+//! | Has just come, and cannot reach the others | `newcomers` | By the `diagnosis` | If the job can spare it |
 //! | Is far slower than the rest | The job's mover | By a move, if the job can spare it | Yes |
 //! | Is on a machine with a slow or lossy link | `slow_links` | By a move, if the job can spare it | Yes, with its machine |
 //! | Cannot reach the input or the output | `stranded` | Only if the job can spare it | Yes |
@@ -28,6 +29,7 @@ mod evidence;
 mod handover;
 mod links;
 mod loss;
+mod newcomers;
 mod silence;
 mod single_copies;
 mod slow_links;

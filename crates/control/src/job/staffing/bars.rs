@@ -82,7 +82,7 @@ impl Bars {
     }
 
     /// Whether the worker is kept out because it cannot reach its peers.
-    pub(super) fn is_cut_off(&self, worker: &WorkerInfo) -> bool {
+    pub fn is_cut_off(&self, worker: &WorkerInfo) -> bool {
         let bars = [self.standing.get(&worker.incarnation), self.machines.get(&worker.machine)];
         bars.into_iter().flatten().any(|bar| bar.is_for_links)
     }
