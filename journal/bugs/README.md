@@ -162,6 +162,11 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [After an upgrade, the first new job took away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A job failed while its output's disk was unmounted, if its user could not enter the bare mount point](locked-mount-point-fails-the-job.md)
+- [A paused job kept single copies of its checkpoint for as long as the pause lasted](paused-job-stays-one-loss-from-the-start.md)
+- [One machine's bad mount failed a job while the other machines served another](one-machines-mount-fails-a-job-beside-busy-workers.md)
+- [Leavers handed nothing to a sound spare that had been evicted long before](once-evicted-spare-is-no-heir.md)
+- [Evictions for broken links lost a checkpoint that the evicted workers could have saved](outage-between-workers-starts-over.md)
+- [New workers that could not reach a job's members got those members evicted](unreachable-joiners-evict-the-members.md)
 - [On Slurm, a requeue cancelled the job if `sbatch` had been called from a requeued batch job](slurm-inherited-count-of-restarts.md)
 - [The copies of a member that was lost after writing its part were not made again](a-member-lost-after-writing-is-not-replaced.md)
 - [Workers with notice left unsaved if no barrier came in time, as under a new leader](a-new-leader-lets-the-last-leaver-go-unsaved.md)

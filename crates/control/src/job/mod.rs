@@ -796,7 +796,9 @@ impl Job {
                 // What workers with notice cannot hand to others may still reach the store. Their wait may have run out for want of
                 // a barrier, which a salvage does not need. A paused job computes nothing that a longer wait could waste.
                 let is_logged = record.paused_for().is_some();
-                let is_unsaved = if (must_save || needs_leavers) && is_logged && !has_lent {
+                // A halted attempt makes no copies again, so in a pause that lasts a single loss could take the checkpoint.
+                let is_exposed = would_lose && has_lasted && record.spec.checkpoint_every != Some(0);
+                let is_unsaved = if (must_save || needs_leavers || is_exposed) && is_logged && !has_lent {
                     self.salvager.step(&self.io, record, attempt, context)
                 } else {
                     self.salvager.rest();

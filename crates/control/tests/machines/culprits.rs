@@ -252,6 +252,20 @@ fn keep_complaining(world: &mut World, workers: &[usize], trouble: Trouble, seco
 }
 
 #[test]
+fn a_refusal_of_one_machine_fails_no_job_while_the_other_machines_serve_another() {
+    let mut world = World::on_machines(3, 6, spec("out", 2));
+    world.checkpoint(7);
+    let members = Vec::from_iter(world.executors.keys().copied());
+    assert_eq!(members, [0, 3]);
+    world.submit("other", spec("other", 4));
+    keep_complaining(&mut world, &members, refusal(), 400);
+    assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
+    world.ask(Request::Cancel(id("other")));
+    keep_complaining(&mut world, &members, refusal(), 60);
+    assert_eq!(world.status().state, Running);
+}
+
+#[test]
 fn a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_as_long_as_it_has_worked() {
     for (worked_seconds, paused_seconds) in [(0, 150), (400, 390)] {
         let mut world = World::running(1, spec("out", 1));

@@ -112,6 +112,33 @@ fn the_last_members_of_a_paused_job_save_its_checkpoint_before_they_leave() {
 }
 
 #[test]
+fn a_pause_that_lasts_saves_the_checkpoint_although_nobody_asks_for_the_workers() {
+    let mut world = unsaved(3, 3, 3);
+    (1..3).for_each(|rank| world.hold(rank as usize, 50, &[rank - 1, rank]));
+    world.kill_worker(0);
+    world.run(3 * TIMEOUT);
+    assert_eq!(world.status().checkpoint_superstep, None);
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
+    world.assert_job(Paused, 1, "");
+    assert_eq!(world.executors.len(), 2);
+}
+
+#[test]
+fn leavers_hand_on_to_a_spare_that_was_evicted_long_ago() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.complain(0, Trouble::Unfit("its executor was silent".into()));
+    world.run(SECOND);
+    assert_eq!(world.member_names(), ["w2", "w1"]);
+    world.checkpoint_on_peers(50);
+    world.run(4 * TIMEOUT);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    (1..3).for_each(|worker| world.give_notice(worker));
+    world.run(8 * SECOND);
+    assert_pauses_after_hand_over(&mut world, &[1, 2]);
+}
+
+#[test]
 fn a_leaver_stays_while_the_attempt_that_needs_it_is_slow_to_be_logged() {
     for is_lost in [true, false] {
         let mut world = unsaved(4, 2, 2);

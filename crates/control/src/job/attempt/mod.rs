@@ -352,6 +352,10 @@ impl LiveAttempt {
         self.dismissed.contains(&self.worker(rank).incarnation)
     }
 
+    pub(super) fn now(&self) -> Tick {
+        self.io.now()
+    }
+
     pub(super) fn known_since(&self) -> Tick {
         self.known_since
     }

@@ -108,7 +108,16 @@ impl Culprits {
         };
 
         let spares = prospects.newcomers(usize::MAX, &|_| true);
-        let workers = || attempt.seats().iter().map(|seat| &seat.worker).chain(&spares);
+        // A refusal is often one machine's, so the workers that serve other jobs are worth waiting for.
+        let free = BTreeSet::from_iter(context.free.iter().map(|it| it.incarnation));
+        let busy = Vec::from_iter(context.membership.joined().filter(|it| {
+            kind == Kind::Refusal
+                && it.build == record.started().build
+                && !free.contains(&it.incarnation)
+                && attempt.rank_of(it.incarnation).is_none()
+        }));
+        let workers =
+            || attempt.seats().iter().map(|seat| &seat.worker).chain(&spares).chain(busy.iter().copied());
         let machines = workers().map(|it| &it.machine).chain(self.records.values().map(|it| &it.machine));
         let is_one_machine = BTreeSet::from_iter(machines).len() == 1;
         let site = |name: &String, machine: &String| if is_one_machine { name } else { machine }.clone();
@@ -153,6 +162,7 @@ impl Culprits {
         let can_try_elsewhere = !partners.is_empty()
             || awaits_workers
             || (can_spare && spares.iter().any(is_untried))
+            || busy.iter().copied().any(is_untried)
             || (convicted.len() == 1 && may_get_second_site);
         let untried = workers().filter(|it| is_untried(it)).map(|it| site(&it.name, &it.machine));
         let is_general = convicted.len() > BTreeSet::from_iter(untried).len();

@@ -201,18 +201,27 @@ impl<'a> Prospects<'a> {
     }
 
     /// Gives a team that is only to keep the states, so that it need not have the size or the memory to compute.
-    /// It takes spares from other jobs only if no member stays.
+    /// It takes spares from other jobs only if no member stays, and evicted ones only if there are no others.
     fn heirs(&self, unable: &BTreeSet<Incarnation>) -> Option<Team<'a>> {
         let start = Start { min_workers: 1, ..self.record.started().clone() };
         let old_ranks = team::old_ranks(self.record, self.attempt, self.context, false);
         let is_eligible =
             |worker: &WorkerInfo| self.bars.on(worker).is_none() && !unable.contains(&worker.incarnation);
-        let team = |spares, footprint| {
-            team::assemble((&start, false), footprint, &old_ranks, spares, is_eligible).ok()
+        let has_served = |worker: &WorkerInfo| {
+            self.attempt.rank_of(worker.incarnation).is_none()
+                && self.bars.is_served(worker, self.attempt.now())
+                && !self.bars.is_cut_off(worker)
+                && !unable.contains(&worker.incarnation)
         };
-        let team_with =
-            |spares: &[_]| team(spares.to_vec(), self.footprint).or_else(|| team(spares.to_vec(), None));
-        team_with(&[]).or_else(|| team_with(&self.context.free))
+        let team_with = |spares: &[_], is_wanted: &dyn Fn(&WorkerInfo) -> bool| {
+            let team = |footprint| {
+                team::assemble((&start, false), footprint, &old_ranks, spares.to_vec(), is_wanted).ok()
+            };
+            team(self.footprint).or_else(|| team(None))
+        };
+        team_with(&[], &is_eligible)
+            .or_else(|| team_with(&self.context.free, &is_eligible))
+            .or_else(|| team_with(&self.context.free, &has_served))
     }
 
     /// Gives the context as it would be if other jobs gave their workers up. An older job that is stranded never does.
