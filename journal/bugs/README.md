@@ -7,6 +7,11 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Open
 
 - [A job reads what a missing mount uncovers, if the mount lies above its whole input or behind a link deep within it](missing-mount-uncovers-an-old-input.md)
+- [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
+- [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
+- [One worker that misreads the store has sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
+- [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
+- [The only member of a job hands nothing to a spare when it gets SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
 - [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
 - [A new leader lets the last worker with notice go unsaved if little is at stake](a-new-leader-lets-the-last-leaver-go-unsaved.md)
 - [In a bucket, a job that fails on a part that was replaced during the marker's copy leaves `_SUCCESS`](failed-job-leaves-its-marker-over-a-replaced-part.md)
@@ -160,6 +165,10 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [A job waited for a silent spare that had never held anything, while its donors' time ran out](silent-spare-blocks-the-hand-over.md)
+- [A standby that took over during a notice waited for the store all over again](new-leader-begins-the-wait-of-a-notice-anew.md)
+- [One worker with a stale view of the input failed the whole job](stale-view-of-the-input-fails-the-job.md)
+- [Members that got SIGTERM during a long write neither saved the last checkpoint nor handed it on in time](notice-while-writing-loses-the-last-checkpoint.md)
 - [After an upgrade, the first new job took away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A job failed while its output's disk was unmounted, if its user could not enter the bare mount point](locked-mount-point-fails-the-job.md)
 - [A paused job kept single copies of its checkpoint for as long as the pause lasted](paused-job-stays-one-loss-from-the-start.md)

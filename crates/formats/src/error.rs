@@ -7,7 +7,7 @@ pub enum Error {
     /// Final: the input is malformed, missing, empty, truncated, or has changed since it was listed.
     #[error("{0}")]
     BadInput(String),
-    /// This machine does not see a file that was listed, or may not read it. Another machine may.
+    /// This machine does not see a file as it was listed, or may not read it. Another machine may.
     #[error("{why}")]
     Inaccessible { url: String, why: String },
     /// The storage that holds the input did not answer. Reading again may succeed.
@@ -27,9 +27,9 @@ impl From<lockstep_generate::BadSpec> for Error {
 impl Error {
     /// As [`Error::from_store`], for a file that has been listed, perhaps on another machine.
     pub(crate) fn from_read(url: &str, error: lockstep_store::Error) -> Error {
+        use lockstep_store::Error::{Changed, NotFound, Refused};
         let error = error.after_contact();
-        let is_local =
-            matches!(error, lockstep_store::Error::NotFound(_) | lockstep_store::Error::Refused(_));
+        let is_local = matches!(error, NotFound(_) | Refused(_) | Changed(_));
         match Error::from_store(url, error) {
             Error::BadInput(why) if is_local => Error::Inaccessible { url: url.to_owned(), why },
             error => error,

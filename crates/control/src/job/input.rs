@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use lockstep_protocol::{InputSpec, JobKey, JobSpec, MOST_PARTITIONS, PreparedGraph, Reading};
 use lockstep_store::{Bytes, Error, Object};
@@ -17,6 +18,9 @@ const EDGES_PER_PARTITION: u64 = 1 << 20;
 
 /// Every member keeps tables of all partitions, so a small graph on a wide cluster is not cut much finer.
 const AMPLE_PARTITIONS: u32 = 4096;
+
+/// A member's complaint about a file waits this long at most for the coordinator to compare the input with its listing.
+const COMPARISON_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(super) struct Listed {
@@ -214,6 +218,8 @@ async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
 pub(super) struct Trial {
     /// It gives whether the coordinator cannot read the file either.
     pub verdict: Task<bool>,
+    /// It says how the input has changed, if the coordinator sees that. A member alone may have a stale view of it.
+    pub change: Task<Option<String>>,
     has_missed_mount: Rc<Cell<bool>>,
 }
 
@@ -225,6 +231,8 @@ impl Trial {
         let (has_checkpoint, has_missed_mount) =
             (record.newest_checkpoint().is_some(), Rc::<Cell<_>>::default());
         let flag = has_missed_mount.clone();
+        let change =
+            Task::start(io, |io| find_change(io, store_url.clone(), record.started().listing.clone()));
         let verdict = Task::start(io, |io| async move {
             let fails = || is_unreadable(&io, &store_url, &url, has_checkpoint);
             if mounts.is_empty() {
@@ -249,13 +257,25 @@ impl Trial {
             }
             false
         });
-        Trial { verdict, has_missed_mount }
+        Trial { verdict, change, has_missed_mount }
     }
 
     /// Whether it has found the file gone together with its mount.
     pub fn has_missed_mount(&self) -> bool {
         self.has_missed_mount.get()
     }
+}
+
+/// It tries only once, since a member that complains again brings another try about.
+async fn find_change(io: Io, store_url: String, listing_path: String) -> Option<String> {
+    let compare = async {
+        let listing = io.store(&store_url).get(&listing_path).await.ok()?;
+        match io.start(Operation::CheckInput(listing)).await {
+            Err(Error::Refused(change)) => Some(change),
+            _ => None,
+        }
+    };
+    io.within(COMPARISON_PATIENCE, compare).await.flatten()
 }
 
 async fn first_out_of_sight<'a>(io: &Io, mounts: &'a [Landmark]) -> Option<&'a str> {

@@ -797,7 +797,9 @@ impl Job {
                 // a barrier, which a salvage does not need. A paused job computes nothing that a longer wait could waste.
                 let is_logged = record.paused_for().is_some();
                 // A halted attempt makes no copies again, so in a pause that lasts a single loss could take the checkpoint.
-                let is_exposed = would_lose && has_lasted && record.spec.checkpoint_every != Some(0);
+                let is_exposed = would_lose && has_lasted && record.spec.checkpoint_every != Some(0) && !has_lent
+                    // The status of a paused job stands still, so it could not show a checkpoint that is further on.
+                    && checkpoints::holds_none_beyond(superstep, record, attempt, context);
                 let is_unsaved = if (must_save || needs_leavers || is_exposed) && is_logged && !has_lent {
                     self.salvager.step(&self.io, record, attempt, context)
                 } else {

@@ -127,6 +127,24 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: one worker's word has cost both checkpoints")]
+fn a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_start_over() {
+    let mut world = World::running(3, spec("out", 2));
+    [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.kill_executor(0);
+    for _ in 0..4 {
+        world.run(MOMENT);
+        assert!(
+            restored_superstep(&world).is_some(),
+            "known bug: one worker's word has cost both checkpoints"
+        );
+        if world.member_names().contains(&"w1".into()) {
+            world.complain(1, Trouble::CheckpointDamaged("bad checksum".into()));
+        }
+    }
+}
+
+#[test]
 fn a_pipe_in_the_place_of_a_checkpoint_file_costs_that_checkpoint_and_no_worker() {
     let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
     world.checkpoint(4);

@@ -460,6 +460,18 @@ fn an_input_file_that_a_worker_cannot_read_fails_the_job_only_if_the_coordinator
 }
 
 #[test]
+fn an_input_that_has_changed_in_a_workers_view_fails_the_job_only_if_it_has_in_the_coordinators_too() {
+    for (has_changed, state, attempt) in [(false, Running, 2), (true, Failed, 1)] {
+        let mut world = World::running(4, spec("out", 4));
+        world.storage.objects.insert("/edges/0".into(), "1 2".into());
+        world.storage.input_has_changed = has_changed;
+        world.complain(1, Trouble::Unreadable { url: "/edges/0".into(), why: "it has changed".into() });
+        world.run(MOMENT);
+        world.assert_job(state, attempt, if has_changed { "the input changed" } else { "" });
+    }
+}
+
+#[test]
 fn an_input_that_vanishes_and_returns_with_the_store_fails_no_job() {
     for returns in [true, false] {
         let mut world = World::running(2, spec("out", 2));

@@ -125,6 +125,56 @@ fn a_pause_that_lasts_saves_the_checkpoint_although_nobody_asks_for_the_workers(
 }
 
 #[test]
+#[should_panic(expected = "known bug: the paused job keeps single copies")]
+fn a_pause_that_lasts_saves_a_checkpoint_that_was_taken_after_the_last_report() {
+    let mut world = unsaved(2, 2, 2);
+    world.hold(1, 51, &[0, 1]);
+    world.kill_worker(0);
+    world.run(5 * TIMEOUT);
+    let status = world.status();
+    assert_eq!((status.state, status.superstep), (Paused, 50));
+    assert!(status.checkpoint_superstep.is_some(), "known bug: the paused job keeps single copies");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the move has left the donors no time")]
+fn leavers_that_have_the_only_copies_become_donors_in_time_if_their_move_is_slow() {
+    let mut world = unsaved(4, 4, 2);
+    world.ignores_stops = true;
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(9 * SECOND);
+    assert!(world.plan().first_donor().is_some(), "known bug: the move has left the donors no time");
+}
+
+#[test]
+fn a_new_leader_does_not_wait_for_the_store_all_over_again() {
+    let mut world = unsaved(3, 2, 2);
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(6 * SECOND);
+    world.kill_coordinator(0);
+    while world.ask(Request::Status(id("job"))) == Reply::NotLeader {
+        world.run(MOMENT);
+    }
+    world.run(4 * SECOND);
+    (0..2).for_each(|worker| assert_donates(&mut world, worker));
+}
+
+#[test]
+fn donors_do_not_wait_for_a_silent_heir_that_has_only_just_come() {
+    let mut world = unsaved(5, 2, 2);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(2 * SECOND + MOMENT);
+    assert_donates(&mut world, 0);
+    let attempt = world.plan().attempt;
+    world.workers[2].is_frozen = true;
+    world.run(TIMEOUT + 2 * SECOND);
+    assert!(world.plan().attempt > attempt);
+    (0..2).for_each(|worker| assert_donates(&mut world, worker));
+}
+
+#[test]
 fn leavers_hand_on_to_a_spare_that_was_evicted_long_ago() {
     let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 2) });
     world.complain(0, Trouble::Unfit("its executor was silent".into()));
@@ -191,6 +241,52 @@ fn the_wait_for_the_store_leaves_donors_their_time() {
     world.assert_job(Running, 1, "");
     world.run(2 * MOMENT);
     assert_pauses_after_hand_over(&mut world, &[0, 1]);
+}
+
+#[test]
+fn members_that_get_notice_while_they_write_hand_the_last_checkpoint_on_in_time_or_save_it() {
+    for has_spares in [true, false] {
+        let mut world = unsaved(if has_spares { 4 } else { 2 }, 2, 2);
+        for worker in 0..2 {
+            world.executor(worker).progress.phase = Phase::Writing;
+            world.hold(worker, 50, &[0, 1]);
+            world.give_notice(worker);
+        }
+        world.run(if has_spares { 7 * SECOND } else { 15 * SECOND } - MOMENT);
+        assert!(world.plan().attempt.0 == 1 && !world.executor(0).orders.halt);
+        world.run(3 * MOMENT);
+        match has_spares {
+            true => (0..2).for_each(|worker| assert_donates(&mut world, worker)),
+            false => assert_eq!(world.status().checkpoint_superstep, Some(50)),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: the only member has gone with all states")]
+fn the_only_member_of_a_job_hands_its_states_to_a_spare_if_the_store_is_too_slow_for_its_notice() {
+    let mut world = World::running(2, spec("out", 1));
+    world.run(30 * SECOND);
+    let timing = &mut world.executor(0).progress.own.timing;
+    (timing.supersteps, timing.superstep_micros) = (50, 30_000_000);
+    world.advance_to(50);
+    world.give_notice(0);
+    while !world.executors.contains_key(&1) {
+        world.run(MOMENT / 4);
+    }
+    let has_handed_on = world.status().moves > 0 || world.plan().members == 2;
+    assert!(has_handed_on, "known bug: the only member has gone with all states");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the executors have been ended with the only copies")]
+fn executors_that_all_stall_for_two_failure_timeouts_keep_their_checkpoint() {
+    let mut world = unsaved(2, 2, 2);
+    let executor = world.executor(0).id;
+    world.executors.values_mut().for_each(|it| it.is_frozen = true);
+    world.run(2 * TIMEOUT);
+    let is_kept = world.executors.get(&0).is_some_and(|it| it.id == executor);
+    assert!(is_kept, "known bug: the executors have been ended with the only copies");
 }
 
 /// The members write `per_second` of their snapshots in each of so many seconds.

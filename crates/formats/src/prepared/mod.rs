@@ -188,7 +188,9 @@ fn failure(url: &str, error: lockstep_store::Error) -> Error {
         lockstep_store::Error::Unavailable(_) | lockstep_store::Error::Refused(_) => {
             Error::from_read(url, error)
         }
-        lockstep_store::Error::NotFound(_) => Error::Inaccessible { url: url.to_owned(), why },
+        lockstep_store::Error::NotFound(_) | lockstep_store::Error::Changed(_) => {
+            Error::Inaccessible { url: url.to_owned(), why }
+        }
         _ => Error::BadInput(why),
     }
 }

@@ -75,7 +75,12 @@ fn a_changed_file_fails_the_check_and_a_vanished_one_only_a_read() {
 
     folder.write("a", "1 22\n");
     assert_bad_input(listing.check_unchanged(), &["/a has changed"]);
-    assert_bad_input(read_splits(&reader, &listing.splits(1)), &["/a has changed"]);
+    let outcome = read_splits(&reader, &listing.splits(1));
+    assert!(
+        matches!(outcome, Err(lockstep_formats::Error::Inaccessible { .. })),
+        "only this reader may see a change"
+    );
+    assert_bad_input(outcome, &["/a has changed"]);
 
     fs::remove_file(file.edges).unwrap();
     assert_eq!(listing.check_unchanged(), Ok(()));

@@ -19,7 +19,7 @@ use rustc_hash::FxHashSet;
 pub(super) use self::interval::Pacer;
 pub(super) use self::rescue::Rescue;
 pub(super) use self::roll_call::{Findings, RollCall, look};
-pub(super) use self::salvage::Salvager;
+pub(super) use self::salvage::{Salvager, holds_none_beyond};
 pub(super) use self::sweeper::Sweeper;
 use super::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord};

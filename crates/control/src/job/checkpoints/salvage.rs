@@ -114,6 +114,22 @@ pub(super) fn depends_on(
     })
 }
 
+/// Asks the members what they hold. It is true once they have answered, if a salvage would not take the job beyond `superstep`.
+pub(crate) fn holds_none_beyond(
+    superstep: u64,
+    record: &JobRecord,
+    attempt: &mut LiveAttempt,
+    context: &Context,
+) -> bool {
+    if !attempt.has_begun_salvage() {
+        attempt.order_salvage(Salvage::Report);
+    }
+    // The last checkpoint is named for the superstep that would follow the last.
+    let limit = superstep + u64::from(attempt.furthest().and_then(|it| it.last_superstep) == Some(superstep));
+    let newest = newest_held(record, attempt, |rank| is_able(rank, attempt, context));
+    have_all_answered(attempt, context) && newest.is_none_or(|id| id.superstep <= limit)
+}
+
 fn is_able(rank: Rank, attempt: &LiveAttempt, context: &Context) -> bool {
     !attempt.is_lost(rank, context.membership)
         && attempt.work(rank).is_none_or(|work| !work.has_lost_executor)

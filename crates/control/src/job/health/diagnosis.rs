@@ -140,6 +140,12 @@ impl Diagnosis {
             meter.obstruct(trial.verdict.obstacle());
             return Health::Failing(complaint.clone());
         }
+        // If the input has changed, no member is to be evicted for having seen that.
+        if let Some((complaint, trial)) = &mut self.second_opinion
+            && trial.change.poll().is_none()
+        {
+            return Health::Failing(complaint.clone());
+        }
         let mut mistaken = match search {
             Ok(mistaken) => mistaken,
             Err(health) => return health,
@@ -263,6 +269,7 @@ impl Diagnosis {
     }
 
     /// Gives a member's complaint about an input file, once the coordinator has found that it cannot read that either.
+    /// Or it gives the change that the coordinator has found in the input.
     fn confirm_unreadable_input(
         &mut self,
         io: &Io,
@@ -279,7 +286,8 @@ impl Diagnosis {
         };
         self.second_opinion = self.second_opinion.take().or_else(|| attempt.troubles().find_map(try_file));
         let (complaint, trial) = self.second_opinion.as_mut()?;
-        trial.verdict.poll()?.then(|| complaint.clone())
+        let is_unreadable = trial.verdict.poll() == Some(&true);
+        is_unreadable.then(|| complaint.clone()).or_else(|| trial.change.poll()?.clone())
     }
 
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives

@@ -96,10 +96,16 @@ impl Handover {
             && prospects.needs_leavers(&Reserves::default())
             && !prospects.has_heirs();
         let patience = match attempt.furthest() {
-            // There is no rollback at all if they finish.
-            Some(progress) if progress.phase >= Phase::Halted => LONGEST_WAIT,
+            // There is no rollback at all if they finish. But if they may not, they must be left their time as donors.
+            Some(progress) if progress.phase >= Phase::Halted => {
+                match prospects.needs_leavers(&Reserves::default()) && prospects.has_heirs() {
+                    true => time_that_store_needs(attempt, status, since, Duration::ZERO)
+                        .clamp(LONGEST_WAIT_BEFORE_DONORS, LONGEST_WAIT),
+                    false => LONGEST_WAIT,
+                }
+            }
             Some(progress) if !is_by_move => {
-                let longest = longest_wait_for_store(prospects, &leavers, superstep_time)
+                let longest = longest_wait_for_store(prospects, &leavers, since, superstep_time)
                     .max(time_that_store_needs(attempt, status, since, superstep_time));
                 // No checkpoint could be taken while the members were loading.
                 let loading = pace.computing_since().map_or(Duration::ZERO, |began| began.max(since) - since);
@@ -139,10 +145,18 @@ impl Handover {
     }
 }
 
-fn longest_wait_for_store(prospects: &Prospects, leavers: &[Rank], superstep_time: Duration) -> Duration {
+fn longest_wait_for_store(
+    prospects: &Prospects,
+    leavers: &[Rank],
+    since: Tick,
+    superstep_time: Duration,
+) -> Duration {
+    let Prospects { attempt, context, .. } = *prospects;
+    // A notice that a new leader hears of as the members find it may be far older.
+    let may_be_old = attempt.is_inherited() && since < attempt.known_since() + context.config.failure_timeout;
     if !prospects.needs_leavers(&Reserves::default()) || !prospects.has_heirs() {
         LONGEST_WAIT
-    } else if prospects.can_spare(leavers) {
+    } else if may_be_old || prospects.can_spare(leavers) {
         LONGEST_WAIT_BEFORE_DONORS.min(superstep_time + BRIEF_WAIT)
     } else {
         LONGEST_WAIT_BEFORE_DONORS

@@ -242,10 +242,20 @@ impl Vacancies {
 
     /// Names a member or a reserve that is out of touch, and is not known to be dead.
     pub fn silent_holder(&mut self, io: &Io, prospects: &Prospects, reserves: &Reserves) -> Option<String> {
-        let Prospects { record, context, .. } = *prospects;
+        let Prospects { record, attempt, context, .. } = *prospects;
         // A worker that has been succeeded by another of its name is dead.
         let present = BTreeSet::from_iter(context.membership.joined().map(|worker| &worker.name));
-        let holders = record.seats().iter().map(|seat| &seat.worker).chain(reserves.workers());
+        // An owner that has only come to get states from donors has none that the other members lack, while those are all there.
+        let is_new = |seat: &Seat| seat.since == attempt.plan().attempt;
+        let is_there = |(rank, seat): (_, &Seat)| {
+            matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Leaving)
+                && !attempt.has_broken_down(rank)
+        };
+        let are_states_with_donors = attempt.has_donors()
+            && !attempt.has_gathered()
+            && attempt.ranks().zip(attempt.seats()).all(|it| is_new(it.1) || is_there(it));
+        let members = record.seats().iter().filter(|seat| !(are_states_with_donors && is_new(seat)));
+        let holders = members.map(|seat| &seat.worker).chain(reserves.workers());
         let silent = Vec::from_iter(
             holders
                 .filter(|worker| {
