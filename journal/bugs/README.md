@@ -12,12 +12,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [One worker that misreads the store has sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 - [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
 - [The only member of a job hands nothing to a spare when it gets SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
-- [The copies of a member that is lost after writing its part are not made again](a-member-lost-after-writing-is-not-replaced.md)
-- [A new leader lets the last worker with notice go unsaved if little is at stake](a-new-leader-lets-the-last-leaver-go-unsaved.md)
-- [In a bucket, a job that fails on a part that was replaced during the marker's copy leaves `_SUCCESS`](failed-job-leaves-its-marker-over-a-replaced-part.md)
-- [A cluster that is started on a copy of the store finishes a live job's output, and the live job then fails](cluster-on-a-copy-fails-the-live-job.md)
-- [After an upgrade, the first new job takes away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
-- [The second of two runs at once loses its worker to a job that was left open](second-run-loses-its-worker-to-a-stopped-job.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 
 ## Lost data
@@ -171,7 +165,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Members that got SIGTERM during a long write neither saved the last checkpoint nor handed it on in time](notice-while-writing-loses-the-last-checkpoint.md)
 - [After an upgrade, the first new job took away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A job failed while its output's disk was unmounted, if its user could not enter the bare mount point](locked-mount-point-fails-the-job.md)
-- [A paused job kept single copies of its checkpoint for as long as the pause lasted](paused-job-stays-one-loss-from-the-start.md)
 - [One machine's bad mount failed a job while the other machines served another](one-machines-mount-fails-a-job-beside-busy-workers.md)
 - [Leavers handed nothing to a sound spare that had been evicted long before](once-evicted-spare-is-no-heir.md)
 - [Evictions for broken links lost a checkpoint that the evicted workers could have saved](outage-between-workers-starts-over.md)
