@@ -163,6 +163,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A standby that took over during a notice waited for the store all over again](new-leader-begins-the-wait-of-a-notice-anew.md)
 - [One worker with a stale view of the input failed the whole job](stale-view-of-the-input-fails-the-job.md)
 - [Members that got SIGTERM during a long write neither saved the last checkpoint nor handed it on in time](notice-while-writing-loses-the-last-checkpoint.md)
+- [A younger job took the only worker to which leavers could have handed their checkpoint](queued-job-takes-the-only-heir.md)
 - [After an upgrade, the first new job took away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A job failed while its output's disk was unmounted, if its user could not enter the bare mount point](locked-mount-point-fails-the-job.md)
 - [One machine's bad mount failed a job while the other machines served another](one-machines-mount-fails-a-job-beside-busy-workers.md)

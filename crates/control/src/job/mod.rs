@@ -600,6 +600,7 @@ impl Job {
             Health::Failing(reason) => {
                 context.ahead.get_or_insert_with(|| self.id.clone());
                 self.meter.show_recovery(record, attempt, reason);
+                self.take_heirs(record, context);
             }
             Health::Over(reason) => {
                 let next = self.replace_attempt(record, reason.clone(), context);
@@ -622,10 +623,25 @@ impl Job {
                         &self.pace,
                         congestion,
                     ));
+                    if self.monitor.wants_checkpoint() {
+                        context.ahead.get_or_insert_with(|| self.id.clone());
+                        self.take_heirs(record, context);
+                    }
                 }
             }
         }
         events
+    }
+
+    /// Keeps from younger jobs the free workers to which members with notice may soon have to give their states.
+    fn take_heirs(&self, record: &JobRecord, context: &mut Context) {
+        let attempt = self.attempt.as_ref().expect("the caller has checked");
+        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
+        let prospects = Prospects { record, attempt, bars, footprint, context };
+        let are_needed = !context.free.is_empty() && prospects.needs_leavers(&self.reserves);
+        if let Some(roster) = are_needed.then(|| prospects.hand_over(&self.reserves, false)).flatten() {
+            context.take_workers(&roster);
+        }
     }
 
     /// Keeps the workers of a move that is on its way to the log from other jobs.

@@ -224,6 +224,36 @@ fn assert_spares_get_the_checkpoint(superstep_time: Duration) {
     assert_eq!(world.member_names(), ["w2", "w3"]);
 }
 
+#[test]
+fn a_younger_job_does_not_take_the_only_worker_to_which_leavers_can_hand_their_checkpoint() {
+    for is_paused in [false, true] {
+        let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        if !is_paused {
+            world.kill_worker(2);
+        }
+        world.submit("younger", spec("younger", 1));
+        world.run(SECOND);
+        world.kill_worker(2);
+        world.run(SECOND);
+        for executor in world.executors.values_mut() {
+            let timing = &mut executor.progress.own.timing;
+            (timing.supersteps, timing.superstep_micros) = (50, 50_000_000);
+        }
+        world.checkpoint_on_peers(50);
+        (0..2).for_each(|worker| world.give_notice(worker));
+        world.run(2 * SECOND);
+        world.assert_job(Running, 1, "");
+        world.add_worker();
+        world.run(SECOND);
+        assert_ne!(world.status_of("younger").state, Running);
+        (world.begins_by_loading, world.never_resumes) = (true, true);
+        world.run(6 * SECOND);
+        let served = world.executor(3).setup.as_ref().map(|setup| setup.id.clone());
+        assert_eq!(served, Some(id("job")), "the younger job is paused: {is_paused}");
+        assert_eq!(world.plan().members, 3);
+    }
+}
+
 /// Worker 1 has been given notice, and the entry of its move is on its way to the log.
 fn logging_the_move_of_one_of_four(min_workers: u32) -> World {
     let mut world = World::running(4, JobSpec { min_workers: Some(min_workers), ..spec("out", 4) });
