@@ -12,6 +12,8 @@ cargo run --release -p lockstep-sim -- --hung-write        # or --full-disks: an
 cargo run --release -p lockstep-sim -- --unled             # members compute on after a frozen leader has dropped them
 cargo run --release -p lockstep-sim -- --abandonment       # workers return with a checkpoint that the job has given up
 cargo run --release -p lockstep-sim -- --rivals            # paused jobs need each other's workers
+cargo run --release -p lockstep-sim -- --runs              # those jobs have workers that serve no other
+cargo run --release -p lockstep-sim -- --exodus            # all workers of paused jobs are given notice
 cargo run -p lockstep-sim -- --trace 19                    # all that happens in one seed
 cargo run --release -p lockstep-sim -- --workers 2000 --seeds 40   # see control-at-scale.md
 scripts/planted-bugs

@@ -496,3 +496,4 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)
 - [Three tests took a slow host for a hang](three-tests-depend-on-the-hosts-speed.md)
 - [The simulator's seeds missed two of the planted bugs](two-planted-bugs-were-missed.md)
+- [The simulator excused workers with notice that a paused job let go unsaved](simulator-excused-unsaved-leavers.md)

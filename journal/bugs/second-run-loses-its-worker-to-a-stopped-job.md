@@ -16,5 +16,6 @@ is not sound either, since a run's coordinator may also come to lead a lasting c
 
 **Test.** `the_second_of_two_runs_at_once_keeps_its_worker_from_a_job_that_was_left_open`, `the_job_of_a_run_passes_the_queue_but_only_on_its_own_workers`,
 `other_jobs_neither_wait_for_the_job_of_a_run_nor_count_on_its_workers`, and `runs_that_share_a_store_keep_their_workers_from_a_job_that_was_left_open_whoever_leads`.
+The simulator's `--runs` has such workers among faults.
 
 **Cost.** A worker's report has one more field, so the protocol changes. If a run's job starts on a lasting cluster's spares, the run's own workers stand idle.

@@ -69,6 +69,12 @@ struct Options {
     /// Freeze the leader as it drops members that load, which must still hand on what they compute without it
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals"])]
     unled: bool,
+    /// As --rivals, but all jobs except the first have workers of their own, which no other job may get
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled"])]
+    runs: bool,
+    /// Give notice to all workers of paused jobs, which must save their checkpoints before they leave
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled", "runs"])]
+    exodus: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -94,6 +100,8 @@ fn main() -> ExitCode {
         Options { divide: true, .. } => Scale::Divide,
         Options { crowd: true, .. } => Scale::Crowd,
         Options { rivals: true, .. } => Scale::Rivals,
+        Options { runs: true, .. } => Scale::Runs,
+        Options { exodus: true, .. } => Scale::Exodus,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

@@ -35,6 +35,10 @@ pub enum Scale {
     Crowd,
     /// Jobs that fill the cluster each lose a member for long, with their checkpoints on the peers alone. Other faults follow.
     Rivals,
+    /// As rivals, but each job after the first has workers that serve it alone, as those of `lockstep run` do.
+    Runs,
+    /// As rivals, but all workers are given notice once the jobs have paused.
+    Exodus,
     /// One longer job on up to twelve workers, with faults that aim at its copies and its moves.
     Peers,
     /// As peers, but the only fault is an outage of the whole network.
@@ -67,6 +71,10 @@ pub struct Scenario {
     pub loses_parts: bool,
     /// See [`Scale::Rivals`].
     pub starves_jobs: bool,
+    /// See [`Scale::Exodus`].
+    pub has_exodus: bool,
+    /// See [`Scale::Runs`]. By machine, the one job that its worker serves, if not any.
+    pub only_jobs: Vec<Option<JobId>>,
     /// See [`Scale::Silence`]. Executors then report as often as real ones do.
     pub has_one_silence: bool,
     pub failure_timeout: Duration,
@@ -190,6 +198,16 @@ impl Scenario {
             }
             Scale::Crowd => Scenario::crowd(dice),
             Scale::Rivals => Scenario::rivals(dice),
+            Scale::Runs => {
+                let mut scenario = Scenario::rivals(dice);
+                for (index, job) in scenario.jobs.iter().enumerate() {
+                    let only_job = (index > 0).then(|| job.id.clone());
+                    let workers = job.spec.workers.expect("rivals say how many they want") as usize;
+                    scenario.only_jobs.extend(vec![only_job; workers]);
+                }
+                scenario
+            }
+            Scale::Exodus => Scenario { has_exodus: true, ..Scenario::rivals(dice) },
             Scale::Peers => {
                 let mut scenario = Scenario::peers(dice);
                 if scenario.theme == Theme::Peers && dice.one_in(5) {
@@ -257,6 +275,8 @@ impl Scenario {
             has_bad_control_connections: false,
             loses_parts: false,
             starves_jobs: false,
+            has_exodus: false,
+            only_jobs: Vec::new(),
             has_one_silence: false,
             failure_timeout: seconds(5),
             tick: millis(2),
@@ -284,6 +304,8 @@ impl Scenario {
             has_bad_control_connections: false,
             loses_parts: false,
             starves_jobs: false,
+            has_exodus: false,
+            only_jobs: Vec::new(),
             has_one_silence: false,
             failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
             tick: Duration::from_nanos(1),
@@ -417,6 +439,12 @@ impl Scenario {
                 return Scenario { has_bad_control_connections: true, ..scenario };
             }
         }
+    }
+
+    /// Gives the one job that the workers of this machine serve, if not any.
+    pub fn only_job_on(&self, machine: &str) -> Option<&JobId> {
+        let index: usize = machine.strip_prefix("machine")?.parse().ok()?;
+        self.only_jobs.get(index)?.as_ref()
     }
 
     /// The index of the job with this spec.

@@ -202,6 +202,22 @@ fn a_job_that_yields_its_workers_keeps_the_checkpoint_that_they_had() {
 }
 
 #[test]
+fn workers_that_were_started_for_one_job_serve_no_other_and_all_jobs_end() {
+    let summary = run_all(0..100, Scale::Runs);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::Paused) > 30, "{}", summary.coverage);
+}
+
+#[test]
+fn the_workers_of_a_paused_job_save_its_checkpoint_before_they_all_leave() {
+    let summary = run_all(0..100, Scale::Exodus);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::Salvaged) > 30, "{}", summary.coverage);
+}
+
+#[test]
 fn the_lead_settles_on_the_coordinator_that_reaches_most_workers() {
     let summary = run_all(0..100, Scale::Divide);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();

@@ -99,6 +99,11 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
     );
     let is_of_ending = is_of_ending || (is_of_commit && job.commit.is_some() && !job.is_stopping);
     ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
+    if let JobEvent::Attempt { roster, .. } | JobEvent::Move { roster, .. } = &event {
+        let only_job = |seat: &Seat| world.scenario.only_job_on(&seat.worker.machine);
+        let other = roster.seats.iter().filter_map(only_job).find(|id| **id != plan.id);
+        ensure!(other.is_none(), "an attempt has a worker that serves only {other:?}");
+    }
     match event {
         JobEvent::ClusterGrew(_) => {
             ensure!(job.start.is_none(), "a job that has started logs the cluster's size");

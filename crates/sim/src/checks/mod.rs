@@ -153,6 +153,8 @@ struct AttemptFacts {
     witnesses: BTreeSet<u32>,
     /// The checkpoints that a member has called complete on the peers, oldest first.
     on_peers: Vec<CheckpointId>,
+    /// When it did so for the last of those.
+    copied_at: Duration,
     /// By partition, the executors that have had a sound state of it in the last of those.
     keepers: Vec<BTreeSet<u32>>,
     /// This is set when leavers are let go on the strength of a newer checkpoint than that.
@@ -185,6 +187,7 @@ impl AttemptFacts {
             agreed_superstep: None,
             witnesses: BTreeSet::new(),
             on_peers: Vec::new(),
+            copied_at: Duration::ZERO,
             keepers: Vec::new(),
             successor: RefCell::default(),
             within_reach: peers::within_reach(world, job),

@@ -25,7 +25,7 @@ pub(super) struct Participant {
 }
 
 /// A coordinator tells a worker that it has no job. One that has notice cannot wait for the end of a pause, so a job that
-/// is paused at this moment may let it go, once it has nothing to hand on or nobody to hand it to.
+/// is paused at this moment may let it go, once it has nothing to hand on, or neither an heir nor the store could get it.
 pub fn letting_go(world: &World, worker: Incarnation) {
     let Checks { reach, jobs, .. } = &world.checks;
     let is_excused_by = |job: &JobFacts| {
@@ -33,7 +33,9 @@ pub fn letting_go(world: &World, worker: Incarnation) {
             let is_reserve = last.roster.reserves.iter().any(|it| it.seat.worker.incarnation == worker);
             last.has_paused
                 && (last.has_member(worker) || is_reserve)
-                && (can_spare_leavers(world, job) || !has_heir(world, last) || note_successor(world, job))
+                && (can_spare_leavers(world, job)
+                    || !(has_heir(world, last) || can_salvage(world, job, last))
+                    || note_successor(world, job))
         })
     };
     if reach.is_leaving(worker) {
@@ -101,6 +103,25 @@ fn has_heir(world: &World, attempt: &AttemptFacts) -> bool {
             && world.is_alive(member.process)
             && world.checks.reach.is_spared_since(world, member.host, attempt.logged_at)
     })
+}
+
+/// Whether the members have all of the newest checkpoint, so that they could save it. A member counts only if no fault has hit it
+/// in this attempt, and if that checkpoint is from before its notice, since a job need not save what it computes later.
+fn can_salvage(world: &World, job: &JobFacts, attempt: &AttemptFacts) -> bool {
+    let Some((copied_in, copied)) = newest_on_peers(&job.attempts) else { return false };
+    let reach = &world.checks.reach;
+    let mut keepers = vec![BTreeSet::new(); copied_in.keepers.len()];
+    for (rank, member) in &attempt.participants {
+        let worker = attempt.roster.seats[rank.index()].worker.incarnation;
+        if world.is_alive(member.process)
+            && !reach.had_notice_at(worker, copied_in.copied_at)
+            && reach.has_lasted_since(world, worker, attempt.logged_at)
+            && reach.is_spared_since(world, member.host, attempt.logged_at)
+        {
+            add_keeper(&mut keepers, copied, member);
+        }
+    }
+    keepers.iter().all(|keepers| !keepers.is_empty())
 }
 
 /// For faults that aim at copies.
@@ -207,6 +228,7 @@ fn check_progress(world: &World, job: &mut JobFacts, rank: Rank, progress: &Prog
         return Err(format!("a member names a checkpoint of superstep {superstep}, which no member has"));
     };
     attempt.on_peers.push(id);
+    attempt.copied_at = world.now();
     attempt.keepers = vec![BTreeSet::new(); attempt.roster.owners.len()];
     attempt.participants.values().for_each(|member| add_keeper(&mut attempt.keepers, id, member));
     world.see(Seen::PeerCheckpointComplete);

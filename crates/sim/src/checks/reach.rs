@@ -15,8 +15,8 @@ pub struct Reach {
     dropped_at: RefCell<BTreeMap<Incarnation, Duration>>,
     /// When a fault last killed or paused a process on each host, or had one of its links cut.
     struck_at: RefCell<BTreeMap<Host, Duration>>,
-    /// The workers that a coordinator has heard to have notice.
-    leavers: RefCell<BTreeSet<Incarnation>>,
+    /// The workers that a coordinator has heard to have notice, and when it first did.
+    leavers: RefCell<BTreeMap<Incarnation, Duration>>,
     /// For each of those that has been let go, whether a pause excuses that.
     pub(super) excuses: RefCell<BTreeMap<Incarnation, bool>>,
     /// The workers that had notice, and have exited earlier than they had to.
@@ -34,12 +34,16 @@ impl Reach {
         self.struck_at.borrow_mut().insert(victim.host, victim.world.now());
     }
 
-    pub fn hear_of_notice(&self, worker: Incarnation) {
-        self.leavers.borrow_mut().insert(worker);
+    pub fn hear_of_notice(&self, world: &World, worker: Incarnation) {
+        self.leavers.borrow_mut().entry(worker).or_insert(world.now());
+    }
+
+    pub(super) fn had_notice_at(&self, worker: Incarnation, time: Duration) -> bool {
+        self.leavers.borrow().get(&worker).is_some_and(|heard| *heard <= time)
     }
 
     pub(super) fn is_leaving(&self, worker: Incarnation) -> bool {
-        self.leavers.borrow().contains(&worker)
+        self.leavers.borrow().contains_key(&worker)
     }
 
     /// Whether the leader may count on this worker, for all that it has heard.

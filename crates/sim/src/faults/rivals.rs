@@ -2,6 +2,7 @@
 
 use super::Saboteur;
 use crate::coverage::Seen;
+use crate::node::Role;
 use crate::world::{millis, seconds};
 
 impl Saboteur {
@@ -17,11 +18,24 @@ impl Saboteur {
         let victims = self.workers_on(&Vec::from_iter(teams.iter().map(|hosts| dice.pick(hosts))));
         world.see(Seen::WorkerKilled);
         victims.iter().for_each(|victim| victim.kill());
+        if world.scenario.has_exodus {
+            self.process.sleep(dice.up_to(4 * timeout)).await;
+            return self.replace_all_workers().await;
+        }
         self.process.sleep(4 * timeout - dice.up_to(timeout / 4) + dice.at_any_scale(seconds(2))).await;
         for _ in 0..dice.among(0..=2) {
             self.any_passing_fault().await;
         }
         self.process.sleep(dice.at_any_scale(10 * timeout)).await;
         victims.iter().for_each(|victim| victim.start());
+    }
+
+    /// No worker stays that could take states over, so they can only go to the store.
+    async fn replace_all_workers(&self) {
+        let workers = Vec::from_iter(self.nodes.iter().filter(|it| it.role != Role::Coordinator).cloned());
+        self.world().see(Seen::WorkerGivenNotice);
+        let leavers = Vec::from_iter(workers.iter().filter_map(|worker| worker.give_notice()));
+        self.await_leaving(&workers, &leavers).await;
+        workers.iter().for_each(|worker| worker.start());
     }
 }

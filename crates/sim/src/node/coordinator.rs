@@ -88,7 +88,9 @@ impl Driver {
                 };
                 crate::checks::coordinator_hears(&process.world, &message);
                 if let ToCoordinator::Report(Report { is_leaving: true, .. }) = &message {
-                    self.workers.get(&id).inspect(|worker| reach.hear_of_notice(worker.incarnation));
+                    self.workers
+                        .get(&id)
+                        .inspect(|worker| reach.hear_of_notice(&process.world, worker.incarnation));
                 }
                 match &message {
                     ToCoordinator::Hello(_, worker) => drop(self.workers.insert(id, worker.clone())),

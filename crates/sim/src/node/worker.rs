@@ -38,8 +38,9 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
     let (world, clock) = (&process.world, Clock::draw(process));
     let listener = world.network.workers.listen(process, &address);
     let (store_url, name) = (node.store_url.to_owned(), node.name.clone());
-    let (scratch, build, only_job) = Default::default();
+    let (scratch, build) = Default::default();
     let machine = format!("machine{machine}");
+    let only_job = world.scenario.only_job_on(&machine).cloned();
     let config =
         Config { store_url, name, address, machine, threads: 1, memory_bytes, scratch, build, only_job };
     let mut driver = Driver {
