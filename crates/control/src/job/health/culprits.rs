@@ -110,7 +110,7 @@ impl Culprits {
         let spares = prospects.newcomers(usize::MAX, &|_| true);
         // A refusal is often one machine's, so the workers that serve other jobs are worth waiting for.
         let free = BTreeSet::from_iter(context.free.iter().map(|it| it.incarnation));
-        let busy = Vec::from_iter(context.membership.joined().filter(|it| {
+        let busy = Vec::from_iter(context.membership.joined_for(record).filter(|it| {
             kind == Kind::Refusal
                 && it.build == record.started().build
                 && !free.contains(&it.incarnation)
