@@ -252,7 +252,15 @@ pub(crate) async fn await_disk<'a>(
         let is_vouched_for = [CLAIM_PREFIX, STAGING_PREFIX].iter().any(|it| keys(&names, it).contains(&key));
         if is_vouched_for { Ok(None) } else { Err(output.out_of_sight(key)) }
     };
-    io.persist(look).await.ok()?
+    let look_behind_a_lock = || async {
+        match look().await {
+            Err(Error::Refused(_)) if output.is_behind_a_locked_point(io, Some(landmark)).await => {
+                Err(output.out_of_sight(key))
+            }
+            outcome => outcome,
+        }
+    };
+    io.persist(look_behind_a_lock).await.ok()?
 }
 
 /// A loser leaves its claim in place until its failure is in the log. It may be a deposed coordinator,
@@ -308,7 +316,9 @@ pub(crate) async fn acquire(
     let spell = ReadOnlySpell::default();
     io.persist(|| async {
         match try_once().await {
-            Err(Error::Refused(_)) if landmark.is_some() && output.is_behind_a_locked_point(&io).await => {
+            Err(Error::Refused(_))
+                if landmark.is_some() && output.is_behind_a_locked_point(&io, landmark.as_ref()).await =>
+            {
                 Err(output.out_of_sight(key))
             }
             outcome => outcome.map_err(|it| if has_written.get() { spell.excuse(&io, it) } else { it }),

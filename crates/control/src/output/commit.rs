@@ -670,7 +670,7 @@ where
 async fn bear(io: &Io, output: &Output, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
     *since = since.or(Some(io.now())).filter(|_| is_refusal(error));
     if since.is_some_and(|since| io.now() > since + PATIENCE) {
-        if !output.is_behind_a_locked_point(io).await {
+        if !output.is_behind_a_locked_point(io, None).await {
             return Err(incomplete(output, error));
         }
         *since = None;

@@ -33,6 +33,9 @@ use lockstep_store::{Error, Object, split_url};
 use crate::io::{Answer, Io, Operation};
 use crate::ledger::{JobRecord, Landmark};
 
+/// A bare mount point answers at once, so storage that takes longer than this is something else.
+const LOOK_PATIENCE: Duration = Duration::from_secs(2);
+
 /// Where an output and its companions lie. Paths are relative to `parent_url`.
 #[derive(Clone)]
 pub(crate) struct Output {
@@ -147,12 +150,34 @@ impl Output {
     }
 
     /// Whether a refusal comes from a bare mount point that this user may not enter. The folder of claims then cannot be
-    /// listed from above, and yet is known to be missing.
-    async fn is_behind_a_locked_point(&self, io: &Io) -> bool {
-        let claims = || io.store(&self.url_of(&self.claims())).sample_names("", 1);
-        self.url.starts_with('/')
-            && matches!(self.companions(io).await, Err(Error::Refused(_)))
-            && matches!(claims().await, Err(Error::Unavailable(_)))
+    /// listed from above, and yet it is known to be missing, or the landmark is.
+    async fn is_behind_a_locked_point(&self, io: &Io, landmark: Option<&Landmark>) -> bool {
+        if !self.url.starts_with('/') || !matches!(self.companions(io).await, Err(Error::Refused(_))) {
+            return false;
+        }
+        if let Some(landmark) = landmark
+            && landmark.is_in_sight(io).await == Ok(false)
+        {
+            return true;
+        }
+        let claims = io.store(&self.url_of(&self.claims())).sample_names("", 1).await;
+        matches!(claims, Err(Error::Unavailable(_)))
+    }
+
+    /// Waits for as long as a started job's output lies behind such a point, and gives whether it did.
+    pub(crate) async fn outwait_a_locked_point(
+        self,
+        io: Io,
+        key: JobKey,
+        landmark: Option<Landmark>,
+    ) -> bool {
+        let (mut retries, mut was_locked) = (io.retries(), false);
+        let is_locked = || self.is_behind_a_locked_point(&io, landmark.as_ref());
+        while io.within(LOOK_PATIENCE, is_locked()).await == Some(true) {
+            was_locked = true;
+            retries.after(&self.out_of_sight(key)).await;
+        }
+        was_locked
     }
 
     fn out_of_sight(&self, key: JobKey) -> Error {

@@ -1631,6 +1631,42 @@ fn a_job_outlasts_an_unmounted_disk_whose_bare_point_may_not_be_entered() {
 }
 
 #[test]
+fn a_job_whose_members_are_denied_behind_a_bare_point_waits_for_its_disk() {
+    for is_unmounted in [true, false] {
+        let mut world = World::running(2, spec("out", 2));
+        world.storage.meddler =
+            Some(|url, _| url.starts_with("/data").then(|| Err(Error::Refused("Permission denied".into()))));
+        world.storage.is_unmounted = is_unmounted;
+        (0..2).for_each(|it| {
+            world.complain(it, lockstep_protocol::Trouble::Refused("Permission denied".into()))
+        });
+        world.run(20 * SECOND);
+        if is_unmounted {
+            world.assert_job(Paused, 1, "mount its disk again");
+            (world.storage.meddler, world.storage.is_unmounted) = (None, false);
+            world.run(20 * SECOND);
+            world.assert_job(Running, 2, "");
+        } else {
+            world.assert_job(Failed, 1, "Permission denied");
+        }
+    }
+}
+
+#[test]
+fn a_queued_job_does_not_look_for_its_input_while_its_output_lies_behind_a_locked_point() {
+    let mut world = World::with_workers(0);
+    world.submit("job", spec("out", 2));
+    world.kill_coordinator(0);
+    (0..2).for_each(|_| world.add_worker());
+    world.storage.meddler = Some(lock_the_point);
+    (world.storage.is_unmounted, world.storage.hides_input_once) = (true, true);
+    world.add_coordinator();
+    world.run(30 * SECOND);
+    world.assert_job(Queued, 1, "mount its disk again");
+    assert!(world.storage.hides_input_once);
+}
+
+#[test]
 fn a_new_job_outlasts_a_disk_that_turns_read_only_for_a_moment_but_not_for_good() {
     fn refuse_if(is_refused: bool) -> Option<Outcome> {
         is_refused.then(|| Err(Error::Refused("Read-only file system".into())))

@@ -152,7 +152,12 @@ pub(crate) fn identify_mount(folder: &Path) -> Option<(String, String)> {
 pub(crate) fn is_out_of_sight(folder: &Path, identities: &str) -> Result<bool> {
     let known = Vec::from_iter(folder.ancestors().zip(identities.split('/')));
     for (depth, &(directory, expected)) in known.iter().enumerate() {
-        let Some(found) = look(directory)? else { continue };
+        let found = match look(directory) {
+            Ok(None) => continue,
+            Ok(Some(found)) => found,
+            Err(Error::Refused(_)) if known.last().is_some_and(is_bare_point) => return Ok(true),
+            Err(error) => return Err(error),
+        };
         let target = if found.is_symlink() { fs::metadata(directory).ok() } else { Some(found.clone()) };
         if target.is_some_and(|it| identity(&it) == expected) {
             let (missing, outers) = known.split_at(depth);
@@ -169,6 +174,13 @@ pub(crate) fn is_out_of_sight(folder: &Path, identities: &str) -> Result<bool> {
         }
     }
     Ok(true)
+}
+
+/// Whether a mount that had this identity has left a plain directory, which can be seen even if it may not be entered.
+fn is_bare_point(&(point, expected): &(&Path, &str)) -> bool {
+    point.parent().is_some()
+        && fs::metadata(point).is_ok_and(|it| identity(&it) != expected)
+        && !is_mount_point(point)
 }
 
 /// Leaves out the device, whose number differs between machines and between mounts.

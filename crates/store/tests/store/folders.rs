@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::process::Command;
 
-use lockstep_store::Store;
+use lockstep_store::{Store, outputs};
 use tempfile::TempDir;
 
 use crate::fixtures::{MIB, assert_fails, folder, names_in, paths, pattern};
@@ -174,10 +174,15 @@ fn an_anchored_store_in_a_bare_mount_point_that_may_not_be_entered_is_waited_for
     let put = |name: &str| {
         Store::open(&format!("{}/{name}/staging", site.path().display()))?.anchored(&[]).put("a", "x".into())
     };
+    let staging = Store::open(&format!("{}/in use/staging", site.path().display())).unwrap();
+    let identity = outputs::identify(&staging, None).unwrap();
     let put_without_privileges = || {
         let mut sets = rustix::thread::capabilities(None).unwrap();
         sets.effective = rustix::thread::CapabilitySet::empty();
         rustix::thread::set_capabilities(None, sets).unwrap();
+        // A folder had other identities while a mount covered the point, and is otherwise only closed.
+        assert_eq!(outputs::is_out_of_sight(&staging, "0@0/0@0"), Ok(true));
+        assert_fails!(outputs::is_out_of_sight(&staging, &identity), Refused);
         (put("in use"), put("bare"))
     };
     set_modes(0);
