@@ -46,6 +46,6 @@ the name until its connection closes or times out. A killed worker's closes at o
 The 0.92 s is workers looking for a coordinator once a second; they compute meanwhile. The 5.0 s is a new
 leader waiting one failure timeout for members that came back under other names.
 
-**Limits.** The log is never compacted, and a starting coordinator reads all of it. Time during which
-neither a leader nor any member lived is missing from a job's seconds. Workers that outlive the deletion of
-their store ignore a new cluster's lower terms, and must be restarted.
+**Limits.** The log is never compacted, and a starting coordinator reads all of it. Two other limits have since been
+mended: [a new leader forgot a job's age](bugs/a-new-leader-forgets-a-jobs-age.md), and
+[workers that outlived their store ignored a new cluster](bugs/workers-ignore-a-restored-or-new-store.md).

@@ -39,8 +39,8 @@ the job, the folder is emptied and given to a later job, and the sleeper's opera
 **Limits.**
 
 - A part that was lost after the commit used to fail the job. [It is now written again](bugs/part-lost-after-the-commit-fails-the-job.md).
-- A committed job whose output store refuses it stays `paused` until that is mended.
-- A sleeper can leave a stale claim or a staged file *beside* the folder. The next job breaks the claim; the
-  file stays.
+- A committed job whose output store refuses it is `paused`, and fails after 15 minutes. If even its first part is refused, it can be cancelled.
+- A sleeper can leave a stale claim or a staged file *beside* the folder. The next job that wins the claim
+  deletes both.
 - If a store applied a duplicate of a part's upload after the staging's deletion, a sleeper could publish that
   one part. It could not publish `_SUCCESS` unless the marker's own put were duplicated as late.

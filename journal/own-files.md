@@ -25,6 +25,6 @@ number must now be one of the job's attempts.
 A job whose input was `jobs/ID/graph/1-0` still overwrote and then deleted it. A job writes nothing before it is in the log, so the client
 now lists the folder of a job that the user has named, and refuses it if such a file is there and the coordinator knows no such job.
 
-**Limits.** A user's file that gets exactly one of those names after the submission is deleted. A new kind of file that is missing from the table stays for ever;
+**Limits.** A user's file that got exactly one of those names after the submission was deleted, so [a job's names now end in its random key](bugs/users-file-in-a-jobs-folder-is-deleted.md). A new kind of file that is missing from the table stays for ever;
 the simulator and the storage tests fail on what a job leaves behind. Staging is still deleted whole, because the commit's safety rests on
 its being gone, so an output inside a staging folder is refused.

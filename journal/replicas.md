@@ -15,7 +15,7 @@ the 822 MB of a web graph of scale 24 take 39 s to save, in a job of 7 s.
   In exchange it learns where an attempt resumes only from the members, so `supersteps_redone` rises when they say so.
 - **Copying blocks the supersteps.** It is a round of the attempt's own mesh, so it has that mesh's flow control, fencing and relays. Copying in the background
   would need a second stream on each link, and would gain little where the network is the limit. It was not tried.
-- **Holders take runs of a worker's partitions in turn.** Rendezvous hashing would keep holders from one attempt to the next, but would give some
+- **Holders take runs of a worker's partitions in turn.** That is now so only for copies of the graph, since [all of a worker's states have one holder](bugs/most-pairs-of-losses-took-both-copies.md). Rendezvous hashing would keep holders from one attempt to the next, but would give some
   survivors three or four of the 16 lost partitions and others none. A copy that is not at the new owner costs only its transfer.
 - **Copies lie in memory where there is plenty, and otherwise on scratch.** Scratch alone would be simpler, but its writes would queue behind the spools'
   dirty pages. That is reasoned and was not measured.
