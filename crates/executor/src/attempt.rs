@@ -106,7 +106,7 @@ impl Executor {
                 running = Some(started);
                 Ok(restored)
             }
-            Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(),
+            Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(&self.budget),
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
             Task::Copy { outgoing, base, is_hand_over } => replicas::copy(
                 &assignment.mesh,

@@ -8,19 +8,24 @@ mod recorder;
 mod stopwatch;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use lockstep_engine::{Computation, Result};
 use lockstep_protocol::{Activity, Engine};
 
 use self::meter::Meter;
 use crate::member::{Assignment, Event};
-use crate::memory;
+use crate::memory::{self, Budget};
+
+/// A look at the process's size takes tens of microseconds, which a short superstep would feel.
+const MEMORY_LOOK_GAP: Duration = Duration::from_millis(10);
 
 /// A computation that has been restored. Each method returns the event that ends the task of its name.
 pub struct Running<'a> {
     assignment: &'a Assignment,
     pub computation: Box<dyn Computation>,
     meter: Meter<'a>,
+    next_memory_look: Instant,
 }
 
 impl<'a> Running<'a> {
@@ -32,11 +37,15 @@ impl<'a> Running<'a> {
     ) -> (Self, Event) {
         let meter = Meter::start(assignment, &*computation, engine, copies_of_edge);
         let restored = Event::Restored(meter.position(&*computation));
-        (Running { assignment, computation, meter }, restored)
+        (Running { assignment, computation, meter, next_memory_look: Instant::now() }, restored)
     }
 
-    pub fn superstep(&mut self) -> Result<Event> {
-        let Running { assignment, computation, meter } = self;
+    pub fn superstep(&mut self, budget: &Budget) -> Result<Event> {
+        let Running { assignment, computation, meter, next_memory_look } = self;
+        if Instant::now() >= *next_memory_look {
+            budget.stop_keeping_freed_memory_near_limit();
+            *next_memory_look = Instant::now() + MEMORY_LOOK_GAP;
+        }
         let spilled_bytes = computation.position().totals.spilled_bytes;
         let step = computation.step(&assignment.mesh, &|| assignment.vote())?;
         let position = meter.position(&**computation);

@@ -14,7 +14,8 @@ use lockstep_protocol::{Compress, Footprint, JobSpec, Resources, Trouble};
 use lockstep_store::BUCKET_WRITER_BYTES;
 
 use super::system::{
-    ARENA_SLACK_BYTES, free_eagerly, private_resident_bytes, resident_bytes, return_code_pages,
+    ARENA_SLACK_BYTES, free_eagerly, never_keep_freed_memory, private_resident_bytes, resident_bytes,
+    return_code_pages,
 };
 use crate::load::Survey;
 use crate::member::{Assignment, Member};
@@ -215,6 +216,13 @@ impl Budget {
     /// the allocator keeps their pages if it can: returning them and faulting them in again takes as long as planning.
     pub fn begin_attempt(&self) {
         self.return_freed_memory_unless_room_for(resident_bytes());
+    }
+
+    /// Between supersteps. Each attempt's threads leave freed memory in other arenas, which adds up over many recoveries.
+    pub fn stop_keeping_freed_memory_near_limit(&self) {
+        if BASE_BYTES + resident_bytes() + self.limit_bytes / RECOVERY_SHARE_OF_LIMIT > self.limit_bytes {
+            never_keep_freed_memory();
+        }
     }
 
     /// The limit must hold even if none of the freed pages can be used for these `bytes`. [`BASE_BYTES`] has room for the code of

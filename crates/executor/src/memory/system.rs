@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Even when memory is freed eagerly, each thread's arena may keep this much at its end.
 pub const ARENA_SLACK_BYTES: u64 = 4 << 20;
+const LEAST_ARENA_SLACK_BYTES: u64 = 512 << 10;
 
+static IS_NEAR_LIMIT: AtomicBool = AtomicBool::new(false);
 static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
 
 pub fn resident_and_peak_bytes() -> [u64; 2] {
@@ -49,14 +51,22 @@ pub fn allowing_huge_pages<T>(make: impl FnOnce() -> T) -> T {
 /// superstep that spilled, or each thread's arena would come to keep the most messages that it ever held.
 pub fn free_eagerly() {
     KEEPS_FREED_MEMORY.store(false, Ordering::Relaxed);
-    tune_allocator(512 << 10, ARENA_SLACK_BYTES as i32);
+    let is_near_limit = IS_NEAR_LIMIT.load(Ordering::Relaxed);
+    tune_allocator(512 << 10, if is_near_limit { LEAST_ARENA_SLACK_BYTES } else { ARENA_SLACK_BYTES } as i32);
 }
 
 /// For supersteps and the steps of renumbering, which each allocate much the same again: fresh pages would cost a fault apiece.
 /// What was freed under the other policy is returned first.
 pub fn keep_freed_memory() {
-    if !KEEPS_FREED_MEMORY.swap(true, Ordering::Relaxed) {
+    if !IS_NEAR_LIMIT.load(Ordering::Relaxed) && !KEEPS_FREED_MEMORY.swap(true, Ordering::Relaxed) {
         tune_allocator(32 << 20, i32::MAX);
+    }
+}
+
+/// For a process that has come near its limit. From now on it frees eagerly in every stage, and its arenas keep next to nothing.
+pub fn never_keep_freed_memory() {
+    if !IS_NEAR_LIMIT.swap(true, Ordering::Relaxed) {
+        free_eagerly();
     }
 }
 

@@ -73,6 +73,27 @@ fn an_inbox_that_does_not_fit_spills_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn survivors_stay_within_their_memory_through_many_recoveries() {
+    const LIMIT_MIB: u64 = 72;
+    let site = Site::new();
+    let options = format!("--threads 1 --memory {LIMIT_MIB}MiB");
+    let mut cluster = Cluster::new(&site, "store").with_processes(3, &options);
+    // Its messages fit without spilling.
+    let job = cluster.submit(
+        "cdlp --iterations 1000000000 --input generated:web?scale=15 --output out --workers 3 --min-workers 3",
+    );
+    let (mut superstep, mut attempt) = (0, 0);
+    for _ in 0..40 {
+        let status = cluster.await_status(&job, |it| {
+            it.state == JobState::Running && it.attempt.0 > attempt && it.superstep > superstep + 2
+        });
+        assert!(status.workers.iter().all(|it| it.peak_memory_bytes <= LIMIT_MIB << 20), "{status:?}");
+        (superstep, attempt) = (status.superstep, status.attempt.0);
+        cluster.add_worker("w2", &options);
+    }
+}
+
+#[test]
 fn an_input_that_is_far_larger_than_its_edge_files_is_sampled_within_the_limit() {
     const LIMIT_MIB: u64 = 96;
     let site = Site::new();
