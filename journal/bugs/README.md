@@ -13,6 +13,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
 - [The only member of a job hands nothing to a spare when it gets SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
+- [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
 
 ## Lost data
 
@@ -177,6 +178,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Workers with notice were let go unsaved as soon as their attempt began to compute](leavers-are-let-go-at-their-first-superstep.md)
 - [Workers with notice idled for 18 seconds beside a silent member, and saved nothing](leavers-idle-beside-a-silent-member.md)
 - [The hand-over from a survivor that could not save was not tried again if it was interrupted](an-interrupted-hand-over-is-not-tried-again.md)
+- [A committed job gave its last checkpoint up with its workers, and then started over for a lost part](committed-job-yields-its-last-checkpoint.md)
 - [A worker that had notice and was in reserve left with the only copies, if no other worker could take them](a-leaver-in-reserve-cannot-salvage.md)
 - [A pause sent a leaver in reserve away with part of a first checkpoint that no member had reported](a-pause-dismisses-the-leaver-with-a-first-checkpoint.md)
 - [A paused job yielded its checkpoint if the store refused one survivor, although another could have saved it](a-survivor-that-cannot-save-loses-a-yielded-checkpoint.md)
@@ -389,6 +391,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The owner of many hubs took more than its memory in `wcc`, because all requests for them waited there at once](requests-for-hubs-pass-the-limit.md)
 - [A worker of a job that settles took far more than its memory when its peers had several threads](settling-inbox-passes-the-limit.md)
 - [A worker without scratch space passed its memory limit by the states that it held](states-that-scratch-refused-passed-the-limit.md)
+- [A survivor passed its memory limit after a dozen recoveries](freed-memory-adds-up-over-recoveries.md)
 
 ## Other broken promises
 

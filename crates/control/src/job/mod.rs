@@ -358,14 +358,9 @@ impl Job {
         let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
             let is_cancelled = std::mem::take(&mut self.is_cancelled);
-            Vec::from_iter(self.ending.step(
-                &self.io,
-                &self.output,
-                record,
-                is_cancelled,
-                context,
-                &mut self.meter,
-            ))
+            let event =
+                self.ending.step(&self.io, &self.output, record, is_cancelled, context, &mut self.meter);
+            self.salvage_before_yielding(event, record, context)
         } else if self.is_cancelled {
             vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }]
         } else if self.attempt.is_none() {
@@ -417,6 +412,27 @@ impl Job {
         Some(Entry::Job { id: self.id.clone(), events, tally })
     }
 
+    /// Gives what to log for this event of the job's ending. A committed job needs its last checkpoint if it loses a part.
+    fn salvage_before_yielding(
+        &mut self,
+        event: Option<JobEvent>,
+        record: &JobRecord,
+        context: &Context,
+    ) -> Vec<JobEvent> {
+        let must_save = event == Some(JobEvent::Yielded) && record.spec.checkpoint_every != Some(0);
+        let Some(attempt) = self.committed_attempt.as_mut().filter(|_| must_save) else {
+            self.salvager.rest();
+            self.roll_call = RollCall::default();
+            return Vec::from_iter(event);
+        };
+        attempt.halt();
+        attempt.lose_files(self.roll_call.poll());
+        let is_saving = self.salvager.step(&self.io, record, attempt, context);
+        let mut events = checkpoints::news(record, attempt, true, false);
+        events.extend(event.filter(|_| !is_saving));
+        events
+    }
+
     fn log_obstacle(&self, context: &Context) -> Option<String> {
         context.log_obstacle.clone().or_else(|| self.roll_call.obstacle(&self.io))
     }
@@ -445,7 +461,7 @@ impl Job {
             let attempt = self.retire_attempt(context.membership).or(self.committed_attempt.take());
             self.committed_attempt = attempt.or(inherited).filter(|_| self.keeps_workers);
             (self.preparation, self.precommit) = (None, None);
-            (self.roll_call, self.sweeper) = Default::default();
+            self.sweeper = Sweeper::default();
             return;
         }
         let Some(logged) = &record.attempt else { return };

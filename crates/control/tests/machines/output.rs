@@ -1293,6 +1293,58 @@ fn a_committed_job_that_its_output_holds_up_gives_its_workers_to_the_next_and_ca
     assert_written_again(&mut world);
 }
 
+/// Gives a job whose output holds it up, whose members alone have its last checkpoint, and whose workers another job waits for.
+fn in_the_way_with_its_last_checkpoint() -> World {
+    let mut world = half_published();
+    (0..2).for_each(|worker| world.hold(worker, 50, &[0, 1]));
+    world.submit("next", spec("next", 2));
+    world
+}
+
+#[test]
+fn a_committed_job_saves_its_last_checkpoint_before_it_gives_its_workers_up() {
+    for is_taken_over in [false, true] {
+        let mut world = in_the_way_with_its_last_checkpoint();
+        // Their uploads take long.
+        (0..2).for_each(|worker| world.executor(worker).progress.wants_permit = true);
+        world.run(200 * SECOND);
+        assert_eq!(world.status_of("next").state, Queued);
+        if is_taken_over {
+            world.kill_coordinator(0);
+            world.add_coordinator();
+        }
+        (0..2).for_each(|worker| world.executor(worker).progress.wants_permit = false);
+        world.run(if is_taken_over { 70 * SECOND + 4 * TIMEOUT } else { SECOND });
+        assert_eq!(world.status_of("next").state, Running);
+
+        world.storage.objects.remove(&staged(&world, "part-00001"));
+        world.storage.meddler = None;
+        world.run(3 * SECOND);
+        world.finish();
+        world.run(3 * TIMEOUT);
+        assert_eq!(world.plan().restore.map(|it| it.id.superstep), Some(50));
+        world.storage.delete_under("/data/next");
+        assert_written_again(&mut world);
+    }
+}
+
+#[test]
+fn a_committed_job_whose_members_cannot_save_still_publishes_or_gives_them_up() {
+    for is_mended in [false, true] {
+        let mut world = in_the_way_with_its_last_checkpoint();
+        (0..2).for_each(|worker| world.executor(worker).progress.cannot_save = Some("it is refused".into()));
+        world.run(62 * SECOND);
+        if is_mended {
+            world.storage.meddler = None;
+            world.run(10 * SECOND);
+            world.assert_job(Done, 1, "");
+        } else {
+            world.run(25 * TIMEOUT);
+        }
+        assert_eq!(world.status_of("next").state, Running);
+    }
+}
+
 #[test]
 fn of_two_jobs_one_is_done_although_the_firsts_claim_is_removed_as_it_publishes() {
     let mut world = committed();

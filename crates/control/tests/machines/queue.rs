@@ -126,6 +126,17 @@ fn a_job_salvages_the_newest_checkpoint_of_which_its_survivors_have_every_partit
 }
 
 #[test]
+#[should_panic(expected = "known bug: the superstep is behind the checkpoint")]
+fn a_paused_job_shows_no_superstep_behind_the_checkpoint_that_it_has_salvaged() {
+    let mut world = rivals(2);
+    // No report has named this one.
+    world.hold(2, 51, &[0, 1]);
+    world.run(5 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, Some(51));
+    assert!(world.status_of("younger").superstep >= 51, "known bug: the superstep is behind the checkpoint");
+}
+
+#[test]
 fn a_job_whose_survivors_lack_part_of_its_checkpoint_yields_at_once() {
     let mut world = rivals(3);
     world.kill_worker(3);

@@ -97,6 +97,10 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
         event,
         JobEvent::Committed(_) | JobEvent::Retracting(_) | JobEvent::Retracted | JobEvent::Yielded
     );
+    // A committed job salvages its checkpoint before it gives its workers up.
+    let is_of_commit = is_of_commit
+        || (matches!(event, JobEvent::GraphSaved(_) | JobEvent::CheckpointComplete(_))
+            && may_yield(world, job));
     let is_of_ending = is_of_ending || (is_of_commit && job.commit.is_some() && !job.is_stopping);
     ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
     if let JobEvent::Attempt { roster, .. } | JobEvent::Move { roster, .. } = &event {
@@ -216,6 +220,11 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
         JobEvent::Ended => {}
     }
     Ok(())
+}
+
+/// Whether the job has been committed for so long that it may have to give its workers up.
+fn may_yield(world: &World, job: &JobFacts) -> bool {
+    job.commit.is_some() && job.decided_at.is_some_and(|at| world.now() > at + Duration::from_secs(50))
 }
 
 /// A job that must pause may first have an attempt, with however few owners, for a donor that has notice or whose
@@ -344,7 +353,8 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
         name.and_then(|(number, _)| number.parse::<usize>().ok()) >= Some(job.reference[0].len())
     };
     if checkpoint.files.iter().all(is_salvaged) {
-        ensure!(job.attempts.last().is_some_and(|it| it.has_paused), "a job that is not paused salvages");
+        let is_paused = job.attempts.last().is_some_and(|it| it.has_paused);
+        ensure!(is_paused || may_yield(world, job), "a job that is not paused salvages");
         world.see(Seen::Salvaged);
     } else if uses_prepared(world, job) {
         world.see(Seen::CheckpointOfPreparedGraph);
