@@ -15,3 +15,6 @@ A second look found that a Dask Series as `source=` lost its index, and that a c
 The tests imitate Dask. The real Dask was tried by hand.
 
 **Cost.** Some objects that were read rightly by position now need `columns=` or a conversion, as a pandas frame or Series with the same labels does. What a cursor's `fetchall` returns has no names, and still goes by position.
+
+**A later fault.** A call that was refused for its names had read the cursor to its end, so following the advice with the same cursor and `vertices=` gave a graph without edges.
+A cursor of edges that gives no row is now refused, at the cost that an empty result must be passed as `[]`: `test_a_cursor_that_a_refused_call_has_read_is_no_graph_without_edges`.

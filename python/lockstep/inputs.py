@@ -308,6 +308,11 @@ def _from_cursor(cursor: Any, role: Role, columns: Columns) -> pa.Table:
     """A database's cursor keeps the names of its columns apart from its rows."""
     # Some drivers have a description only until the last row, and others only after the first.
     description, rows = cursor.description, list(cursor)
+    if role is EDGES and not rows:
+        raise ValueError(
+            "the cursor gives no rows; if an earlier call has read them, run the query again, "
+            "and for a graph without edges pass `[]`"
+        )
     names = [str(it[0]) for it in description or cursor.description or ()]
     are_bare = set(map(type, rows)) <= {tuple, list} and set(map(len, rows)) == {len(names)}
     # Two columns of one name, as from `select a.id, b.id`, can only go by position.
