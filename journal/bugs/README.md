@@ -395,6 +395,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [An input that was named through a link was refused although all of its disks were mounted](input-through-a-link-waits-for-a-mounted-disk.md)
 - [A `job_id=` that was no string raised `TypeError`, and left its job running](job-id-that-is-no-string.md)
 - [On Slurm, workers got the memory of the batch job that had called `sbatch`](slurm-inherited-memory.md)
 - [The same `run` did not resume its job on a machine with another number of cores](same-run-is-refused-on-other-cores.md)

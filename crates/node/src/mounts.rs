@@ -234,8 +234,13 @@ impl Mounts {
         let is_missing =
             |point: &PathBuf| path.is_absolute() && !self.present.is_empty() && !self.present.contains(point);
         let points = self.expected.iter().filter(|it| is_missing(it)).map(|it| self.resolve(it, path));
+        // An input's links may lead to a disk that does not lie above `path`, so a point that matters may still have links in it.
+        let leads_to_a_mount = |point: &Path| {
+            real_url(&point.to_string_lossy()).is_ok_and(|real| self.present.contains(&real.into()))
+        };
+        let mut points = points.filter(|it| is_missing(it) && matters(it) && !leads_to_a_mount(it));
         // Any program may write into a mount point while its mount is away, so what lies there counts only against a foreign table.
-        points.filter(is_missing).find(|it| matters(it) && (!self.is_table_foreign || is_bare(it)))
+        points.find(|it| !self.is_table_foreign || is_bare(it))
     }
 
     /// Follows the links in a listed point, as `mount` does. It looks only at the disks above `path`, since any other may hang.
@@ -901,6 +906,27 @@ mod tests {
             "i",
         ] {
             assert_eq!(check(&table(&[]), name), [Ok(()), Ok(())], "{name}");
+        }
+    }
+
+    #[test]
+    fn an_input_behind_a_link_is_read_if_its_disk_is_mounted_and_is_listed_through_another_link() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap();
+        let (big, disk) = (root.join("big"), root.join("big/disks/d1"));
+        for folder in ["big/in", "big/disks/d1", "farm"] {
+            fs::create_dir_all(root.join(folder)).unwrap();
+        }
+        for (link, target) in [("big/in/d1", "../disks/d1"), ("graph", "big/in"), ("farm/a", "../big/in")] {
+            std::os::unix::fs::symlink(target, root.join(link)).unwrap();
+        }
+        let listed = table(&[&big, &big.join("in/d1")]);
+        for name in ["big/in", "graph", "graph/*/*.tsv", "farm"] {
+            let input = InputSpec { edges: format!("{}/{name}", root.display()), ..InputSpec::default() };
+            let check = |present| Mounts::new(&table(present), &listed, None).check_input_on("", &input);
+            let present = [&*big, &*disk];
+            assert_eq!(check(&present), Ok(()), "{name}");
+            assert!(check(&present[..1]).is_err(), "{name}");
         }
     }
 
