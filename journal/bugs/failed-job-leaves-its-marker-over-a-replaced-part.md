@@ -11,8 +11,8 @@ without a retraction, since the file is not the job's to delete, and only a retr
 **Fix.** Before a committed job fails, it looks whether its own marker stands over parts for which the marker's receipt does not vouch. If so, it logs a *final* retraction. That names an eraser like any other,
 so a new leader can finish it and a sleeper removes no later marker. But it removes only the marker, and it ends in the failure.
 
-A marker counts as the job's own by its receipt, so on a storage that keeps no labels it stays. It also stays if its source is gone, as after a restore of the store, since the output's owner may then have
-changed the parts of a result that was finished long ago. And it is there for a moment in any case, so where other programs may write into an output, a reader should wait until the job is `done`.
+This fix at first [took the marker from some whole outputs too](marker-taken-from-a-whole-output.md). [A marker that the job cannot prove to be its own and recent](failed-job-leaves-a-marker-that-it-cannot-prove.md) still stays, which is an open bug.
+And it is there for a moment in any case, so where other programs may write into an output, a reader should wait until the job is `done`.
 
 **Test.** `a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker`, `a_new_leader_finishes_the_removal_of_a_false_marker_and_the_old_one_removes_no_later_marker` and
 `a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old` (machines), and `a_job_removes_its_marker_if_another_program_has_replaced_a_part_during_the_markers_copy`.

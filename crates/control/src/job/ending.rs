@@ -353,8 +353,7 @@ fn start_publishing(
             Ok(event) => return Ok(event),
             Err(error) => error,
         };
-        let retraction = retraction::plan_final(&io, &tenure, &commit, is_retracting, &error).await;
-        retraction.map(JobEvent::Retracting).ok_or(error)
+        retraction::settle_marker(&io, &tenure, &commit, &receipt, is_retracting, &error).await.ok_or(error)
     })
 }
 

@@ -215,7 +215,12 @@ pub(super) async fn is_copy_of(io: &Io, output: &Output, found: &Object, part: &
 }
 
 /// On a disk it always reads the file, since another may have been written in the same tick of a coarse clock.
-async fn has_content_of(io: &Io, output: &Output, found: &Object, part: &Part) -> Result<bool, Error> {
+pub(super) async fn has_content_of(
+    io: &Io,
+    output: &Output,
+    found: &Object,
+    part: &Part,
+) -> Result<bool, Error> {
     let Some(seal) = part.seal.as_ref().filter(|_| found.bytes == part.bytes) else { return Ok(false) };
     let has_version = !output.url.starts_with('/') && seal.version == found.version;
     Ok(has_version || !has_other_checksum(io, output, found, seal).await?)

@@ -54,7 +54,12 @@ impl Receipt {
 
     /// Whether these parts are still what the job has written. They are read only if their origins are not the same, as after
     /// they have been copied back from a backup.
-    async fn vouches_for(&self, io: &Io, output: &Output, parts: &[&Object]) -> Result<bool, Error> {
+    pub(super) async fn vouches_for(
+        &self,
+        io: &Io,
+        output: &Output,
+        parts: &[&Object],
+    ) -> Result<bool, Error> {
         let (store, names) = (io.store(&output.parent_url), || parts.iter().map(|part| part.path.as_str()));
         let path = |name: &str| format!("{}/{name}", output.name);
         if digest(names().zip(parts.iter().map(|part| part.bytes))) != self.parts {
@@ -98,13 +103,6 @@ pub(crate) async fn find(
     let (markers, parts): (Vec<_>, Vec<_>) = files.iter().partition(|file| file.path == SUCCESS);
     let is_whole = !markers.is_empty() && receipt.vouches_for(io, output, &parts).await?;
     Ok(is_whole.then(|| (receipt, fingerprint::of(&files))))
-}
-
-/// Whether the output's marker has a receipt that vouches for the parts beside it.
-pub(super) async fn is_true(io: &Io, output: &Output) -> Result<bool, Error> {
-    let Some((_, receipt)) = read(io, output).await? else { return Ok(false) };
-    let files = fingerprint::output_files(io, output).await?;
-    receipt.vouches_for(io, output, &Vec::from_iter(files.iter().filter(|file| file.path != SUCCESS))).await
 }
 
 /// Takes a missing marker for no receipt only if the output's disk is there.

@@ -8,10 +8,11 @@
 //! names the files that have been proven to be the commit's, by their sources or their origins, and no other is removed.
 //!
 //! A job that must fail, as when another program has replaced a part, makes a *final* retraction if its marker is already
-//! there. That removes only the marker.
+//! there. That removes only the marker. But a job whose parts are intact under its marker is done, and nothing is removed.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 
 use lockstep_protocol::{Part, abridged};
 use lockstep_store::outputs::SUCCESS;
@@ -20,12 +21,14 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::claim::Tenure;
 use super::commit::{
-    MOST_COPIES_AT_ONCE, confirm, incomplete, intrusion, is_copy_of, outlast, unless_vanished, vanished,
+    MOST_COPIES_AT_ONCE, confirm, has_content_of, incomplete, intrusion, is_copy_of, outlast,
+    unless_vanished, vanished,
 };
-use super::{Output, published_name, receipt};
+use super::receipt::{self, Receipt};
+use super::{Output, published_name};
 use crate::fingerprint;
 use crate::io::{Io, Pending};
-use crate::ledger::{Commit, Retraction};
+use crate::ledger::{Commit, JobEvent, Retraction};
 
 const ERASER: &str = "eraser";
 const NOTICE: &str = "Lockstep is removing this file";
@@ -51,30 +54,103 @@ pub(crate) async fn plan(
     Ok(Retraction { reason, eraser: stage_eraser(io, tenure).await?, files, is_final: false })
 }
 
-/// Gives the final retraction to log before a job fails for this reason, if its own marker stands over parts that are not its own.
-pub(crate) async fn plan_final(
+/// Gives what to log in place of a committed job's failure, if the job's own marker is in its output.
+///
+/// A reader may work there from the moment that the marker appears. So the job is done if its parts are intact, whatever
+/// lies beside them. If the marker stands over parts that are not its own, it takes a final retraction.
+pub(crate) async fn settle_marker(
     io: &Io,
     tenure: &Tenure,
     commit: &Commit,
+    receipt: &Receipt,
     is_retracting: bool,
     failure: &Error,
-) -> Option<Retraction> {
-    let (output, staging) = (&tenure.output, io.store(&tenure.output.staging_url(tenure.key)));
-    let is_falsely_marked = || async {
-        if !has_own_marker(io, tenure, commit).await? {
+) -> Option<JobEvent> {
+    let judge = || async { unless_vanished(judge_marker(io, tenure, commit, receipt, is_retracting).await) };
+    let rests_on_absence = |it: &_| matches!(it, Ok(None | Some(None)));
+    match confirm(&tenure.output, rests_on_absence, || io.persist(&judge)).await.ok()??? {
+        Verdict::Whole(files) => Some(JobEvent::Published(fingerprint::of(&files))),
+        Verdict::FalselyMarked(files) => {
+            let (reason, eraser) = (abridged(failure.to_string()), stage_eraser(io, tenure).await.ok()?);
+            Some(JobEvent::Retracting(Retraction { reason, eraser, files, is_final: true }))
+        }
+    }
+}
+
+enum Verdict {
+    /// It has the commit's parts and marker.
+    Whole(Vec<Object>),
+    /// It has the marker's identity, if no label shows whose that is.
+    FalselyMarked(Vec<u64>),
+}
+
+/// Gives `None` if the output has no marker of this commit, or if nothing can be proven of its parts.
+async fn judge_marker(
+    io: &Io,
+    tenure: &Tenure,
+    commit: &Commit,
+    receipt: &Receipt,
+    is_retracting: bool,
+) -> Result<Option<Verdict>, Error> {
+    let (output, store) = (&tenure.output, io.store(&tenure.output.parent_url));
+    let files = list_in_sight(io, tenure).await?;
+    let Some(marker) = files.iter().find(|file| file.path == SUCCESS) else { return Ok(None) };
+    let source = format!("{}/{}", output.staging(tenure.key), commit.marker);
+    let is_labelled = is_left_by(io, output, commit, marker).await?;
+    let (mut identity, mut is_linked, mut may_be_done) = (Vec::new(), false, !is_retracting);
+    if output.url.starts_with('/') && (is_labelled || receipt::read(io, output).await?.is_none()) {
+        if !is_labelled {
+            identity = identify(io, output, commit, slice::from_ref(marker)).await?;
+        }
+        // Publishing it again says whether it is a link to its source, and makes it durable.
+        match store.publish(&source, format!("{}/{SUCCESS}", output.name)).await {
+            Ok(_) => is_linked = true,
+            Err(Error::AlreadyExists(_) | Error::NotFound(_)) => {}
+            Err(outage @ Error::Unavailable(_)) => return Err(outage),
+            Err(_) => may_be_done = false,
+        }
+    }
+    if !is_labelled && !is_linked {
+        return Ok(None);
+    }
+    let (committed, mut parts) = (by_name(commit), Vec::new());
+    for file in files.iter().filter(|file| file.path != SUCCESS) {
+        if committed.contains_key(file.path.as_str()) || tenure.is_late(io, &file.path).await? {
+            parts.push(file);
+        }
+    }
+    if may_be_done && marker.bytes == 0 && are_intact(io, output, &committed, &parts).await? {
+        output.check_folder(io).await?;
+        return Ok(Some(Verdict::Whole(parts.into_iter().chain([marker]).cloned().collect())));
+    }
+    // Without its source, the marker may have been there for long, and the output's owner may have changed the parts.
+    let is_recent = is_retracting || unless_vanished(store.head(&source).await)?.is_some();
+    let is_false = is_recent && !receipt.vouches_for(io, output, &parts).await?;
+    Ok(is_false.then_some(Verdict::FalselyMarked(identity)))
+}
+
+/// Whether these files are proven to be the committed parts, or copies of them.
+async fn are_intact(
+    io: &Io,
+    output: &Output,
+    committed: &BTreeMap<&str, &Part>,
+    files: &[&Object],
+) -> Result<bool, Error> {
+    if files.len() != committed.len() {
+        return Ok(false);
+    }
+    for &file in files {
+        let found = Object { path: format!("{}/{}", output.name, file.path), ..file.clone() };
+        let is_intact = match committed.get(file.path.as_str()).filter(|part| part.bytes == file.bytes) {
+            Some(part) if part.seal.is_some() => has_content_of(io, output, &found, part).await?,
+            Some(part) => is_copy_of(io, output, &found, part).await?,
+            None => false,
+        };
+        if !is_intact {
             return Ok(false);
         }
-        // Without its source, the marker may have been there for long, and the output's owner may have changed the parts.
-        let is_recent = is_retracting || unless_vanished(staging.head(&commit.marker).await)?.is_some();
-        Ok(is_recent && !receipt::is_true(io, output).await?)
-    };
-    let look = || io.persist(|| async { unless_vanished(is_falsely_marked().await) });
-    let verdict = confirm(output, |it| matches!(it, Ok(None | Some(false))), look).await;
-    if verdict != Ok(Some(true)) {
-        return None;
     }
-    let eraser = stage_eraser(io, tenure).await.ok()?;
-    Some(Retraction { reason: abridged(failure.to_string()), eraser, files: Vec::new(), is_final: true })
+    Ok(true)
 }
 
 /// Removes the commit's marker from the output, and nothing else.
@@ -89,7 +165,7 @@ pub(crate) async fn carry_out_final(
     let (eraser, marker) = (staged(&retraction.eraser), format!("{}/{SUCCESS}", output.name));
     let remove = || async {
         store.delete(&staged(&commit.marker)).await?;
-        if has_own_marker(io, tenure, commit).await? {
+        if has_own_marker(io, tenure, commit, &retraction.files).await? {
             store.unpublish(&format!("{eraser}/{ERASER}"), &marker).await?;
         }
         Ok(())
@@ -108,28 +184,26 @@ pub(crate) async fn carry_out_final(
 }
 
 /// Whether `_SUCCESS` is the commit's, or an eraser that has taken its place.
-async fn has_own_marker(io: &Io, tenure: &Tenure, commit: &Commit) -> Result<bool, Error> {
-    let output = &tenure.output;
-    let files = output.visible_files(io).await?;
-    if files.is_empty() && output.url.starts_with('/') {
+async fn has_own_marker(io: &Io, tenure: &Tenure, commit: &Commit, proven: &[u64]) -> Result<bool, Error> {
+    let (output, files) = (&tenure.output, list_in_sight(io, tenure).await?);
+    let Some(marker) = files.iter().find(|file| file.path == SUCCESS) else { return Ok(false) };
+    Ok(is_left_by(io, output, commit, marker).await?
+        || (!proven.is_empty() && identify(io, output, commit, slice::from_ref(marker)).await? == proven))
+}
+
+/// Gives the output's visible files, or an outage if there are none and its disk may be away.
+async fn list_in_sight(io: &Io, tenure: &Tenure) -> Result<Vec<Object>, Error> {
+    let files = tenure.output.visible_files(io).await?;
+    if files.is_empty() && tenure.output.url.starts_with('/') {
         check_in_sight(io, tenure).await?;
     }
-    match files.iter().find(|file| file.path == SUCCESS) {
-        Some(marker) => is_left_by(io, output, commit, marker).await,
-        None => Ok(false),
-    }
+    Ok(files)
 }
 
 /// Gives the identities of the files in the output. One that vanishes before it is checked gives an outage, since it may come back.
 async fn prove_files(io: &Io, tenure: &Tenure, commit: &Commit, cause: &Cause) -> Result<Vec<u64>, Error> {
     let output = &tenure.output;
-    let list = || async {
-        let files = output.visible_files(io).await?;
-        if files.is_empty() && output.url.starts_with('/') {
-            check_in_sight(io, tenure).await?;
-        }
-        Ok(files)
-    };
+    let list = || list_in_sight(io, tenure);
     // A file that is missed here loses its source, which is the only proof of a part that has been altered.
     let is_empty = |files: &Result<Vec<_>, _>| files.as_ref().is_ok_and(Vec::is_empty);
     let files = confirm(output, is_empty, || outlast(io, output, list)).await?;

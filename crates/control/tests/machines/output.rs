@@ -1539,8 +1539,8 @@ fn a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_n
     }
 }
 
-/// Gives a job whose leader is frozen just after the marker's copy, and in whose output another program has replaced a part.
-fn marked_over_a_replaced_part(output: &str) -> World {
+/// Gives a job whose leader is frozen just after the marker's copy.
+fn just_marked(output: &str) -> World {
     let freeze = |operations| {
         let mut world = World::running(2, JobSpec { output: output.into(), ..spec("out", 2) });
         world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
@@ -1550,7 +1550,12 @@ fn marked_over_a_replaced_part(output: &str) -> World {
         world.freeze_after = None;
         world.storage.objects.contains_key(&format!("{output}/_SUCCESS")).then_some(world)
     };
-    let mut world = (0..).find_map(freeze).unwrap();
+    (0..).find_map(freeze).unwrap()
+}
+
+/// Gives such a job in whose output another program has replaced a part.
+fn marked_over_a_replaced_part(output: &str) -> World {
+    let mut world = just_marked(output);
     let part = format!("{output}/part-00001.tsv");
     world.storage.sources.remove(&part);
     world.storage.objects.insert(part, "jab".into()).unwrap();
@@ -1583,6 +1588,69 @@ fn a_new_leader_finishes_the_removal_of_a_false_marker_and_the_old_one_removes_n
             assert_eq!(world.storage.under(output).len(), 3, "after {operations} operations");
         }
     }
+}
+
+#[test]
+fn a_job_is_done_although_a_reader_has_put_a_checksum_beside_a_part_or_has_copied_a_part_back() {
+    for output in ["s3://data/out", "/data/out"] {
+        for (is_copied_back, is_taken_over) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (mut world, part) = (just_marked(output), format!("{output}/part-00001.tsv"));
+            match is_copied_back {
+                true => world.storage.sources.remove(&part).map(drop).unwrap(),
+                false => _ = world.storage.objects.insert(format!("{part}.md5"), "sum".into()),
+            }
+            let files = world.storage.under(output);
+            match is_taken_over {
+                true => _ = world.add_coordinator(),
+                false => world.wake_coordinator(0),
+            }
+            world.run(8 * TIMEOUT);
+            assert_eq!(world.storage.under(output), files);
+            world.assert_job(Done, 1, "");
+        }
+    }
+}
+
+fn keep_no_labels(_: &str, call: &StoreCall) -> Option<Outcome> {
+    matches!(call, StoreCall::Label).then(|| Ok(Answer::Bytes("".into())))
+}
+
+#[test]
+fn on_a_disk_without_labels_a_job_that_fails_removes_its_own_marker_and_no_other() {
+    for is_anothers in [false, true] {
+        for operations in 0.. {
+            let mut world = marked_over_a_replaced_part("/data/out");
+            if is_anothers {
+                world.storage.sources.remove("/data/out/_SUCCESS");
+            }
+            world.storage.meddler = Some(keep_no_labels);
+            world.freeze_after = Some(operations);
+            world.wake_coordinator(0);
+            world.run(5 * SECOND);
+            let is_last = !world.coordinators[0].is_frozen;
+            world.freeze_after = None;
+            world.add_coordinator();
+            world.run(8 * TIMEOUT);
+            world.assert_job(Failed, 1, "");
+            let has_marker = world.storage.objects.contains_key("/data/out/_SUCCESS");
+            assert_eq!(has_marker, is_anothers, "after {operations} operations");
+            if is_last {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a failed job has left its marker")]
+fn in_a_bucket_without_labels_a_job_that_fails_leaves_no_marker() {
+    let mut world = marked_over_a_replaced_part("s3://data/out");
+    world.storage.meddler = Some(keep_no_labels);
+    world.wake_coordinator(0);
+    world.run(8 * SECOND);
+    world.assert_job(Failed, 1, "written by another job or program");
+    let has_marker = world.storage.objects.contains_key("s3://data/out/_SUCCESS");
+    assert!(!has_marker, "known bug: a failed job has left its marker");
 }
 
 #[test]
