@@ -6,7 +6,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A job reads what a missing mount uncovers, if the mount lies above its whole input or behind a link deep within it](missing-mount-uncovers-an-old-input.md)
+- [A job reads an old copy of its input under a missing mount that no coordinator has seen](unsighted-mount-uncovers-an-old-input.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
 - [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
 - [One worker that misreads the store has sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
@@ -76,6 +76,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Wrong answers
 
+- [A job read what a missing mount uncovered, if the mount lay above its whole input or behind a link deep within it](missing-mount-uncovers-an-old-input.md)
 - [A job answered for a part of its graph if one of its input's disks was not mounted](input-on-a-missing-disk-is-left-out.md)
 - [The header that `csv.reader` gives became an edge](header-row-of-a-list-becomes-an-edge.md)
 - [A Dask frame or a database's cursor was read by position, as another graph](dask-frame-is-read-by-position.md)

@@ -10,7 +10,7 @@
 `run` refuses such an input instead, and so does Python if its own machine lists the mount and lacks it.
 
 A link that lies directly in that folder counts too, if it leads to such a point or above it. And if any mount of the machine has changed during the listing, while such a point has shown no files, the input is listed again,
-since the disk may have been away just then. The first fix lacked both. [A missing mount above the whole input, or behind a deeper link](missing-mount-uncovers-an-old-input.md), is still not noticed.
+since the disk may have been away just then. The first fix lacked both. [A missing mount above the whole input, or behind a deeper link](missing-mount-uncovers-an-old-input.md), has a fix of its own.
 
 **Test.** `no_input_is_listed_while_a_disk_that_it_reaches_into_is_missing`, `a_listing_is_in_doubt_only_for_a_listed_disk_within_the_input_that_has_shown_no_files` and `a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it`.
 

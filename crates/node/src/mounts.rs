@@ -2,12 +2,15 @@
 //!
 //! A mount that is gone leaves a folder that is just like a new one, or has what it had before the mount, so the evidence must lie elsewhere. A coordinator
 //! leaves a *note* in its user's home of the mount point under its store, and `/etc/fstab` may name it too.
+//!
+//! An input may well lie under a line of that table that is stale. So a coordinator also leaves a *sighting* of each
+//! listed mount that it finds in place, and only such a mount holds up an input below it.
 
-use std::cell::LazyCell;
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs};
 
@@ -153,16 +156,29 @@ impl Mounts {
         )))
     }
 
-    /// Gives an outage if an input reaches into a mount point that the table lists, and nothing is mounted there.
+    /// Gives an outage if an input reaches into a mount point that the table lists, or lies in one that has been sighted,
+    /// and nothing is mounted there.
     pub fn check_input_on(&self, machine: &str, input: &InputSpec) -> Result<()> {
         for url in lockstep_formats::urls_of(input) {
-            let reaches = reach_of(&url);
+            let reach = Reach::of(&url);
             let is_reached =
-                |point: &Path| !self.present.iter().any(|it| it.starts_with(point)) && reaches(point);
-            if let Some(point) = self.find_missing(url.as_ref(), is_reached) {
+                |point: &Path| !self.present.iter().any(|it| it.starts_with(point)) && reach.enters(point);
+            let is_above = |point: &Path| {
+                let is_on_it = |path: &Path| {
+                    path.starts_with(point) && !self.is_covered(point, path) && !is_temporary_in(point, path)
+                };
+                reach.begins_at(is_on_it) && self.is_sighted(point)
+            };
+            let within = || Some((self.find_missing(url.as_ref(), is_reached)?, String::new()));
+            let above = || {
+                let point = self.find_missing(url.as_ref(), is_above)?;
+                let remedy = format!(" or delete {}", self.sighting_of(&point)?.display());
+                Some((point, remedy))
+            };
+            if let Some((point, remedy)) = within().or_else(above) {
                 return Err(Error::Unavailable(format!(
                     "the input {url} may have files on a file system at {}, and nothing is mounted there on {machine}; \
-                     mount it, or to read without it, take it out of /etc/fstab",
+                     mount it, or to read without it, take it out of /etc/fstab{remedy}",
                     point.display()
                 )));
             }
@@ -170,12 +186,56 @@ impl Mounts {
         Ok(())
     }
 
-    /// Gives an outage if the input reaches into a listed point that is none of those on which its files were found.
+    /// Leaves a sighting of each listed mount that is in place. A process tries each only once, since its home may hang.
+    pub fn sight_listed(&self, on_the_way_to: &Path) {
+        static TRIED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+        let resolve = |it: &PathBuf| match self.present.contains(it) {
+            true => it.clone(),
+            false => self.resolve(it, on_the_way_to),
+        };
+        let points = self.expected.iter().map(resolve);
+        let points = points.filter(|it| it.parent().is_some() && self.present.contains(it));
+        let mut new = Vec::from_iter(points.filter_map(|point| Some((self.sighting_of(&point)?, point))));
+        if new.is_empty() || self.notes.as_ref().is_some_and(|it| self.listed_and_missing(it).is_some()) {
+            return;
+        }
+        if let Ok(mut tried) = TRIED.lock() {
+            new.retain(|(path, _)| !tried.contains(path));
+            tried.extend(new.iter().map(|(path, _)| path.clone()));
+        }
+        in_time(move || {
+            for (path, point) in new.iter().filter(|(path, _)| !path.exists()) {
+                let folder = Store::open(path.parent()?.to_str()?).ok()?;
+                folder.put(path.file_name()?.to_str()?, format!("{}\n", point.display()).into()).ok()?;
+            }
+            Some(())
+        });
+    }
+
+    fn is_sighted(&self, point: &Path) -> bool {
+        self.sighting_of(point).and_then(|path| in_time(move || Some(path.exists()))) == Some(true)
+    }
+
+    /// Other machines and containers may share the home and the table, and never have the mount.
+    fn sighting_of(&self, point: &Path) -> Option<PathBuf> {
+        let key = format!("{}\0{}\0{}", self.host, self.root.as_deref().unwrap_or(""), point.display());
+        let name = format!("{:032x}", lockstep_store::code::hash(key.as_bytes()));
+        Some(self.notes.as_ref()?.with_file_name("sightings").join(name))
+    }
+
+    /// Gives an outage if the input reaches into a listed point, or lies in one, that is none of those on which its files were found.
     fn check_all_have_files(mut self, input: &InputSpec, with_files: &[&str]) -> Result<()> {
         for url in lockstep_formats::urls_of(input) {
-            let reaches = reach_of(&url);
-            self.present
-                .retain(|point| with_files.iter().any(|it| point == Path::new(it)) || !reaches(point));
+            let reach = Reach::of(&url);
+            self.present.retain(|point| {
+                let is_bare_above = || {
+                    !with_files.iter().any(|it| Path::new(it).starts_with(point))
+                        && reach.begins_at(|path| path.starts_with(point))
+                };
+                point.parent().is_none()
+                    || with_files.iter().any(|it| point == Path::new(it))
+                    || !(reach.enters(point) || is_bare_above())
+            });
         }
         self.check_input_on("", input).map_err(|_| {
             Error::Unavailable(format!(
@@ -349,23 +409,58 @@ pub fn check_job_mounted(spec: &JobSpec) -> Result<()> {
     mounts.check_input_on("this machine", &spec.input)
 }
 
-/// Gives a test of whether an input could have files in a mount point that does not lie above it.
-fn reach_of(url: &str) -> impl Fn(&Path) -> bool {
-    let linked = LazyCell::new(|| lockstep_formats::linked_from(url));
-    move |point| {
-        lockstep_formats::reaches_into(url, &point.to_string_lossy())
-            || linked.iter().any(|target| point.starts_with(target))
+/// Where an input could have files. Its folders are walked only once somebody asks.
+struct Reach<'a> {
+    url: &'a str,
+    /// The input's real path, and those of the links on the way to it.
+    starts: OnceCell<Vec<PathBuf>>,
+    links: OnceCell<Vec<(String, String)>>,
+}
+
+impl Reach<'_> {
+    fn of(url: &str) -> Reach<'_> {
+        Reach { url, starts: OnceCell::new(), links: OnceCell::new() }
+    }
+
+    /// Whether it could have files in a mount point that does not lie above it.
+    fn enters(&self, point: &Path) -> bool {
+        lockstep_formats::reaches_into(self.url, &point.to_string_lossy())
+            || self.has_link_to(|target| point.starts_with(target))
+    }
+
+    /// Whether the input, or a part of it that a link leads to, has its top at such a real path.
+    fn begins_at(&self, is_such: impl Fn(&Path) -> bool) -> bool {
+        let find = || {
+            let real = real_url(self.url).ok().map(PathBuf::from);
+            links_on_the_way(self.url.as_ref()).into_iter().chain(real).collect()
+        };
+        self.url.starts_with('/')
+            && (self.starts.get_or_init(find).iter().any(|it| is_such(it)) || self.has_link_to(is_such))
+    }
+
+    fn has_link_to(&self, is_such: impl Fn(&Path) -> bool) -> bool {
+        let mut links = self.links.get_or_init(|| lockstep_formats::links_in(self.url)).iter();
+        links.any(|(link, target)| is_such(target.as_ref()) && lockstep_formats::reaches_into(self.url, link))
     }
 }
 
-/// Gives the outcome of `list`, unless a listed disk within the input was missing meanwhile, or may have been.
+/// Whether a path lies in the folder for temporary files, and that in the point. Python has just written its tables there.
+fn is_temporary_in(point: &Path, path: &Path) -> bool {
+    let folder = env::temp_dir().to_str().and_then(|it| real_url(it).ok());
+    folder.is_some_and(|it| Path::new(&it).starts_with(point) && path.starts_with(it))
+}
+
+/// Gives the outcome of `list`, unless a listed disk of the input was missing meanwhile, or may have been.
 pub(crate) fn list_input(input: &InputSpec, list: impl FnOnce() -> Outcome) -> Outcome {
     let table = fs::File::open("/proc/self/mounts");
     let check = || {
         let mounts = Mounts::of_this_machine();
         mounts.check_input_on("the coordinator's machine", input).map(|()| mounts)
     };
-    check()?;
+    let before = check()?;
+    for url in lockstep_formats::urls_of(input).iter().filter(|it| it.starts_with('/')) {
+        before.sight_listed(url.as_ref());
+    }
     let (listed, now) = (list(), check()?);
     // The open table tells of any change, even one that has been undone.
     let has_changed = |table: fs::File| {
@@ -867,6 +962,9 @@ mod tests {
         std::os::unix::fs::symlink("in", root.join("link")).unwrap();
         fs::create_dir(root.join("farm")).unwrap();
         std::os::unix::fs::symlink(&point, root.join("farm/d1")).unwrap();
+        fs::create_dir_all(root.join("deep/a")).unwrap();
+        std::os::unix::fs::symlink("../../farm", root.join("deep/a/b")).unwrap();
+        std::os::unix::fs::symlink(".", root.join("deep/a/loop")).unwrap();
         let listed = table(&[&point]);
         let check = |present: &str, name: &str| {
             let url = format!("{}/{name}", root.display());
@@ -885,6 +983,8 @@ mod tests {
             "in/**/*.tsv",
             "farm",
             "farm/*/*.tsv",
+            "deep",
+            "deep/*/b/*/*.tsv",
             "{in/d0/disk,in/d1/disk/a}/*.tsv",
             "*/d1/**",
         ] {
@@ -900,6 +1000,7 @@ mod tests {
             "in/d*/*.tsv",
             "in/e*/**",
             "farm/*.tsv",
+            "deep/*/c/*/*.tsv",
             "in/{d1",
             "in/d1/disk",
             "in/d1/disk/*.tsv",
@@ -940,8 +1041,46 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known bug: the old copy would be read")]
     fn an_old_copy_of_the_input_that_a_missing_mount_uncovers_is_not_read() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap();
+        let point = root.join("disk");
+        for folder in ["disk/in", "disk/other", "folders/a", "files"] {
+            fs::create_dir_all(root.join(folder)).unwrap();
+        }
+        fs::write(point.join("in/edges.tsv"), "1 2").unwrap();
+        for (link, target) in [("link", "in"), ("folders/a/b", "in"), ("files/a.tsv", "in/edges.tsv")] {
+            std::os::unix::fs::symlink(point.join(target), root.join(link)).unwrap();
+        }
+        let input =
+            |name: &str| InputSpec { edges: format!("{}/{name}", root.display()), ..InputSpec::default() };
+        let mounts = |present| Mounts::new(&table(present), &table(&[&point]), Some(root.join("notes")));
+        let (only_point, only_below) = ([&*point], [&*point.join("other")]);
+        let (mounted, missing, below) = (mounts(&only_point), mounts(&[]), mounts(&only_below));
+        let names = ["disk", "disk/in/edges.tsv", "disk/*/*.tsv", "link", "folders", "files/*.tsv"];
+        // The line is taken for a stale one until its mount has been seen.
+        missing.sight_listed(&root);
+        names.iter().for_each(|name| missing.check_input_on("", &input(name)).unwrap());
+        mounted.sight_listed(&root);
+        let container = Mounts { root: Some("other".into()), ..missing.clone() };
+        let unlisted = Mounts { expected: Vec::new(), ..missing.clone() };
+        for input in names.map(input) {
+            assert!(outage(missing.check_input_on("", &input)).contains("or delete"), "{input:?}");
+            for mounts in [&mounted, &container, &unlisted] {
+                mounts.check_input_on("", &input).unwrap();
+            }
+            outage(mounted.clone().check_all_have_files(&input, &[]));
+            mounted.clone().check_all_have_files(&input, &[point.to_str().unwrap()]).unwrap();
+        }
+        missing.check_input_on("", &input("files/*.csv")).unwrap();
+        below.check_input_on("", &input("disk/other")).unwrap();
+        fs::remove_file(missing.sighting_of(&point).unwrap()).unwrap();
+        missing.check_input_on("", &input("disk")).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug: the old copy would be read")]
+    fn an_old_copy_of_the_input_is_not_read_although_its_mount_has_never_been_sighted() {
         let site = tempfile::tempdir().unwrap();
         let point = site.path().canonicalize().unwrap();
         fs::write(point.join("edges.tsv"), "1 2").unwrap();
@@ -949,6 +1088,17 @@ mod tests {
         let outcome =
             Mounts::new(&table(&[]), &table(&[&point]), None).check_input_on("this machine", &input);
         assert!(outcome.is_err(), "known bug: the old copy would be read");
+    }
+
+    #[test]
+    fn a_temporary_input_is_read_although_the_disk_for_temporary_files_is_missing() {
+        let site = tempfile::tempdir().unwrap();
+        let (root, point) = (site.path().canonicalize().unwrap(), env::temp_dir().canonicalize().unwrap());
+        let missing = Mounts::new(&table(&[]), &table(&[&point]), Some(root.join("notes")));
+        fs::create_dir(root.join("sightings")).unwrap();
+        fs::write(missing.sighting_of(&point).unwrap(), "").unwrap();
+        let input = InputSpec { edges: root.to_str().unwrap().into(), ..InputSpec::default() };
+        missing.check_input_on("", &input).unwrap();
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The files that a URL stands for: one file, all under a folder, or all that match a glob.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -207,18 +208,34 @@ pub fn reaches_into(url: &str, real_folder_url: &str) -> bool {
         || split_glob(url).ok().flatten().and_then(by_glob) == Some(true)
 }
 
-/// Gives the real paths of the links that lie directly in an input's folder, or in its glob's root, and by which it could have files.
-pub fn linked_from(url: &str) -> Vec<String> {
-    if !url.starts_with('/') {
-        return Vec::new();
+/// Gives each link in the folders that an input reaches into: its path by way of the input's real root, and its real target.
+pub fn links_in(url: &str) -> Vec<(String, String)> {
+    let call_on = |path: &str| lockstep_store::calls::begin_if_folder(&path.into());
+    let find_root = || {
+        let _call = call_on(url);
+        let glob = if Path::new(url).is_dir() { None } else { split_glob(url).ok().flatten() };
+        real_url(glob.map_or(url, |(root, _)| root)).ok()
+    };
+    let Some(root) = url.starts_with('/').then(find_root).flatten() else { return Vec::new() };
+    let (mut links, mut entered, mut folders) = (Vec::new(), HashSet::from([root.clone()]), vec![root]);
+    while let Some(folder) = folders.pop() {
+        let entries = {
+            let _call = call_on(&folder);
+            let entries = fs::read_dir(&folder).into_iter().flatten().map_while(|it| it.ok());
+            Vec::from_iter(entries.filter(|it| it.file_type().is_ok_and(|it| !it.is_file())))
+        };
+        for path in entries.iter().filter_map(|it| it.path().into_os_string().into_string().ok()) {
+            let _call = call_on(&path);
+            let Ok(real) = real_url(&path) else { continue };
+            if Path::new(&path).is_symlink() {
+                links.push((path.clone(), real.clone()));
+            }
+            if Path::new(&path).is_dir() && reaches_into(url, &path) && entered.insert(real) {
+                folders.push(path);
+            }
+        }
     }
-    let _call = lockstep_store::calls::begin_if_folder(&url.into());
-    let glob = if Path::new(url).is_dir() { None } else { split_glob(url).ok().flatten() };
-    let Ok(root) = real_url(glob.map_or(url, |(root, _)| root)) else { return Vec::new() };
-    let entries = fs::read_dir(root).into_iter().flatten().flatten();
-    let links = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink())).map(|it| it.path());
-    let links = links.filter(|it| it.is_dir()).filter_map(|it| it.into_os_string().into_string().ok());
-    links.filter(|link| reaches_into(url, link)).filter_map(|link| real_url(&link).ok()).collect()
+    links
 }
 
 fn path_under<'a>(root: &str, real: &'a str) -> Option<&'a str> {

@@ -69,6 +69,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         let store = in_use.clone();
         let _goes_without = event_loop::spawn("note", move || _ = Mounts::of_this_machine().note(&store));
     }
+    let _goes_without = event_loop::spawn("note", || Mounts::of_this_machine().sight_listed("/".as_ref()));
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
     let port = Port::open(&options.listen, options.advertise)?;

@@ -99,6 +99,27 @@ fn a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it() {
 
 #[test]
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_run_refuses_the_old_copy_of_its_input_under_a_disk_that_an_earlier_run_has_seen() {
+    let site = Site::new();
+    site.write("disk/edges.tsv", "1\t2\n");
+    site.write("new/edges.tsv", "1\t2\n2\t3\n");
+    let run = |setup: &str, output: &str| {
+        let script = format!(
+            "mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/disk auto nofail 0 2 > /etc/fstab && {setup} && \
+             XDG_STATE_HOME=$PWD/state exec $0 run wcc --input disk/edges.tsv --output {output} --workers 1"
+        );
+        let mut unshare = site.program("unshare");
+        unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
+        Process::spawn(unshare).finish()
+    };
+    run("true", "under-a-stale-line").succeeded();
+    run("mount --bind new disk", "on-the-disk").succeeded();
+    run("true", "without-it")
+        .exited_with(1, &["disk, and nothing is mounted there", "state/lockstep/sightings"]);
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
 fn a_python_job_refuses_an_output_in_a_mount_point_whose_disk_is_missing() {
     let site = Site::new();
     let cluster = Cluster::start(&site, 1);
