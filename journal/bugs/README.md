@@ -248,6 +248,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [One worker whose mount turned read-only failed the job](one-read-only-mount-fails-the-job.md)
 - [One worker whose executors kept dying failed the job, although a spare stood by](one-unfit-worker-fails-the-job.md)
 - [One worker's word, or a want of memory in superstep 0, still failed some jobs that could have gone on](one-workers-word-still-fails-some-jobs.md)
+- [Rapid remounts of the input's disk failed a job that was loading](rapid-remounts-fail-a-loading-job.md)
 - [A job failed if its input's own mount was away for a moment](outage-of-the-inputs-mount-fails-the-job.md)
 - [A job failed during an outage of its input's mount if a link or a glob led there](input-behind-a-link-does-not-wait-for-its-mount.md)
 - [A part that was lost between the commit and `_SUCCESS` failed the job](part-lost-after-the-commit-fails-the-job.md)

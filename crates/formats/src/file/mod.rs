@@ -8,6 +8,8 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
 
 use lockstep_store::{Object, Store};
 
@@ -22,6 +24,11 @@ pub(crate) const BUCKET_READ_BYTES: u64 = 8 << 20;
 const BUCKET_GRAIN_BYTES: u64 = 2 << 20;
 /// For reads of which only the first line or so is wanted.
 pub(crate) const GLANCE_BYTES: u64 = 8 << 10;
+
+/// A file on a disk that is missing is looked for again so many times, at this interval. A remount that is over by then
+/// would be too short for the coordinator to see, and so would count against the job.
+const MORE_LOOKS: usize = 50;
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 static BYTES_READ: AtomicU64 = AtomicU64::new(0);
 
@@ -43,13 +50,27 @@ pub(crate) struct InputFile {
 impl InputFile {
     /// Appends the part of `range` that lies within the file, and returns its length.
     pub(crate) fn read(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<u64> {
+        self.read_with_pauses(range, into, || thread::sleep(LOOK_INTERVAL))
+    }
+
+    fn read_with_pauses(
+        &self,
+        range: Range<u64>,
+        into: &mut Vec<u8>,
+        mut pause: impl FnMut(),
+    ) -> Result<u64> {
         let range = range.start..range.end.min(self.object.bytes);
         if range.is_empty() {
             return Ok(0);
         }
-        self.store
-            .read_range(&self.object, range.clone(), into)
-            .map_err(|error| Error::from_read(&self.url, error))?;
+        let mut looks_left = if self.store.is_local() { MORE_LOOKS } else { 0 };
+        while let Err(error) = self.store.read_range(&self.object, range.clone(), into) {
+            if looks_left == 0 || !matches!(error, lockstep_store::Error::NotFound(_)) {
+                return Err(Error::from_read(&self.url, error));
+            }
+            looks_left -= 1;
+            pause();
+        }
         BYTES_READ.fetch_add(range.end - range.start, Relaxed);
         Ok(range.end - range.start)
     }
@@ -81,4 +102,32 @@ pub(crate) fn damaged(url: &str, encoding: Encoding, detail: impl Display) -> Er
     Error::BadInput(format!(
         "{url} is truncated, damaged or not a {encoding} file ({detail}); copy or write it again"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_read_outlasts_a_short_remount_but_takes_no_other_file_for_its_own() {
+        let site = tempfile::tempdir().unwrap();
+        let (disk, away) = (site.path().join("disk"), site.path().join("away"));
+        let store = Store::open(disk.to_str().unwrap()).unwrap();
+        store.put("edges", "1 2".into()).unwrap();
+        let object = store.head("edges").unwrap();
+        let file = InputFile { store, object, url: "edges".into(), is_glance: false, room: Room::default() };
+        let read_while_away = |at_third_pause: &dyn Fn()| {
+            let (mut bytes, mut pauses) = (Vec::new(), 1..);
+            let pause = || pauses.next().filter(|it| *it == 3).map_or((), |_| at_third_pause());
+            file.read_with_pauses(0..3, &mut bytes, pause).map(|_| bytes).map_err(|it| it.to_string())
+        };
+        fs::rename(&disk, &away).unwrap();
+        assert!(read_while_away(&|| {}).unwrap_err().contains("has vanished"));
+        assert_eq!(read_while_away(&|| fs::rename(&away, &disk).unwrap()).unwrap(), b"1 2");
+        fs::remove_file(disk.join("edges")).unwrap();
+        let other = read_while_away(&|| fs::write(disk.join("edges"), "3 4 5").unwrap());
+        assert!(other.unwrap_err().contains("has changed"));
+    }
 }
