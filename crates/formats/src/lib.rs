@@ -31,7 +31,7 @@ pub use file::input_bytes_read;
 pub use file::room::Room;
 pub use id_type::{IdType, IdsSeen, Integer};
 pub use initial::{InitialReader, InitialSplit};
-pub use listing::find::{GLOB_CHARACTERS, links_in, reaches_into, would_include};
+pub use listing::find::{GLOB_CHARACTERS, linked_from, reaches_into, would_include};
 pub use listing::{Listing, Split, Stamp, declared_scale, find_files, urls_of, with_strict_versions};
 pub use lockstep_program::Signedness;
 pub use output::export::{ExportError, Files, Share, export};

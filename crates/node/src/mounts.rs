@@ -414,12 +414,13 @@ struct Reach<'a> {
     url: &'a str,
     /// The input's real path, and those of the links on the way to it.
     starts: OnceCell<Vec<PathBuf>>,
-    links: OnceCell<Vec<(String, String)>>,
+    /// The real targets of the links within it.
+    targets: OnceCell<Vec<String>>,
 }
 
 impl Reach<'_> {
     fn of(url: &str) -> Reach<'_> {
-        Reach { url, starts: OnceCell::new(), links: OnceCell::new() }
+        Reach { url, starts: OnceCell::new(), targets: OnceCell::new() }
     }
 
     /// Whether it could have files in a mount point that does not lie above it.
@@ -439,8 +440,10 @@ impl Reach<'_> {
     }
 
     fn has_link_to(&self, is_such: impl Fn(&Path) -> bool) -> bool {
-        let mut links = self.links.get_or_init(|| lockstep_formats::links_in(self.url)).iter();
-        links.any(|(link, target)| is_such(target.as_ref()) && lockstep_formats::reaches_into(self.url, link))
+        self.targets
+            .get_or_init(|| lockstep_formats::linked_from(self.url))
+            .iter()
+            .any(|it| is_such(it.as_ref()))
     }
 }
 

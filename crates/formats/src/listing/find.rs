@@ -1,7 +1,7 @@
 //! The files that a URL stands for: one file, all under a folder, or all that match a glob.
 
-use std::collections::HashSet;
-use std::path::Path;
+use std::collections::{HashMap, HashSet};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -198,44 +198,62 @@ pub fn would_include(url: &str, real_file_url: &str) -> bool {
 pub fn reaches_into(url: &str, real_folder_url: &str) -> bool {
     let by_glob = |(root, pattern): (&str, &str)| {
         let path = path_under(root, real_folder_url)?;
-        let mut names = Vec::from_iter(pattern.split_terminator('/').take(path.split('/').count()));
-        names.truncate(names.iter().position(|name| *name == "**").map_or(usize::MAX, |index| index + 1));
-        let start = names.join("/");
-        // A pattern cannot be cut between braces, so such a one may reach anywhere under its root.
-        Some(matcher(root, &start).map_or_else(|_| matcher(root, pattern).is_ok(), |is_match| is_match(path)))
+        Some(folder_matcher(root, pattern, path.split('/').count())(path))
     };
     path_under(url, real_folder_url).is_some_and(|path| is_visible(path, ""))
         || split_glob(url).ok().flatten().and_then(by_glob) == Some(true)
 }
 
-/// Gives each link in the folders that an input reaches into: its path by way of the input's real root, and its real target.
-pub fn links_in(url: &str) -> Vec<(String, String)> {
+/// Gives a test of whether a glob could match files in a folder that lies so many names below its root.
+fn folder_matcher(root: &str, pattern: &str, depth: usize) -> impl Fn(&str) -> bool + use<> {
+    let mut names = Vec::from_iter(pattern.split_terminator('/').take(depth));
+    names.truncate(names.iter().position(|name| *name == "**").map_or(usize::MAX, |index| index + 1));
+    let is_match = matcher(root, &names.join("/")).ok();
+    // A pattern cannot be cut between braces, so such a one may reach anywhere under its root.
+    let is_uncut = is_match.is_none() && matcher(root, pattern).is_ok();
+    move |path| is_match.as_ref().map_or(is_uncut, |is_match| is_match(path))
+}
+
+/// Gives the real target of each link, at any depth in an input's folder or its glob's root, by which it could have files.
+pub fn linked_from(url: &str) -> Vec<String> {
     let call_on = |path: &str| lockstep_store::calls::begin_if_folder(&path.into());
     let find_root = || {
         let _call = call_on(url);
         let glob = if Path::new(url).is_dir() { None } else { split_glob(url).ok().flatten() };
-        real_url(glob.map_or(url, |(root, _)| root)).ok()
+        Some((glob, real_url(glob.map_or(url, |(root, _)| root)).ok()?))
     };
-    let Some(root) = url.starts_with('/').then(find_root).flatten() else { return Vec::new() };
-    let (mut links, mut entered, mut folders) = (Vec::new(), HashSet::from([root.clone()]), vec![root]);
+    let Some((glob, root)) = url.starts_with('/').then(find_root).flatten() else { return Vec::new() };
+    let mut matchers = HashMap::new();
+    let mut is_reached = |path: &str| {
+        let Some((root, pattern)) = glob else { return is_visible(path, "") };
+        let depth = path.split('/').count();
+        matchers.entry(depth).or_insert_with(|| folder_matcher(root, pattern, depth))(path)
+    };
+    let (mut targets, mut folders) = (HashSet::new(), vec![PathBuf::new()]);
     while let Some(folder) = folders.pop() {
+        let place = Path::new(&root).join(&folder);
         let entries = {
-            let _call = call_on(&folder);
-            let entries = fs::read_dir(&folder).into_iter().flatten().map_while(|it| it.ok());
+            let _call = call_on(&place.to_string_lossy());
+            let entries = fs::read_dir(&place).into_iter().flatten().map_while(|it| it.ok());
             Vec::from_iter(entries.filter(|it| it.file_type().is_ok_and(|it| !it.is_file())))
         };
-        for path in entries.iter().filter_map(|it| it.path().into_os_string().into_string().ok()) {
-            let _call = call_on(&path);
-            let Ok(real) = real_url(&path) else { continue };
-            if Path::new(&path).is_symlink() {
-                links.push((path.clone(), real.clone()));
-            }
-            if Path::new(&path).is_dir() && reaches_into(url, &path) && entered.insert(real) {
+        for entry in entries {
+            let _call = call_on(&entry.path().to_string_lossy());
+            let Ok(kind) = entry.file_type() else { continue };
+            let path = folder.join(entry.file_name());
+            // Each target is entered once, since links may form a loop.
+            let mut is_new_folder = || {
+                let target = entry.path().to_str().and_then(|it| real_url(it).ok());
+                target.is_some_and(|it| targets.insert(it)) && entry.path().is_dir()
+            };
+            if path.to_str().is_some_and(&mut is_reached)
+                && (kind.is_dir() || kind.is_symlink() && is_new_folder())
+            {
                 folders.push(path);
             }
         }
     }
-    links
+    Vec::from_iter(targets)
 }
 
 fn path_under<'a>(root: &str, real: &'a str) -> Option<&'a str> {
@@ -266,7 +284,7 @@ fn is_a_folder(url: &str) -> Result<bool> {
 
 /// Accepts the paths under `root` that match `pattern`, or lie in a folder that does. As in a shell, a pattern that
 /// ends in a slash matches only folders, of which `**/` includes the one that it stands in.
-fn matcher(root: &str, pattern: &str) -> Result<impl Fn(&str) -> bool> {
+fn matcher(root: &str, pattern: &str) -> Result<impl Fn(&str) -> bool + use<>> {
     let invalid = |why: String| Error::BadInput(format!("{root}{pattern} is not a valid glob: {why}"));
     let glob = GlobBuilder::new(pattern.trim_end_matches('/'))
         .literal_separator(true)
@@ -275,9 +293,10 @@ fn matcher(root: &str, pattern: &str) -> Result<impl Fn(&str) -> bool> {
         .map_err(|error| invalid(error.kind().to_string()))?;
     let glob = Regex::new(&by_characters(glob.regex())).map_err(|error| invalid(error.to_string()))?;
     let matches_files = !pattern.ends_with('/') || pattern.ends_with("**/");
+    let pattern = pattern.to_owned();
     Ok(move |path: &str| {
         let mut folders = path.match_indices('/').map(|(slash, _)| &path[..slash]);
-        is_visible(path, pattern)
+        is_visible(path, &pattern)
             && (matches_files && glob.is_match(path) || folders.any(|folder| glob.is_match(folder)))
     })
 }
