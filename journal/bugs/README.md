@@ -14,6 +14,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The only member of a job hands nothing to a spare when it gets SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
 - [A failed job leaves `_SUCCESS` if it cannot prove that the marker is its own, recent and false](failed-job-leaves-a-marker-that-it-cannot-prove.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
+- [Members that get SIGTERM during a long write can take the last checkpoint with them, if the store is slow too](notice-while-writing-loses-the-last-checkpoint.md)
 - [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
 
 ## Lost data
@@ -165,7 +166,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job waited for a silent spare that had never held anything, while its donors' time ran out](silent-spare-blocks-the-hand-over.md)
 - [A standby that took over during a notice waited for the store all over again](new-leader-begins-the-wait-of-a-notice-anew.md)
 - [One worker with a stale view of the input failed the whole job](stale-view-of-the-input-fails-the-job.md)
-- [Members that got SIGTERM during a long write neither saved the last checkpoint nor handed it on in time](notice-while-writing-loses-the-last-checkpoint.md)
 - [A younger job took the only worker to which leavers could have handed their checkpoint](queued-job-takes-the-only-heir.md)
 - [After an upgrade, the first new job took away the way to resume a paused job of the old build](new-job-locks-an-old-release-out-of-the-log.md)
 - [A job failed while its output's disk was unmounted, if its user could not enter the bare mount point](locked-mount-point-fails-the-job.md)
@@ -400,6 +400,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [A job failed, and could lose `_SUCCESS`, if a reader had worked in its whole output before it was done](marker-taken-from-a-whole-output.md)
 - [An input that was named through a link was refused although all of its disks were mounted](input-through-a-link-waits-for-a-mounted-disk.md)
+- [Writers that got SIGTERM together were broken off after 7 seconds](writers-with-notice-are-broken-off.md)
 - [A `job_id=` that was no string raised `TypeError`, and left its job running](job-id-that-is-no-string.md)
 - [On Slurm, workers got the memory of the batch job that had called `sbatch`](slurm-inherited-memory.md)
 - [The same `run` did not resume its job on a machine with another number of cores](same-run-is-refused-on-other-cores.md)

@@ -177,6 +177,8 @@ pub struct Orders {
     /// its own interval it is set only while failures come faster than checkpoints, or a member is leaving
     /// that the job cannot go on without.
     pub checkpoint_due: bool,
+    /// Members with notice may have the only copies of the last checkpoint, so its upload does not wait for the output.
+    pub hurries_upload: bool,
     /// How often the job has rolled back, by which checkpoints become more frequent. Moves do not count.
     pub rollbacks: u32,
     /// Partitions are to move. Taking this back lets members that have stopped compute on.

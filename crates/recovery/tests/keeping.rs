@@ -285,6 +285,19 @@ impl Team {
 const OUT_OF_MEMORY: Trouble = Trouble::OutOfMemory(Footprint { fixed_bytes: 1, partition_bytes: 1 });
 
 #[test]
+fn the_last_upload_waits_for_the_output_unless_it_is_hurried() {
+    let mut team = Team::start(true);
+    team.save_graph();
+    team.order(|orders| orders.is_graph_saved = true);
+    let position = Position { superstep: 1, finished: true, ..Position::default() };
+    (0..2).for_each(|rank| team.tell(rank, Event::Stepped { position, is_unanimous: true }));
+    assert!(team.run_until(|task| matches!(task, Task::Write)).is_some());
+    assert_eq!(team.uploaded_checkpoint(0), None);
+    team.order(|orders| orders.hurries_upload = true);
+    assert_eq!([0, 1].map(|rank| team.uploaded_checkpoint(rank).map(|id| id.superstep)), [Some(1); 2]);
+}
+
+#[test]
 fn a_checkpoint_that_waits_for_the_graph_gives_way_to_the_newest() {
     let mut team = Team::start(true);
     team.run(3);

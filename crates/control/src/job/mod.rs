@@ -575,6 +575,11 @@ impl Job {
         let is_due = self.pacer.is_due(&self.io, context.store_transfers, record, attempt, self.meter.age());
         let is_graph_saved = checkpoints::is_graph_saved(record, attempt);
         attempt.order(record.newest_checkpoint(), is_graph_saved, is_due || self.monitor.wants_checkpoint());
+        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
+        let hurries = self.monitor.wants_checkpoint()
+            && attempt.furthest_phase() >= Phase::Halted
+            && Prospects { record, attempt, bars, footprint, context }.needs_leavers(&self.reserves);
+        attempt.hurry_upload(hurries);
         if let Health::Hopeless(reason) = health {
             return vec![failure(reason)];
         }

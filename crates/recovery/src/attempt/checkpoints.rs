@@ -201,7 +201,9 @@ impl<D: Data> Course<D> {
             return Next::Run(Upload::Graph { path, partitions });
         }
         match self.queued.filter(|_| is_prepared || orders.is_graph_saved) {
-            Some((taken, upload_at)) if upload_at <= now => self.upload_states(taken, kept),
+            Some((taken, upload_at)) if upload_at <= now || orders.hurries_upload => {
+                self.upload_states(taken, kept)
+            }
             queued => Next::Wait(queued.map(|(_, upload_at)| upload_at)),
         }
     }

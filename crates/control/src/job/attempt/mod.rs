@@ -257,6 +257,10 @@ impl LiveAttempt {
         self.orders = Orders { complete, is_graph_saved, checkpoint_due, rollbacks, ..self.orders };
     }
 
+    pub(super) fn hurry_upload(&mut self, hurries: bool) {
+        self.orders.hurries_upload = hurries;
+    }
+
     pub(super) fn order_salvage(&mut self, salvage: Salvage) {
         self.orders.salvage = Some(salvage);
     }

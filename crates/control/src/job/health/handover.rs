@@ -96,14 +96,8 @@ impl Handover {
             && prospects.needs_leavers(&Reserves::default())
             && !prospects.has_heirs();
         let patience = match attempt.furthest() {
-            // There is no rollback at all if they finish. But if they may not, they must be left their time as donors.
-            Some(progress) if progress.phase >= Phase::Halted => {
-                match prospects.needs_leavers(&Reserves::default()) && prospects.has_heirs() {
-                    true => time_that_store_needs(attempt, status, since, Duration::ZERO)
-                        .clamp(LONGEST_WAIT_BEFORE_DONORS, LONGEST_WAIT),
-                    false => LONGEST_WAIT,
-                }
-            }
+            // There is no rollback at all if they finish, so writers get the whole wait even if that leaves donors little.
+            Some(progress) if progress.phase >= Phase::Halted => LONGEST_WAIT,
             Some(progress) if !is_by_move => {
                 let longest = longest_wait_for_store(prospects, &leavers, since, superstep_time)
                     .max(time_that_store_needs(attempt, status, since, superstep_time));
