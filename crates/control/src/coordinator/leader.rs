@@ -182,6 +182,7 @@ impl Leader {
             several_wait: self.jobs.iter().filter(|job| job.lacks_workers() && !job.is_checkup()).count() > 1,
             lendable: lendable.collect(),
             lent,
+            recalled: BTreeSet::new(),
             config,
             membership,
             free: free.collect(),

@@ -81,6 +81,8 @@ pub(crate) struct Context<'a> {
     pub lendable: Vec<&'a WorkerInfo>,
     /// The members of checkups. A paused job stays so while any of its own is among them.
     pub lent: BTreeSet<Incarnation>,
+    /// Those of them that an older job needs back, lest a worker with notice take its checkpoint away.
+    pub recalled: BTreeSet<Incarnation>,
     /// The members of stranded jobs, each with its job. Other jobs wait in line for them no longer.
     pub stranded: BTreeMap<Incarnation, &'a JobRecord>,
     /// An older job that may want the free workers, so that no queued job may have them.
@@ -365,6 +367,9 @@ impl Job {
             vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }]
         } else if self.attempt.is_none() {
             self.step_queued(record, context)
+        } else if self.is_checkup && context.recalled.iter().any(|&worker| self.holds(worker)) {
+            let why = "a paused job has taken its workers back, since one of them has been given notice";
+            vec![failure(why.to_owned())]
         } else {
             self.step_attempt(record, context)
         };
@@ -768,6 +773,11 @@ impl Job {
         self.needs_reserves = with_reserves.is_some() && !has_all_in_store;
         let has_saved_all = has_all_in_store || (prospects.has_salvaged() && with_reserves.is_none());
         let with_reserves = with_reserves.filter(|_| context.older_needs_workers && !has_lent);
+        if needs_leavers {
+            let members = record.seats().iter().map(|seat| seat.worker.incarnation);
+            let workers = members.chain(self.reserves.workers().map(|worker| worker.incarnation));
+            context.recalled.extend(workers.filter(|worker| context.lent.contains(worker)));
+        }
         if let Staffing::FallBack(_) = staffing {
             self.meter.fall_back(attempt);
         }

@@ -1,8 +1,8 @@
 //! A worker that has notice does not go with the only copies of a checkpoint, even if its attempt is halted.
 
 use lockstep_control::{GRACE, coordinator};
-use lockstep_protocol::JobState::{Paused, Running};
-use lockstep_protocol::{JobSpec, Phase, Reply, Request, Trouble};
+use lockstep_protocol::JobState::{Failed, Loading, Paused, Running};
+use lockstep_protocol::{CheckupSpec, JobSpec, Phase, Reply, Request, Trouble};
 
 use crate::world::*;
 
@@ -63,6 +63,44 @@ fn a_worker_whose_notice_comes_in_a_pause_hands_on_only_if_it_alone_has_some_sta
     world.give_notice(1);
     world.run(MOMENT);
     assert_pauses_after_hand_over(&mut world, &[1]);
+}
+
+fn lend_to_checkup(world: &mut World, workers: u32) {
+    world.run(TIMEOUT);
+    let checkup = CheckupSpec { exchange_bytes: Vec::new(), rounds: None, time_limit: DAY };
+    let spec = JobSpec { checkup: Some(Box::new(checkup)), ..spec("checkup", workers) };
+    assert_eq!(world.submit("checkup", spec), Reply::Submitted);
+    world.run(TIMEOUT);
+    assert_eq!(world.status_of("checkup").state, Loading);
+}
+
+#[test]
+fn a_checkup_gives_borrowed_workers_back_only_if_a_leaver_must_hand_on() {
+    for borrowed in [1, 4] {
+        let mut world = unsaved(5, 5, 5);
+        world.kill_worker(0);
+        lend_to_checkup(&mut world, borrowed);
+        world.give_notice(3);
+        world.run(SECOND);
+        assert!(!world.status_of("checkup").state.has_ended());
+        world.give_notice(1);
+        world.run(SECOND);
+        assert_eq!(world.status_of("checkup").state, Failed);
+        assert_pauses_after_hand_over(&mut world, &[1]);
+    }
+}
+
+#[test]
+fn a_checkup_gives_the_last_member_back_in_time_to_save_the_checkpoint() {
+    let mut world = unsaved(2, 2, 2);
+    world.hold(1, 50, &[0, 1]);
+    world.kill_worker(0);
+    lend_to_checkup(&mut world, 1);
+    assert_eq!(world.status().checkpoint_superstep, None);
+    world.give_notice(1);
+    world.run(SECOND);
+    assert!(world.workers[1].is_dead);
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
 }
 
 #[test]
