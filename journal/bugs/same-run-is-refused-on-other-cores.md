@@ -10,4 +10,4 @@
 
 **Test.** `run_resumes_on_a_machine_that_fits_fewer_workers_or_says_how_many_to_ask_for` and `run_gives_its_finished_job_on_a_machine_that_fits_fewer_workers`.
 
-**Cost.** None for a run that is not refused. On a larger machine the job uses only as many of the workers as it had, each with its share of this machine. The command says so, and which `--workers` would give them all of it.
+**Cost.** None for a run that is not refused. The first fix [left the job short of memory on a machine with more cores](run-on-more-cores-fails-its-job.md).

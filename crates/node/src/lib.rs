@@ -29,7 +29,7 @@ mod operations;
 pub mod own_program;
 mod worker;
 
-pub use client::{Client, PageLink, RUN_ANEW, Submission, Submitted};
+pub use client::{Client, PageLink, RUN_ANEW, Submission, Submitted, workers_of_open_job};
 pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
 pub use host::machine_memory_bytes;

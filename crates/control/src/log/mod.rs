@@ -265,15 +265,30 @@ async fn outlast<T, F: Future<Output = Result<T, Error>>>(
 /// the store answers. It blocks on `perform`, which gives the outcomes of a batch of operations in their order.
 pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> Option<String> {
     let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
-    let mut task = Task::start(&io, |io| async move {
+    let task = Task::start(&io, |io| async move {
         read_all(&io, &url, drop).await?;
         integrity::scrub(&io, &url, &[], &Versions::new()).await
     });
+    match block_on(&io, task, perform) {
+        Err(Error::Corrupt(reason)) => Some(reason),
+        _ => None,
+    }
+}
+
+/// Reads the ledger without a coordinator, and blocks as [`find_fault`] does.
+pub fn find_ledger(
+    store_url: &str,
+    perform: impl Fn(Vec<Operation>) -> Vec<Outcome>,
+) -> Result<Ledger, Error> {
+    let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
+    block_on(&io, Task::start(&io, |io| async move { read_ledger(&io, &url).await }), perform)
+}
+
+fn block_on<T: 'static>(io: &Io, task: Task<T>, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> T {
+    let mut task = Some(task);
     loop {
-        match task.poll() {
-            Some(Err(Error::Corrupt(reason))) => return Some(reason.clone()),
-            Some(_) => return None,
-            None => {}
+        if let Some(result) = Task::take_result(&mut task) {
+            return result;
         }
         let (ids, operations): (Vec<_>, _) = std::iter::from_fn(|| io.next_operation()).unzip();
         ids.into_iter().zip(perform(operations)).for_each(|(id, outcome)| io.answer(id, outcome));

@@ -54,7 +54,13 @@ pub fn run_locally(
 ) -> Result<JobStatus> {
     let spec = &mut submission.spec;
     let is_sized_by_machine = spec.workers.is_none();
-    let fitting = || local::workers_that_fit(&resources).max(spec.min_workers.unwrap_or(1));
+    // An open job resumes as soon as the workers are there, and on no more than it had, so those must have the whole machine.
+    let earlier = || lockstep_node::workers_of_open_job(store_url.as_ref()?, submission.id.as_ref()?);
+    let fitting = || {
+        local::workers_that_fit(&resources)
+            .min(earlier().unwrap_or(u32::MAX))
+            .max(spec.min_workers.unwrap_or(1))
+    };
     let workers = *spec.workers.get_or_insert_with(fitting);
     // A lasting store may have other jobs, and another leader.
     let only_job = store_url.is_some().then(|| submission.id.clone().unwrap_or_else(Submission::new_id));
@@ -79,7 +85,8 @@ fn submit_with_earlier_workers(client: &mut Client, mut submission: Submission) 
         _ => return Err(refusal),
     };
     let least = if earlier.state == JobState::Queued { workers } else { workers.div_ceil(2) };
-    if !earlier.state.has_ended() && fitting < spec.min_workers.unwrap_or(least) {
+    // The machine is divided among too many only if the log could not be read beforehand.
+    if !earlier.state.has_ended() && !(spec.min_workers.unwrap_or(least)..workers).contains(&fitting) {
         bail!(
             "job {job} has {workers} workers, and this machine fits {fitting}; to resume it, add --workers {workers}"
         );

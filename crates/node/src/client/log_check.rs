@@ -2,18 +2,35 @@
 //!
 //! A coordinator that refuses the log exits and writes nothing more to the store. So a client that gets no
 //! answer reads the log itself, on a thread of its own, and can give the user the same reason.
+//! So does one that must know of a job before it starts a cluster.
 
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use lockstep_control::ledger::Stage;
 use lockstep_control::log;
+use lockstep_protocol::JobId;
 use lockstep_store::Store;
 
+use super::STATUS_PATIENCE;
 use crate::operations::Operations;
 
 /// A check reads the whole log, which a call that is answered after a short delay should not cause.
 const FIRST_DELAY: Duration = Duration::from_secs(3);
 const INTERVAL: Duration = Duration::from_secs(60);
+
+/// Gives the number of workers with which an open job was submitted, if the store's log can be read in good time.
+pub fn workers_of_open_job(store_url: &str, job: &JobId) -> Option<u32> {
+    let (url, job, (sender, found)) = (store_url.to_owned(), job.clone(), mpsc::channel());
+    let look = move || {
+        let store = Store::open(&url).ok()?;
+        let ledger = log::find_ledger(store.url(), |batch| Operations::perform_all(&store, batch)).ok()?;
+        ledger.jobs.get(&job).filter(|record| record.stage != Stage::Ended)?.spec.workers
+    };
+    lockstep_store::start_thread("log", move || sender.send(look())).ok()?;
+    found.recv_timeout(STATUS_PATIENCE).ok()?
+}
 
 /// Lasts for one call to the cluster.
 pub(super) struct LogCheck {

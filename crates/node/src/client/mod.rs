@@ -20,6 +20,7 @@ use lockstep_store::{Bytes, Store, cluster, code};
 
 use self::finder::Finder;
 use self::log_check::LogCheck;
+pub use self::log_check::workers_of_open_job;
 use crate::event_loop::spawn;
 use crate::{Error, connection, host, http};
 

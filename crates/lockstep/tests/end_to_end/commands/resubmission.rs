@@ -193,6 +193,24 @@ fn run_resumes_on_a_machine_that_fits_fewer_workers_or_says_how_many_to_ask_for(
 }
 
 #[test]
+fn run_divides_a_machine_that_fits_more_workers_among_those_of_its_open_job() {
+    let site = Site::new();
+    site.write("edges", "1\t2\n");
+    let cluster = Cluster::new(&site, "store");
+    let line = format!("run {ENDLESS} --input edges --output out --store store --job-id nightly --threads 1");
+    for line in [format!("{line} --workers 1"), line] {
+        let run = site.spawn(&line);
+        run.await_log("superstep");
+        cluster.await_status("nightly", |status| status.state == JobState::Running);
+        let workers = cluster.lockstep("status --json").succeeded().json::<Value>()["workers"].clone();
+        run.signal_group(Signal::TERM);
+        let outcome = run.finish().exited_with(1, &["same command resumes it"]);
+        assert!(!outcome.stderr.contains("divided among"), "{}", outcome.stderr);
+        assert_eq!(workers.as_array().unwrap().len(), 1, "{workers}");
+    }
+}
+
+#[test]
 fn run_gives_its_finished_job_on_a_machine_that_fits_fewer_workers() {
     let site = Site::new();
     site.write("edges", "1\t2\n");
