@@ -303,6 +303,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Hangs
 
+- [A job stayed paused for a whole upload to a slow store, although its links worked again](salvage-outlasts-the-outage.md)
 - [A standby of another protocol took the lead from a running job, and the guide's way to resume that job did not work](standby-of-another-protocol-stops-a-job.md)
 - [A Slurm batch job held its nodes for ever if its first two were lost together](slurm-first-two-nodes-lost.md)
 - [A job that was submitted on a dead or hung mount stayed queued after the disk was back](job-of-a-dead-mount-never-claims-its-output.md)

@@ -165,6 +165,7 @@ pub(crate) struct Job {
     roll_call: RollCall,
     salvager: Salvager,
     rescue: Rescue,
+    rescue_retries: u32,
     sweeper: Sweeper,
     precommit: Option<Precommit>,
     ending: Ending,
@@ -213,6 +214,7 @@ impl Job {
             roll_call: RollCall::default(),
             salvager: Salvager::default(),
             rescue: Rescue::default(),
+            rescue_retries: 0,
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
@@ -566,6 +568,7 @@ impl Job {
             self.pace.observe(self.io.now(), progress.superstep);
             if !attempt.is_halted() {
                 self.salvager.forget();
+                self.rescue_retries = 0;
             }
         }
         let (timeout, log_obstacle) = (context.config.failure_timeout, log_obstacle.as_ref());
@@ -716,11 +719,19 @@ impl Job {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         let has_lent = record.seats().iter().any(|seat| context.lent.contains(&seat.worker.incarnation));
         if self.keeps_workers && !has_lent {
-            self.rescue.step(&self.io, record, attempt, (self.monitor.bars(), &mut self.salvager), context);
-            if let Rescue::Asking(_) | Rescue::Saving = self.rescue {
+            let means = (self.monitor.bars(), &mut self.salvager);
+            self.rescue.step(&self.io, record, attempt, means, &mut self.rescue_retries, context);
+            if self.rescue == Rescue::Retrying {
+                for seat in attempt.seats() {
+                    if self.monitor.bars().is_cut_off(&seat.worker) {
+                        self.monitor.let_off(&seat.worker);
+                    }
+                }
+            }
+            if let Rescue::Asking(_) | Rescue::Saving(_) = self.rescue {
                 context.ahead.get_or_insert_with(|| self.id.clone());
             }
-            if self.rescue == Rescue::Saving {
+            if let Rescue::Saving(_) = self.rescue {
                 attempt.halt();
                 let why =
                     "the job saves its checkpoint before it goes on without the workers that are cut off";

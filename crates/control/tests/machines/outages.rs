@@ -217,6 +217,30 @@ fn members_that_are_cut_off_and_cannot_save_hold_the_job_up_only_for_a_while() {
 }
 
 #[test]
+fn a_slow_salvage_gives_way_to_a_trial_of_the_links_at_doubling_intervals() {
+    let upload_slowly: fn(&mut Executor) = |it| it.progress.wants_permit = true;
+    let mut world = split_in_halves(0, upload_slowly);
+    let executors = executor_ids(&world);
+    for timeouts in [4, 8, 16] {
+        let attempt = world.plan().attempt;
+        world.run((timeouts - 1) * TIMEOUT);
+        assert_eq!((world.status().state, world.plan().attempt), (Paused, attempt));
+        world.run(TIMEOUT);
+        assert_eq!((world.status().state, world.plan().members), (Recovering, 4));
+        assert_eq!(executor_ids(&world), executors);
+        while world.status().state != Paused {
+            assert!(world.plan().members == 4 && world.plan().attempt.0 <= attempt.0 + 3);
+            world.executors.values_mut().for_each(upload_slowly);
+            break_links(&mut world, |a, b| a / 2 != b / 2);
+        }
+    }
+    world.executors.values_mut().for_each(|it| it.progress.wants_permit = false);
+    world.run(TIMEOUT);
+    assert!(world.plan().members < 4);
+    assert_eq!(world.plan().restore.map(|it| it.id.superstep), Some(50));
+}
+
+#[test]
 fn a_younger_job_does_not_yield_to_an_older_one_as_an_outage_ends() {
     let mut world = World::running(8, spec("out", 4));
     world.submit("younger", spec("younger", 4));
