@@ -1,15 +1,20 @@
-# One worker that misreads the store has sound checkpoints discarded
+# One worker that misread the store had sound checkpoints discarded
 
-**Harm:** starting over. **Status:** open. **Found by:** a check of the promises.
+**Harm:** starting over. **Status:** fixed. **Found by:** a check of the promises.
 
-**How it showed.** One worker got a flipped bit in every checkpoint file that it read, while the job resumed from the store. It called both checkpoints damaged, and the job went from superstep 816 to 0. The answer is right.
-In the same way, one misread of a compressed input file fails a job, and one of a log entry ends a coordinator.
+**How it showed.** One worker got a flipped bit in every checkpoint file that it read, while the job resumed from the store. It called both checkpoints damaged, and the job went from superstep 816 to 0. The answer was right.
 
-**Cause.** A file that fails its checksum is taken for damaged on its one reader's word.
+**Cause.** A file that failed its checksum was taken for damaged on its one reader's word.
 
-**Fix.** None has been tried. Another worker would have to read the same files before the checkpoint is discarded. Evicting the reader for that would cost a sound worker whenever the damage is real, and a change of ranks cannot tell a bad reader from
-a checkpoint whose files are all damaged, since the first complaint ends the attempt.
+**Fix.** The leader reads the file that the worker names, and verifies all its checksums. If it is sound, the checkpoint stays and the worker is evicted as unfit, like one that misses a file which is there.
+Otherwise the checkpoint is discarded in the same attempt, as before. Asking a second worker was rejected, since real damage would then cost a sound worker and an attempt, and a job of one worker has no second.
 
-**Test.** `a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_start_over` is expected to fail.
+The worker is still believed if the leader cannot read the file within a minute, and after three attempts without progress in which the leader has found that checkpoint's files sound. The leader's own cache may hide real damage,
+and the job would otherwise wait for ever. So a job that gets no other worker to take the misreader's place still loses the checkpoint, after seven failure timeouts.
 
-**Cost.** None.
+This covers only checkpoints. One misread of a compressed input file still fails its job, and one of a log entry ends that coordinator. Both end with an error, and neither discards anything.
+
+**Test.** `a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_start_over`, `damage_that_the_leader_finds_too_is_given_up_at_once_and_costs_no_worker`,
+`a_worker_is_believed_if_the_leader_cannot_read_the_file_for_a_minute` and `damage_that_the_leaders_cache_hides_is_believed_in_the_fourth_attempt`.
+
+**Cost.** Real damage is given up later by the time that the leader takes to read one file as far as the damage, and by a minute at most. No format or protocol has changed.

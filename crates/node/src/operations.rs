@@ -10,7 +10,8 @@ use std::time::Duration;
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_control::ledger::Landmark;
 use lockstep_security::Secret;
-use lockstep_store::{Error, Store, calls, cluster, outputs, start_thread};
+use lockstep_store::bundle::BundleReader;
+use lockstep_store::{Error, Pace, Store, calls, cluster, outputs, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
@@ -158,6 +159,7 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::Checksum => return store.checksum(&store.head(path)?).map(Answer::Checksum),
         StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),
+        StoreCall::VerifyBundle => BundleReader::open(store, path, Pace::new(None))?.verify_all()?,
         StoreCall::Put(content) => store.put(path, content)?,
         StoreCall::Create(content) => store.create(path, content)?,
         StoreCall::Publish { to } => store.publish(path, &to)?,

@@ -92,6 +92,7 @@ pub struct BundleReader {
     pace: Pace,
 }
 
+#[derive(Clone)]
 struct Piece {
     range: Range<u64>,
     checksum: u64,
@@ -137,7 +138,17 @@ impl BundleReader {
 
     /// Reads and verifies a key's pieces a few at a time. A key that was never appended has none.
     pub fn pieces(&self, key: u64) -> impl Iterator<Item = Result<Vec<u8>>> + '_ {
-        let mut unread = self.pieces.get(&key).map_or(&[][..], Vec::as_slice);
+        self.read_in_runs(self.pieces.get(&key).map_or(&[][..], Vec::as_slice))
+    }
+
+    /// Reads and verifies all pieces, and keeps none.
+    pub fn verify_all(&self) -> Result<()> {
+        let mut pieces = Vec::from_iter(self.pieces.values().flatten().cloned());
+        pieces.sort_by_key(|piece| (piece.range.start, piece.range.end));
+        self.read_in_runs(&pieces).try_for_each(|piece| piece.map(drop))
+    }
+
+    fn read_in_runs<'a>(&'a self, mut unread: &'a [Piece]) -> impl Iterator<Item = Result<Vec<u8>>> + 'a {
         let next_run = move || {
             let start = unread.first()?.range.start;
             let count =
@@ -220,6 +231,11 @@ impl Source {
     fn corrupt(&self, why: &str) -> Error {
         Error::Corrupt(format!("{} is corrupt: {why}", self.store.url_of(&self.object.path)))
     }
+}
+
+/// Whether this text is a reader's error about the bundle at `path`, whatever URL that reader has for the store.
+pub fn is_called_corrupt(path: &str, error: &str) -> bool {
+    error.contains(&format!("/{path} is corrupt: "))
 }
 
 /// A path is the one within the store, so a whole store may be moved or mounted elsewhere.

@@ -57,6 +57,8 @@ pub enum StoreCall {
         most: usize,
     },
     Checksum,
+    /// Calls [`lockstep_store::bundle::BundleReader::verify_all`].
+    VerifyBundle,
     List,
     Put(Bytes),
     Create(Bytes),

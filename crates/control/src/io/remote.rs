@@ -52,6 +52,11 @@ impl Remote {
         }
     }
 
+    pub fn verify_bundle(&self, path: &str) -> impl Future<Output = Result<(), Error>> + use<> {
+        let pending = self.start(path, StoreCall::VerifyBundle);
+        async { pending.await.map(drop) }
+    }
+
     pub fn list(&self, folder: &str) -> impl Future<Output = Result<Vec<Object>, Error>> + use<> {
         let pending = self.start(folder, StoreCall::List);
         async {

@@ -619,7 +619,8 @@ impl Job {
         }
 
         let is_over = matches!(health, Health::Over(_)) || moved.is_some();
-        let mut events = checkpoints::news(record, attempt, is_over, self.monitor.lacks_checkpoint_files());
+        let mut events =
+            checkpoints::news(record, attempt, is_over, self.monitor.is_checkpoint_damaged(attempt));
         for event in &events {
             if let JobEvent::CheckpointComplete(checkpoint) = event {
                 self.meter.count_checkpoint(checkpoint, attempt.upload_time());

@@ -126,21 +126,67 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
     assert_eq!(world.status().supersteps_redone, 5);
 }
 
+/// The worker complains of a file of the checkpoint that it is to restore. This gives the file's URL.
+fn call_corrupt(world: &mut World, worker: usize) -> String {
+    let url = format!("/store/{}", world.plan().restore.unwrap().files[0].path);
+    world.complain(worker, Trouble::CheckpointDamaged(format!("{url} is corrupt: bad checksum")));
+    url
+}
+
 #[test]
-#[should_panic(expected = "known bug: one worker's word has cost both checkpoints")]
 fn a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_start_over() {
     let mut world = World::running(3, spec("out", 2));
     [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
     world.kill_executor(0);
     for _ in 0..4 {
         world.run(MOMENT);
-        assert!(
-            restored_superstep(&world).is_some(),
-            "known bug: one worker's word has cost both checkpoints"
-        );
+        assert_eq!(restored_superstep(&world), Some(4));
         if world.member_names().contains(&"w1".into()) {
-            world.complain(1, Trouble::CheckpointDamaged("bad checksum".into()));
+            call_corrupt(&mut world, 1);
         }
+    }
+    assert_eq!(world.member_names(), ["w0", "w2"]);
+}
+
+fn lone_worker_that_restores() -> World {
+    let mut world = World::running(1, spec("out", 1));
+    [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.kill_executor(0);
+    world.run(MOMENT);
+    world
+}
+
+#[test]
+fn damage_that_the_leader_finds_too_is_given_up_at_once_and_costs_no_worker() {
+    let mut world = lone_worker_that_restores();
+    for expected in [Some(2), None] {
+        let url = call_corrupt(&mut world, 0);
+        world.storage.objects.insert(url, "damaged".into());
+        world.run(MOMENT);
+        assert_eq!(restored_superstep(&world), expected);
+    }
+}
+
+#[test]
+fn a_worker_is_believed_if_the_leader_cannot_read_the_file_for_a_minute() {
+    let mut world = lone_worker_that_restores();
+    world.storage.meddler = Some(|url, call| {
+        (*call == StoreCall::VerifyBundle).then(|| Err(lockstep_store::Error::Unavailable(url.into())))
+    });
+    call_corrupt(&mut world, 0);
+    world.run(50 * SECOND);
+    assert_eq!(world.status().checkpoint_superstep, Some(4));
+    world.run(11 * SECOND);
+    assert_eq!(restored_superstep(&world), Some(2));
+}
+
+#[test]
+fn damage_that_the_leaders_cache_hides_is_believed_in_the_fourth_attempt() {
+    let mut world = lone_worker_that_restores();
+    for expected in [4, 4, 4, 2, 2] {
+        call_corrupt(&mut world, 0);
+        world.run(60 * SECOND);
+        assert_eq!(restored_superstep(&world), Some(expected));
     }
 }
 

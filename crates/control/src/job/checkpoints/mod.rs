@@ -13,7 +13,7 @@ mod roll_call;
 mod salvage;
 mod sweeper;
 
-use lockstep_protocol::{Checkpoint, PartitionId, SavedFile, Trouble};
+use lockstep_protocol::{Checkpoint, PartitionId, SavedFile};
 use rustc_hash::FxHashSet;
 
 pub(super) use self::interval::Pacer;
@@ -25,12 +25,12 @@ use super::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord};
 
 /// What the members' reports add to the record. Graph files are logged together once they are all there,
-/// or when the attempt is over and no more will come. With `lacks_files`, the leader has found the checkpoint to restore incomplete.
+/// or when the attempt is over and no more will come. With `is_damaged`, the leader has given up the checkpoint to restore.
 pub(super) fn news(
     record: &JobRecord,
     attempt: &LiveAttempt,
     is_over: bool,
-    lacks_files: bool,
+    is_damaged: bool,
 ) -> Vec<JobEvent> {
     let partitions = attempt.plan().owners.len();
     let logged: FxHashSet<&str> = record.graph.iter().map(|file| file.path.as_str()).collect();
@@ -54,8 +54,7 @@ pub(super) fn news(
     }
     if let Some(restored) = &attempt.plan().restore
         && record.newest_checkpoint() == Some(restored.id)
-        && (lacks_files
-            || attempt.troubles().any(|(_, trouble)| matches!(trouble, Trouble::CheckpointDamaged(_))))
+        && is_damaged
     {
         events.push(JobEvent::CheckpointDamaged(restored.id));
     }

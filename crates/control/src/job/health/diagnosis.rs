@@ -3,7 +3,7 @@
 //! One failure shows in many ways at slightly different times: a killed worker closes its connection, and
 //! its peers find it unreachable. So a verdict waits until the evidence is in, and blames a link only when
 //! nothing else explains it. Invariant: every symptom leads to a verdict within a failure timeout, or once the input
-//! has been listed again, its mount waited for, or the store searched for a file, and no cause is retried for ever unless the job advances in between.
+//! has been listed again, its mount waited for, or a file in the store looked for or read again, and no cause is retried for ever unless the job advances in between.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +16,7 @@ use super::culprits::{Culprits, Kind, LEAST_REFUSAL_SECONDS, Ruling};
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::links::BrokenLinks;
+use super::misreads::Misreads;
 use super::newcomers::Newcomers;
 use super::silence::Silences;
 use super::slow_links::SlowLinks;
@@ -76,7 +77,8 @@ pub(super) struct Diagnosis {
     relisting: Option<Task<Result<bool, Error>>>,
     /// It runs once a member of this attempt has missed a file in the store.
     search: Option<Task<Findings>>,
-    pub lacks_checkpoint_files: bool,
+    lacks_checkpoint_files: bool,
+    misreads: Misreads,
     store_silence: StoreSilence,
     newcomers: Newcomers,
 }
@@ -86,6 +88,7 @@ impl Diagnosis {
         (self.failing_since, self.losses, self.verdict, self.second_opinion) = Default::default();
         (self.shared_outage, self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
         self.newcomers.begin_attempt();
+        self.misreads.begin_attempt();
         self.locked_point = None;
     }
 
@@ -101,6 +104,7 @@ impl Diagnosis {
         let computed = meter.tally().status.seconds.compute;
         self.note_progress(record, attempt, computed);
         self.newcomers.observe(attempt);
+        let misreaders = self.misreads.examine(io, &context.config.store_url, attempt);
         let search = self.search_for_missing_files(io, attempt, context, meter);
         // The input may be needed only because a member is mistaken about the saved graph.
         if search.as_ref().is_ok_and(Vec::is_empty) {
@@ -168,6 +172,10 @@ impl Diagnosis {
             Ok(mistaken) => mistaken,
             Err(health) => return health,
         };
+        let Some(misreaders) = misreaders else {
+            return Health::Failing("a file that a worker calls corrupt is being read again".to_owned());
+        };
+        mistaken.extend(misreaders);
         let what = "is unfit: it cannot read the job's list of input files, which is sound in the store";
         mistaken.extend(lack_listing.into_iter().map(|rank| (rank, what.to_owned())));
         let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
@@ -280,6 +288,10 @@ impl Diagnosis {
         self.verdict.insert(Health::Over(reason)).clone()
     }
 
+    pub fn is_checkpoint_damaged(&self, attempt: &LiveAttempt) -> bool {
+        self.lacks_checkpoint_files || self.misreads.believes_a_complaint(attempt)
+    }
+
     pub fn has_stalled(&self) -> bool {
         self.troubled_attempts >= STALLING_ATTEMPTS
     }
@@ -385,6 +397,7 @@ impl Diagnosis {
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
             (self.troubled_attempts, self.breakdowns, self.crashes, self.links) = Default::default();
             (self.has_failed_to_rebuild, self.has_excused_input) = (false, false);
+            self.misreads.note_progress();
             // A late report from an attempt that is over clears none of its members.
             self.overflows.begin_again(if self.verdict.is_none() { attempt.owner_seats() } else { &[] });
         }

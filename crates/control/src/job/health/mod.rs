@@ -8,6 +8,7 @@
 //! | Is frozen or cut off, by its peers' word | `silence` | As if it were lost, if the job can spare it | No |
 //! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
+//! | Calls a sound file of the checkpoint corrupt | `misreads` | By the `diagnosis` | Yes |
 //! | Cannot reach the store | `store_silence` | By the `diagnosis` | Yes |
 //! | Cannot reach its peers | `links` | By the `diagnosis` | If that persists |
 //! | Has just come, and cannot reach the others | `newcomers` | By the `diagnosis` | If the job can spare it |
@@ -29,6 +30,7 @@ mod evidence;
 mod handover;
 mod links;
 mod loss;
+mod misreads;
 mod newcomers;
 mod silence;
 mod single_copies;
@@ -172,9 +174,9 @@ impl Monitor {
         self.diagnosis.has_stalled()
     }
 
-    /// Whether neither a member nor this coordinator can find all files of the checkpoint that the attempt was to restore.
-    pub fn lacks_checkpoint_files(&self) -> bool {
-        self.diagnosis.lacks_checkpoint_files
+    /// Whether a file of the checkpoint that the attempt was to restore is taken to be missing or corrupt.
+    pub fn is_checkpoint_damaged(&self, attempt: &LiveAttempt) -> bool {
+        self.diagnosis.is_checkpoint_damaged(attempt)
     }
 
     pub fn let_off(&mut self, worker: &WorkerInfo) {
