@@ -266,6 +266,17 @@ fn a_refusal_of_one_machine_fails_no_job_while_the_other_machines_serve_another(
 }
 
 #[test]
+fn a_refusal_of_two_machines_or_of_the_only_one_fails_its_job_although_other_workers_serve_another() {
+    for machines in [1, 6] {
+        let mut world = World::on_machines(machines, 6, spec("out", 2));
+        let members = Vec::from_iter(world.executors.keys().copied());
+        world.submit("other", spec("other", 4));
+        keep_complaining(&mut world, &members, refusal(), 20);
+        assert_eq!(world.status().state, Failed, "on {machines} machines");
+    }
+}
+
+#[test]
 fn a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_as_long_as_it_has_worked() {
     for (worked_seconds, paused_seconds) in [(0, 150), (400, 390)] {
         let mut world = World::running(1, spec("out", 1));

@@ -108,10 +108,14 @@ impl Culprits {
         };
 
         let spares = prospects.newcomers(usize::MAX, &|_| true);
-        // A refusal is often one machine's, so the workers that serve other jobs are worth waiting for.
+        // A refusal that only one machine has had may be its own. A job that has work to lose then waits for the other
+        // machines, even if they serve other jobs.
+        let refused = BTreeSet::from_iter(self.records.values().map(|it| &it.machine));
+        let awaits_busy = kind == Kind::Refusal && has_loaded && refused.len() == 1;
         let free = BTreeSet::from_iter(context.free.iter().map(|it| it.incarnation));
         let busy = Vec::from_iter(context.membership.joined_for(record).filter(|it| {
-            kind == Kind::Refusal
+            awaits_busy
+                && !refused.contains(&it.machine)
                 && it.build == record.started().build
                 && !free.contains(&it.incarnation)
                 && attempt.rank_of(it.incarnation).is_none()
