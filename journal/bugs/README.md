@@ -7,10 +7,11 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Open
 
 - [A job reads an old copy of its input under a missing mount that no coordinator has seen](unsighted-mount-uncovers-an-old-input.md)
+- [Leavers that have the only copies can wait too long to be donors](leavers-wait-too-long-to-be-donors.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
 - [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
+- [One worker that misreads the store has sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 - [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
-- [The only member of a job hands nothing to a spare when it gets SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
 - [A failed job leaves `_SUCCESS` if it cannot prove that the marker is its own, recent and false](failed-job-leaves-a-marker-that-it-cannot-prove.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 - [Members that get SIGTERM during a long write can take the last checkpoint with them, if the store is slow too](notice-while-writing-loses-the-last-checkpoint.md)
@@ -165,6 +166,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The same `run` on a machine with more cores failed its job, or waited for ever](run-on-more-cores-fails-its-job.md)
 - [A worker that a checkup had borrowed left with the only copies of a checkpoint](doctor-keeps-a-leaver-from-handing-over.md)
 - [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
+- [The only member of a job handed nothing to a spare when it got SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
+- [A move that could not finish used up the notice of leavers that had the only copies](move-uses-up-the-notice.md)
 - [A job waited for a silent spare that had never held anything, while its donors' time ran out](silent-spare-blocks-the-hand-over.md)
 - [A standby that took over during a notice waited for the store all over again](new-leader-begins-the-wait-of-a-notice-anew.md)
 - [One worker with a stale view of the input failed the whole job](stale-view-of-the-input-fails-the-job.md)

@@ -7,7 +7,7 @@
 **Cause.** A leader counts the wait from when it first sees a leaver, and reports do not say how old a notice is.
 
 **Fix.** If a new leader hears of a notice within its first failure timeout, and other workers could take the only copies over, it gives the store only a superstep and a second, unless the upload is on course.
-The waits for a move and for writers still begin anew, which belongs to [an open bug](move-uses-up-the-notice.md).
+The waits for a move and for writers still begin anew, which belongs to [an open bug](leavers-wait-too-long-to-be-donors.md).
 
 **Test.** `a_new_leader_does_not_wait_for_the_store_all_over_again`
 

@@ -692,7 +692,11 @@ impl Job {
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
         let prospects = Prospects { record, attempt, bars, footprint, context };
         let step = match may_move {
-            true => self.mover.step(&self.io, &prospects, &self.pace, self.monitor.departure(&prospects)),
+            true => {
+                let (departure, wants_snapshot) =
+                    (self.monitor.departure(&prospects), self.monitor.wants_snapshot());
+                self.mover.step(&self.io, &prospects, &self.pace, departure, wants_snapshot)
+            }
             false => self.mover.withdraw(),
         };
         attempt.order_stop(self.mover.stop_order());

@@ -175,13 +175,36 @@ fn a_pause_that_lasts_saves_a_checkpoint_that_was_taken_after_the_last_report() 
 }
 
 #[test]
-#[should_panic(expected = "known bug: the move has left the donors no time")]
 fn leavers_that_have_the_only_copies_become_donors_in_time_if_their_move_is_slow() {
     let mut world = unsaved(4, 4, 2);
     world.ignores_stops = true;
     (0..2).for_each(|worker| world.give_notice(worker));
     world.run(9 * SECOND);
-    assert!(world.plan().first_donor().is_some(), "known bug: the move has left the donors no time");
+    assert!(world.plan().first_donor().is_some(), "the move has left the donors no time");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the load has left the donors no time")]
+fn leavers_that_have_the_only_copies_become_donors_in_time_while_the_job_loads() {
+    let mut world = unsaved(5, 5, 2);
+    world.kill_worker(4);
+    world.run(SECOND);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(9 * SECOND);
+    assert!(world.plan().first_donor().is_some(), "known bug: the load has left the donors no time");
+}
+
+#[test]
+fn a_slow_move_is_waited_for_if_its_checkpoint_has_been_copied_in_time() {
+    let mut world = unsaved(4, 4, 2);
+    world.ignores_stops = true;
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(5 * SECOND);
+    world.checkpoint_on_peers(51);
+    world.run(8 * SECOND);
+    world.ignores_stops = false;
+    world.run(SECOND);
+    assert_eq!((world.status().moves, world.status().attempt.0), (1, 1));
 }
 
 #[test]
@@ -324,19 +347,20 @@ fn writers_that_have_the_only_copies_become_donors_in_time_if_neither_they_nor_t
 }
 
 #[test]
-#[should_panic(expected = "known bug: the only member has gone with all states")]
 fn the_only_member_of_a_job_hands_its_states_to_a_spare_if_the_store_is_too_slow_for_its_notice() {
     let mut world = World::running(2, spec("out", 1));
     world.run(30 * SECOND);
     let timing = &mut world.executor(0).progress.own.timing;
     (timing.supersteps, timing.superstep_micros) = (50, 30_000_000);
     world.advance_to(50);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
     world.give_notice(0);
     while !world.executors.contains_key(&1) {
         world.run(MOMENT / 4);
     }
-    let has_handed_on = world.status().moves > 0 || world.plan().members == 2;
-    assert!(has_handed_on, "known bug: the only member has gone with all states");
+    assert!(world.last_stop.is_some_and(|id| id.superstep >= 50), "the only member has taken no snapshot");
+    assert_donates(&mut world, 0);
+    assert_eq!(world.status().supersteps_redone, 0);
 }
 
 #[test]

@@ -42,6 +42,8 @@ pub(crate) struct LiveAttempt {
     heard: Vec<Option<Heard>>,
     orders: Orders,
     stop: Option<StopOrder>,
+    /// See [`Self::lone_snapshot`].
+    lone_snapshot: Option<u64>,
     /// The members that have notice and are needed no more. They get no duty, and so exit.
     dismissed: FxHashSet<Incarnation>,
     /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
@@ -128,6 +130,7 @@ impl LiveAttempt {
                 ..Orders::default()
             },
             stop: None,
+            lone_snapshot: None,
             dismissed: FxHashSet::default(),
             rejected: None,
             lost_files: FxHashSet::default(),
@@ -144,6 +147,9 @@ impl LiveAttempt {
         else {
             return;
         };
+        if self.seats.len() == 1 && self.setup.spec.checkpoint_every != Some(0) {
+            self.lone_snapshot = self.lone_snapshot.max(work.progress.stopped.map(|it| it.superstep));
+        }
         let now = self.io.now();
         let Some(heard) = &mut self.heard[rank.index()] else {
             self.heard[rank.index()] = Some(Heard {
@@ -543,6 +549,11 @@ impl LiveAttempt {
         self.reports().filter_map(|(_, work)| work.progress.peer_checkpoint).max()
     }
 
+    /// The superstep at which the only member last stopped. It keeps that snapshot or a newer one, of which there is no copy.
+    pub(super) fn lone_snapshot(&self) -> Option<u64> {
+        self.lone_snapshot
+    }
+
     /// As [`Self::peer_checkpoint`], unless a member has let go of some of that, so that one loss may take it.
     pub(super) fn whole_peer_checkpoint(&self) -> Option<u64> {
         self.peer_checkpoint().filter(|_| !self.has_shed_copies())
@@ -576,6 +587,9 @@ impl LiveAttempt {
         let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
         let has_gathered = self.has_gathered();
         let is_gone = |rank| is_gone(rank) && !(has_gathered && self.is_donor(rank));
+        if self.lone_snapshot > Some(stored) && is_gone(Rank(0)) {
+            return true;
+        }
         // Members that are past a barrier may have taken one since they last reported. If most of them are gone, they may
         // also have passed their first barrier unheard.
         let are_most_gone = || 2 * self.ranks().filter(|&rank| is_gone(rank)).count() > self.seats.len();

@@ -1,6 +1,6 @@
 //! How long an attempt goes on with members that are leaving.
 //!
-//! If the job can go on without them, they leave by a move, which loses nothing however long it is waited for.
+//! If the job can go on without them, they leave by a move, which loses nothing if it ends within the notice.
 //!
 //! Otherwise the job is about to pause. It then goes on until a checkpoint in the store holds all that was computed
 //! before the notice or, past the last superstep, until their parts are written. What is computed meanwhile is lost if
@@ -10,6 +10,10 @@
 //! If they alone have part of the checkpoint on the peers and other workers could take that, the wait also leaves them
 //! time to hand it on as donors, unless the upload is on course to end within the notice. If no worker could, members that
 //! are still loading pause, and salvage what they hold. So do the others once their wait is over, in what is left of the notice.
+//! A move that proves too slow for the notice gives way to donors likewise.
+//!
+//! A job's only member has nobody to move its partitions to, so it waits for the store too. It has no holders either, and so no
+//! checkpoint to hand on. If the store is too slow, it is ordered to stop, for which it takes a snapshot, and is then a donor.
 
 use std::time::Duration;
 
@@ -43,6 +47,8 @@ pub(super) enum Handover {
         /// How many were behind at the notice.
         supersteps: u64,
         is_by_move: bool,
+        /// Whether the only member is to take a snapshot that it can hand on.
+        wants_snapshot: bool,
     },
     /// The attempt has nothing to hand over so far, or can do that only in a pause. It may get under way before the next is decided on.
     Needless { since: Tick, supersteps: u64 },
@@ -67,7 +73,8 @@ impl Handover {
                 worker,
                 "worker {worker} has been given notice, and hands over"
             );
-            *self = Handover::Waiting { since: io.now(), supersteps: status.superstep, is_by_move: false };
+            let (since, supersteps) = (io.now(), status.superstep);
+            *self = Handover::Waiting { since, supersteps, is_by_move: false, wants_snapshot: false };
         }
         let (Handover::Waiting { since, supersteps, .. } | Handover::Needless { since, supersteps }) = *self
         else {
@@ -95,16 +102,42 @@ impl Handover {
             && !(attempt.has_donors() || attempt.is_halted())
             && prospects.needs_leavers(&Reserves::default())
             && !prospects.has_heirs();
+        // No checkpoint could be taken while the members were loading.
+        let loading = pace.computing_since().map_or(Duration::ZERO, |began| began.max(since) - since);
+        let time_for_store = || time_that_store_needs(attempt, status, since, superstep_time);
+        let mut wants_snapshot = false;
         let patience = match attempt.furthest() {
             // There is no rollback at all if they finish, so writers get the whole wait even if that leaves donors little.
             Some(progress) if progress.phase >= Phase::Halted => LONGEST_WAIT,
+            Some(_) if attempt.lone_snapshot() >= Some(supersteps) && prospects.has_heirs() => Duration::ZERO,
             Some(progress) if !is_by_move => {
-                let longest = longest_wait_for_store(prospects, &leavers, since, superstep_time)
-                    .max(time_that_store_needs(attempt, status, since, superstep_time));
-                // No checkpoint could be taken while the members were loading.
-                let loading = pace.computing_since().map_or(Duration::ZERO, |began| began.max(since) - since);
-                (loading + patience_to_save(record, progress, status, supersteps, timed_superstep))
-                    .min(longest)
+                let longest =
+                    longest_wait_for_store(prospects, &leavers, since, superstep_time).max(time_for_store());
+                let worth =
+                    time_at_stake(record, progress, status, supersteps, timed_superstep).min(LONGEST_WAIT);
+                let is_in_time = |upload_time| {
+                    record.spec.checkpoint_every != Some(0) && superstep_time + upload_time <= worth
+                };
+                let can_save = is_in_time(usual_upload_time(status).unwrap_or_default());
+                let can_donate =
+                    attempt.seats().len() == 1 && is_in_time(Duration::ZERO) && prospects.has_heirs();
+                let store_ends = since + LONGEST_WAIT_BEFORE_DONORS.max(time_for_store()).min(longest);
+                wants_snapshot = can_donate && (!can_save || io.has_reached(store_ends));
+                match can_donate {
+                    true => (loading + worth).min(LONGEST_WAIT),
+                    false => (loading + if can_save { worth } else { Duration::ZERO }).min(longest),
+                }
+            }
+            // A move sends the leavers' states twice: in a checkpoint, and then to members that stay. If the first takes
+            // half of the time, the second cannot end in the rest. Donors send them once.
+            Some(_)
+                if attempt.peer_checkpoint() <= Some(supersteps)
+                    && prospects.needs_leavers(&Reserves::default())
+                    && prospects.has_heirs() =>
+            {
+                (loading + superstep_time + LONGEST_WAIT_BEFORE_DONORS)
+                    .max(time_for_store())
+                    .min(LONGEST_WAIT)
             }
             None if is_to_salvage => BRIEF_WAIT,
             // Donors need no barrier.
@@ -114,7 +147,7 @@ impl Handover {
         *self = match io.has_reached(since + patience) {
             true if !is_under_way || is_to_salvage => Handover::Needless { since, supersteps },
             true => Handover::Over,
-            false => Handover::Waiting { since, supersteps, is_by_move },
+            false => Handover::Waiting { since, supersteps, is_by_move, wants_snapshot },
         };
     }
 
@@ -124,6 +157,10 @@ impl Handover {
 
     pub fn wants_checkpoint(self) -> bool {
         matches!(self, Handover::Waiting { is_by_move: false, .. })
+    }
+
+    pub fn wants_snapshot(self) -> bool {
+        matches!(self, Handover::Waiting { wants_snapshot: true, .. })
     }
 
     /// Workers that were signalled together leave by one move. If they prove to be too many, none should be made.
@@ -174,8 +211,9 @@ fn usual_upload_time(JobStatus { saving, .. }: &JobStatus) -> Option<Duration> {
     Duration::try_from_secs_f64(saving.checkpoint_seconds / f64::from(saving.checkpoints)).ok()
 }
 
-/// From a notice that came with `supersteps` behind. Until one has been timed, those that are unsaved may be worth any wait.
-fn patience_to_save(
+/// What a rollback would cost at a notice that came with `supersteps` behind. Until one has been timed, those that are
+/// unsaved may be worth any wait.
+fn time_at_stake(
     record: &JobRecord,
     progress: &Progress,
     status: &JobStatus,
@@ -190,10 +228,5 @@ fn patience_to_save(
     let redo_time = superstep_time.unwrap_or(LONGEST_WAIT).mul_f64(unsaved as f64);
     // Until the first checkpoint, the loading is at stake too. That may have been an earlier attempt's.
     let load_time = start_time.max(Duration::from_secs_f64(status.seconds.load));
-    let at_stake = if saved.is_some() { redo_time } else { load_time + redo_time };
-    let upload_time = usual_upload_time(status).unwrap_or_default();
-    let patience = LONGEST_WAIT.min(at_stake);
-    let can_save_in_time = record.spec.checkpoint_every != Some(0)
-        && superstep_time.unwrap_or_default() + upload_time <= patience;
-    if can_save_in_time { patience } else { Duration::ZERO }
+    if saved.is_some() { redo_time } else { load_time + redo_time }
 }

@@ -195,6 +195,11 @@ impl Monitor {
         self.handover.wants_checkpoint()
     }
 
+    /// Whether the only member is to take a snapshot that it can hand on.
+    pub fn wants_snapshot(&self) -> bool {
+        self.handover.wants_snapshot()
+    }
+
     /// Whether the attempt has waited for its leavers as long as it may.
     pub fn has_given_leavers_up(&self) -> bool {
         self.handover == Handover::Over

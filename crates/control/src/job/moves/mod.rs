@@ -84,6 +84,8 @@ struct Order {
 enum Purpose {
     /// These members leave, in ascending order. The monitor sets the deadline.
     Departure(Vec<Rank>),
+    /// The only member takes a snapshot, which it will hand on as a donor. No move follows.
+    Snapshot,
     /// Nobody leaves. Either there are joiners, or there are new slownesses by rank.
     Balance { roster: Roster, joiners: Vec<WorkerInfo>, slownesses: Option<Vec<f64>>, deadline: Tick },
 }
@@ -101,7 +103,7 @@ impl Mover {
         let Order { id, purpose, reason, .. } = self.order.as_ref()?;
         let leavers = match purpose {
             Purpose::Departure(leavers) => leavers.clone(),
-            Purpose::Balance { .. } => Vec::new(),
+            Purpose::Snapshot | Purpose::Balance { .. } => Vec::new(),
         };
         Some(StopOrder { id: *id, leavers, reason: reason.clone() })
     }
@@ -119,6 +121,7 @@ impl Mover {
         prospects: &Prospects,
         pace: &Pace,
         departure: Option<Departure>,
+        wants_snapshot: bool,
     ) -> Step {
         let Prospects { record, attempt, context, .. } = *prospects;
         if !attempt.all_compute() {
@@ -130,6 +133,12 @@ impl Mover {
         match departure {
             Some(departure) => self.order_departure(io, departure),
             None => drop(self.order.take_if(|order| matches!(order.purpose, Purpose::Departure(_)))),
+        }
+        let is_ordered = matches!(self.order, Some(Order { purpose: Purpose::Snapshot, .. }));
+        if wants_snapshot && !is_ordered {
+            self.give_order(io, Purpose::Snapshot, format!("worker {} is leaving", attempt.name(Rank(0))));
+        } else if is_ordered && !wants_snapshot {
+            self.order = None;
         }
         let anyone_leaves = attempt.leavers(context.membership).next().is_some();
         let may_order = self.order.is_none() && io.now() >= self.next_order && !anyone_leaves;
@@ -220,6 +229,7 @@ impl Mover {
         let (order, attempt) = (self.order.as_mut()?, prospects.attempt);
         let roster = match &order.purpose {
             Purpose::Departure(leavers) => prospects.roster_without(leavers),
+            Purpose::Snapshot => return None,
             Purpose::Balance { roster, joiners, deadline, .. } => {
                 let are_free = joiners.iter().all(|joiner| prospects.context.free.contains(&joiner));
                 (are_free && !io.has_reached(*deadline)).then(|| roster.clone())

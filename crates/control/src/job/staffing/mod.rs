@@ -126,7 +126,8 @@ impl<'a> Prospects<'a> {
         let reached = tally.rolled_back_from.max(before).filter(|_| tally.has_peer_checkpoints);
         let at_best = logged.max(reached.map(|it| it + 1));
         let newest = self.attempt.peer_checkpoint().max(self.attempt.resumed_superstep().or(at_best));
-        newest.unwrap_or(0) <= self.record.newest_checkpoint().map_or(0, |id| id.superstep)
+        newest.max(self.attempt.lone_snapshot()).unwrap_or(0)
+            <= self.record.newest_checkpoint().map_or(0, |id| id.superstep)
     }
 
     /// Whether the members have saved the newest checkpoint that they have among themselves, before they could resume from it.

@@ -192,7 +192,7 @@ impl Meter {
         status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
         // What an earlier attempt left may have gone with its members, so only this attempt's word counts.
         let on_peers = attempt.whole_peer_checkpoint();
-        self.tally.has_peer_checkpoints |= attempt.peer_checkpoint().is_some();
+        self.tally.has_peer_checkpoints |= attempt.peer_checkpoint().or(attempt.lone_snapshot()).is_some();
         let on_peers = on_peers.filter(|_| attempt.has_all_copies(membership));
         status.peer_checkpoint_superstep = on_peers.map(|superstep| shown(superstep, status));
         status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();
