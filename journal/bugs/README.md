@@ -9,8 +9,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job reads an old copy of its input under a missing mount that no coordinator has seen](unsighted-mount-uncovers-an-old-input.md)
 - [Leavers that have the only copies can wait too long to be donors](leavers-wait-too-long-to-be-donors.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
-- [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
-- [One worker that misreads the store has sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 - [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
 - [A failed job leaves `_SUCCESS` if it cannot prove that the marker is its own, recent and false](failed-job-leaves-a-marker-that-it-cannot-prove.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
