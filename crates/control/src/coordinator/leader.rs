@@ -168,6 +168,7 @@ impl Leader {
         let checkups = ledger.open_records().filter(|job| job.spec.checkup.is_some());
         let lent = BTreeSet::from_iter(checkups.flat_map(JobRecord::seats).map(|it| it.worker.incarnation));
         let paused = self.jobs.iter().filter(|job| ledger.jobs[job.id()].paused_for().is_some());
+        let saver = paused.clone().find(|job| job.has_members_that_salvage()).map(|job| job.id().clone());
         let idle: FxHashSet<Incarnation> = paused.flat_map(Job::idle_members).collect();
         let lendable = membership.joined().filter(|worker| {
             idle.contains(&worker.incarnation)
@@ -180,6 +181,7 @@ impl Leader {
         let mut context = Context {
             stranded: stranded.collect(),
             several_wait: self.jobs.iter().filter(|job| job.lacks_workers() && !job.is_checkup()).count() > 1,
+            saver,
             lendable: lendable.collect(),
             lent,
             recalled: BTreeSet::new(),

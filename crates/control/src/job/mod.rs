@@ -79,6 +79,8 @@ pub(crate) struct Context<'a> {
     pub free: Vec<&'a WorkerInfo>,
     /// The members of paused jobs that a checkup may borrow.
     pub lendable: Vec<&'a WorkerInfo>,
+    /// A paused job that cannot lend some of its members, since they are saving its checkpoint.
+    pub saver: Option<JobId>,
     /// The members of checkups. A paused job stays so while any of its own is among them.
     pub lent: BTreeSet<Incarnation>,
     /// Those of them that an older job needs back, lest a worker with notice take its checkpoint away.
@@ -247,6 +249,12 @@ impl Job {
         self.live_attempt().into_iter().flat_map(|attempt| {
             let idle = attempt.reports().filter(|(_, work)| work.halted && !work.progress.wants_permit);
             idle.map(|(rank, _)| attempt.worker(rank).incarnation)
+        })
+    }
+
+    pub fn has_members_that_salvage(&self) -> bool {
+        self.live_attempt().is_some_and(|attempt| {
+            attempt.has_begun_salvage() && attempt.reports().any(|(_, work)| work.progress.wants_permit)
         })
     }
 

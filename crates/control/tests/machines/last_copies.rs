@@ -1,7 +1,7 @@
 //! A worker that has notice does not go with the only copies of a checkpoint, even if its attempt is halted.
 
 use lockstep_control::{GRACE, coordinator};
-use lockstep_protocol::JobState::{Failed, Loading, Paused, Running};
+use lockstep_protocol::JobState::{Failed, Loading, Paused, Queued, Running};
 use lockstep_protocol::{CheckupSpec, JobSpec, Phase, Reply, Request, Trouble};
 
 use crate::world::*;
@@ -147,6 +147,38 @@ fn the_last_members_of_a_paused_job_save_its_checkpoint_before_they_leave() {
     world.run(SECOND);
     assert!(world.workers[1].is_dead);
     assert_eq!(world.status().checkpoint_superstep, Some(50));
+}
+
+/// A checkup is submitted while the two members that a paused job has left upload its checkpoint.
+fn checkup_during_salvage() -> World {
+    let mut world = unsaved(3, 3, 3);
+    (1..3).for_each(|rank| world.hold(rank as usize, 50, &[rank - 1, rank]));
+    world.kill_worker(0);
+    world.run(TIMEOUT);
+    world.executors.values_mut().for_each(|it| it.progress.wants_permit = true);
+    world.run(4 * TIMEOUT);
+    let checkup = CheckupSpec { exchange_bytes: Vec::new(), rounds: None, time_limit: DAY };
+    let spec = JobSpec { checkup: Some(Box::new(checkup)), ..spec("checkup", 2) };
+    assert_eq!(world.submit("checkup", spec), Reply::Submitted);
+    world.run(4 * TIMEOUT);
+    world
+}
+
+#[test]
+fn a_checkup_says_that_it_waits_for_a_salvage_and_starts_after_it() {
+    let mut world = checkup_during_salvage();
+    let reason = world.status_of("checkup").reason.unwrap();
+    assert!(reason.contains("once they have saved its checkpoint"), "{reason}");
+    world.executors.values_mut().for_each(|it| it.progress.wants_permit = false);
+    world.run(TIMEOUT);
+    assert_ne!(world.status_of("checkup").state, Queued);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the checkup waits for the salvage")]
+fn a_checkup_borrows_the_workers_of_a_paused_job_that_salvages_to_a_slow_store() {
+    let state = checkup_during_salvage().status_of("checkup").state;
+    assert!(state != Queued, "known bug: the checkup waits for the salvage");
 }
 
 #[test]
