@@ -406,6 +406,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job failed, and could lose `_SUCCESS`, if a reader had worked in its whole output before it was done](marker-taken-from-a-whole-output.md)
 - [An input that was named through a link was refused although all of its disks were mounted](input-through-a-link-waits-for-a-mounted-disk.md)
 - [Writers that got SIGTERM together were broken off after 7 seconds](writers-with-notice-are-broken-off.md)
+- [A glob with a slash between braces was refused for a disk that it could not reach](brace-glob-is-refused-for-an-unrelated-disk.md)
 - [A `job_id=` that was no string raised `TypeError`, and left its job running](job-id-that-is-no-string.md)
 - [On Slurm, workers got the memory of the batch job that had called `sbatch`](slurm-inherited-memory.md)
 - [The same `run` did not resume its job on a machine with another number of cores](same-run-is-refused-on-other-cores.md)

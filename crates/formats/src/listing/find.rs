@@ -205,13 +205,30 @@ pub fn reaches_into(url: &str, real_folder_url: &str) -> bool {
 }
 
 /// Gives a test of whether a glob could match files in a folder that lies so many names below its root.
-fn folder_matcher(root: &str, pattern: &str, depth: usize) -> impl Fn(&str) -> bool + use<> {
+fn folder_matcher(root: &str, pattern: &str, depth: usize) -> Box<dyn Fn(&str) -> bool> {
     let mut names = Vec::from_iter(pattern.split_terminator('/').take(depth));
-    names.truncate(names.iter().position(|name| *name == "**").map_or(usize::MAX, |index| index + 1));
-    let is_match = matcher(root, &names.join("/")).ok();
-    // A pattern cannot be cut between braces, so such a one may reach anywhere under its root.
-    let is_uncut = is_match.is_none() && matcher(root, pattern).is_ok();
-    move |path| is_match.as_ref().map_or(is_uncut, |is_match| is_match(path))
+    names.truncate(names.iter().position(|name| name.contains("**")).map_or(usize::MAX, |index| index + 1));
+    if let Ok(is_match) = matcher(root, &names.join("/")) {
+        return Box::new(is_match);
+    }
+    // A pattern cannot be cut between braces, but its alternatives can. If they are unknown, it may reach anywhere.
+    let alternatives = expand_first_braces(pattern)
+        .map(|patterns| Vec::from_iter(patterns.iter().map(|it| folder_matcher(root, it, depth))));
+    let (is_valid, pattern) = (matcher(root, pattern).is_ok(), pattern.to_owned());
+    Box::new(move |path| {
+        // Only the whole pattern says which hidden names it takes.
+        let alternatives = alternatives.as_ref().filter(|_| is_visible(path, ""));
+        is_valid && is_visible(path, &pattern) && alternatives.is_none_or(|all| all.iter().any(|it| it(path)))
+    })
+}
+
+/// Gives a pattern for each alternative, unless a class, an escape, inner braces or `**` could change what they mean.
+fn expand_first_braces(pattern: &str) -> Option<Vec<String>> {
+    let (before, rest) = pattern.split_once('{')?;
+    let (choices, after) = rest.split_once('}')?;
+    let is_plain = |part: &str| !part.contains(['[', '\\', '{']) && !part.contains("**");
+    (is_plain(before) && is_plain(choices))
+        .then(|| choices.split(',').map(|choice| format!("{before}{choice}{after}")).collect())
 }
 
 /// Gives the real target of each link, at any depth in an input's folder or its glob's root, by which it could have files.

@@ -153,3 +153,31 @@ fn a_loop_of_links_above_the_input_is_bad_input_once_it_has_lasted() {
         }
     });
 }
+
+#[test]
+fn a_glob_with_a_slash_between_braces_reaches_only_where_an_alternative_does() {
+    let site = tempfile::tempdir().unwrap();
+    let root = site.path().canonicalize().unwrap().display().to_string();
+    let reaches = |glob: &str, folder: &str| {
+        lockstep_formats::reaches_into(&format!("{root}/{glob}"), &format!("{root}/{folder}"))
+    };
+    for glob in ["{a/x,b/y}/*.tsv", "{a/x/e,b/y/e}.tsv", "{a/x,b/y}/**/*.tsv", "{a,b}{/x,/y}/e.tsv"] {
+        for (folder, expected) in
+            [("a", true), ("b", true), ("b/y", true), ("usb", false), ("b/z", false), (".usb", false)]
+        {
+            assert_eq!(reaches(glob, folder), expected, "{glob} and {folder}");
+        }
+    }
+    for (glob, folder) in [
+        ("{a/x,*/y}/e.tsv", "usb"),
+        ("{a/**,b}/e.tsv", "a/far/down/usb"),
+        ("{,a/}usb/e.tsv", "usb"),
+        ("{a/x,{b,usb}/y}/e.tsv", "usb"),
+        ("{a/x,u[s,]b/y}/e.tsv", "usb"),
+        (r"{a/x,u\,b/y}/e.tsv", "u,b"),
+        ("u{**/x/y,a/y}/e.tsv", "usb/deep"),
+        ("{a/_x/y,b/*/y}/e.tsv", "b/_usb"),
+    ] {
+        assert!(reaches(glob, folder), "{glob} and {folder}");
+    }
+}
