@@ -36,6 +36,29 @@ fn the_encoding_of_a_history_changes_only_with_its_format() {
     compare("history", seal(0, &samples::<JobHistory>()).1, recode);
 }
 
+/// Earlier releases of this format did not log the protocol, although the recorded log now has it.
+#[test]
+fn a_start_that_was_logged_without_a_protocol_is_read_as_of_protocol_zero() {
+    fn with_protocol(value: Value, protocol: Option<u32>) -> Value {
+        let field = |(key, value): (Value, Value)| match key.as_text() {
+            Some("protocol") => Some((key, protocol?.into())),
+            _ => Some((key, with_protocol(value, protocol))),
+        };
+        match value {
+            Value::Map(fields) => Value::Map(fields.into_iter().filter_map(field).collect()),
+            Value::Array(items) => {
+                Value::Array(items.into_iter().map(|it| with_protocol(it, protocol)).collect())
+            }
+            leaf => leaf,
+        }
+    }
+    let present: Value = unseal(0, &log::encode(0, samples::<Entry>())).unwrap().1;
+    let (earlier, expected) = (with_protocol(present.clone(), None), with_protocol(present, Some(0)));
+    assert_ne!(earlier, expected, "no sample has a protocol");
+    let entries = log::decode(0, &seal(0, &earlier).1).expect("the log is readable");
+    assert_eq!(unseal(0, &log::encode(0, entries)).ok().map(|it| it.1), Some(expected));
+}
+
 /// `recode` reads an object as this release does, and writes it again.
 fn compare(name: &str, present: Vec<u8>, recode: impl Fn(&[u8]) -> Option<Vec<u8>>) {
     let path = format!("{}/tests/recorded/{name}-{FORMAT}", env!("CARGO_MANIFEST_DIR"));
