@@ -305,6 +305,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Hangs
 
+- [Unrelated mounts that came and went kept a job queued](unrelated-mounts-keep-a-job-queued.md)
 - [A job stayed paused for a whole upload to a slow store, although its links worked again](salvage-outlasts-the-outage.md)
 - [A standby of another protocol took the lead from a running job, and the guide's way to resume that job did not work](standby-of-another-protocol-stops-a-job.md)
 - [A Slurm batch job held its nodes for ever if its first two were lost together](slurm-first-two-nodes-lost.md)

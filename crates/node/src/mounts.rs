@@ -8,6 +8,7 @@
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::{Mutex, mpsc};
@@ -19,6 +20,7 @@ use lockstep_control::log;
 use lockstep_protocol::{InputSpec, JobSpec};
 use lockstep_store::{Error, Result, Store, calls, outputs, real_url, start_thread};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxAttributes, StatxFlags, statx};
 
 /// Nothing tells a mount that is gone for good from one that is missing, so the oldest notes give way.
 const MOST_NOTES: usize = 256;
@@ -224,7 +226,8 @@ impl Mounts {
     }
 
     /// Gives an outage if the input reaches into a listed point, or lies in one, that is none of those on which its files were found.
-    fn check_all_have_files(mut self, input: &InputSpec, with_files: &[&str]) -> Result<()> {
+    /// Only the others stay among those that are present.
+    fn check_all_have_files(&mut self, input: &InputSpec, with_files: &[&str]) -> Result<()> {
         for url in lockstep_formats::urls_of(input) {
             let reach = Reach::of(&url);
             self.present.retain(|point| {
@@ -454,7 +457,7 @@ fn is_temporary_in(point: &Path, path: &Path) -> bool {
 }
 
 /// Gives the outcome of `list`, unless a listed disk of the input was missing meanwhile, or may have been.
-pub(crate) fn list_input(input: &InputSpec, list: impl FnOnce() -> Outcome) -> Outcome {
+pub(crate) fn list_input(input: &InputSpec, list: impl Fn() -> Outcome) -> Outcome {
     let table = fs::File::open("/proc/self/mounts");
     let check = || {
         let mounts = Mounts::of_this_machine();
@@ -469,12 +472,35 @@ pub(crate) fn list_input(input: &InputSpec, list: impl FnOnce() -> Outcome) -> O
     let has_changed = |table: fs::File| {
         poll(&mut [PollFd::new(&table, PollFlags::PRI)], Some(&Timespec::default())) == Ok(1)
     };
-    if let Ok(Answer::Input { mounts, .. }) = &listed
-        && table.is_ok_and(has_changed)
-    {
-        now.check_all_have_files(input, &Vec::from_iter(mounts.iter().map(|it| it.url.as_str())))?;
+    let doubt = |listed: &Outcome, steady: &[PathBuf]| {
+        let Ok(Answer::Input { mounts, .. }) = listed else { return None };
+        let with_files =
+            mounts.iter().map(|it| it.url.as_str()).chain(steady.iter().filter_map(|it| it.to_str()));
+        let mut sure = now.clone();
+        let outage = sure.check_all_have_files(input, &Vec::from_iter(with_files)).err()?;
+        Some((outage, Vec::from_iter(now.present.iter().filter(|it| !sure.present.contains(it)).cloned())))
+    };
+    let Some((outage, points)) = table.is_ok_and(has_changed).then(|| doubt(&listed, &[])).flatten() else {
+        return listed;
+    };
+    // Other mounts may change all the time, so the disks that have shown no files are watched through a second listing.
+    let held = Option::<Vec<_>>::from_iter(points.iter().map(|it| hold_mount(it))).ok_or(outage.clone())?;
+    let listed = list();
+    let is_steady =
+        |(point, (_, id)): (&PathBuf, &(OwnedFd, u64))| hold_mount(point).is_some_and(|it| it.1 == *id);
+    if points.iter().zip(&held).all(is_steady) && doubt(&listed, &points).is_none() {
+        listed
+    } else {
+        Err(outage)
     }
-    listed
+}
+
+/// Opens what is mounted at a point, and gives the mount's number. No other mount gets that while this one is open.
+fn hold_mount(point: &Path) -> Option<(OwnedFd, u64)> {
+    let _call = calls::begin_if_folder(&point.to_string_lossy().into());
+    let root = rustix::fs::open(point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let found = statx(&root, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
+    found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT).then_some((root, found.stx_mnt_id))
 }
 
 /// Gives the point of the mount that a real path lies on, unless that is the root. It asks no disk, since that may hang.
