@@ -1655,11 +1655,11 @@ fn in_a_bucket_without_labels_a_job_that_fails_leaves_no_marker() {
 
 #[test]
 fn a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old() {
-    for is_anothers in [true, false] {
+    for deleted in [None, Some("/staging-"), Some("/.out.lockstep/")] {
         let mut world = marked_over_a_replaced_part("s3://data/out");
-        match is_anothers {
-            true => world.storage.sources.remove("s3://data/out/_SUCCESS").map(drop).unwrap(),
-            false => world.storage.objects.retain(|url, _| !url.contains("/staging-")),
+        match deleted {
+            None => world.storage.sources.remove("s3://data/out/_SUCCESS").map(drop).unwrap(),
+            Some(folder) => world.storage.objects.retain(|url, _| !url.contains(folder)),
         }
         world.wake_coordinator(0);
         world.run(8 * SECOND);
