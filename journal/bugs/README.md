@@ -15,6 +15,15 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 - [Members that get SIGTERM during a long write can take the last checkpoint with them, if the store is slow too](notice-while-writing-loses-the-last-checkpoint.md)
 - [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
+- [A line of `/etc/fstab` guards nothing if it names its point through a link on another mount](fstab-link-on-another-mount-is-overlooked.md)
+- [One machine's misread can still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
+- [A short remount of the input's disk can fail a job that lists its input or reads a prepared graph](short-remount-still-fails-some-jobs.md)
+- [A publication fails after 15 minutes behind a locked bare mount point that has folders in it](publication-gives-up-behind-a-locked-point.md)
+- [A job of one worker fails on that worker's refusals while the cluster's other workers are down](lone-member-is-refused-while-others-are-down.md)
+- [A job that cannot spare a member keeps single copies for the rest of its write](job-without-a-spare-writes-with-single-copies.md)
+- [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
+- [A Slurm batch job holds its nodes for ever if its first, second and last are lost together](slurm-first-node-lost-with-both-watchers.md)
+- [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
 
 ## Lost data
 

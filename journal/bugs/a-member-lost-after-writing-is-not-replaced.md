@@ -9,7 +9,7 @@ the job went back to the store's checkpoint, or to its start, however long ago t
 
 **Fix.** The job [ends such an attempt](../../crates/control/src/job/health/single_copies.rs) if the others still write after as long again as they had been writing, and after two failure timeouts at least. The next attempt
 copies the last checkpoint again before it writes. Each such attempt doubles the next wait. The job writes on if the store has that checkpoint or can get it without the lost member, and also if a new attempt would do harm:
-if it would pause, lack part of the checkpoint, have no holder, or find the output full. Two losses within the wait still count as losses together.
+[if it would pause](job-without-a-spare-writes-with-single-copies.md), lack part of the checkpoint, have no holder, or find the output full. Two losses within the wait still count as losses together.
 
 **Test.** `the_copies_of_a_worker_that_is_lost_after_writing_its_part_are_made_again_if_the_others_write_for_long`, `a_job_bears_single_copies_for_as_long_as_it_had_been_writing_and_twice_as_long_the_next_time`,
 `no_part_is_written_again_for_single_copies_if_that_is_needless_or_would_do_harm`

@@ -11,4 +11,4 @@ overlooked a deep disk under `{a/**,b}/*.tsv`, so the cut now falls after any na
 
 **Test.** `a_glob_with_a_slash_between_braces_reaches_only_where_an_alternative_does`.
 
-**Cost.** None. If a class, an escape, `**` or inner braces stand between those braces or before them, the glob is still taken to reach anywhere, since a wrong guess would leave out a part of the graph.
+**Cost.** None. If a class, an escape, `**` or inner braces stand between those braces or before them, the glob [is still taken to reach anywhere](intricate-glob-waits-for-an-unrelated-disk.md), since a wrong guess would leave out a part of the graph.

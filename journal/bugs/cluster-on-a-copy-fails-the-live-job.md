@@ -11,7 +11,7 @@ Such a drill used to get no workers unless `coordinators/` had been deleted from
 **Fix.** A job that has computed its answer, and is about to fail for what it finds in its output, first looks for its own receipt there. It is done if the receipt has its key, vouches for every part, and names the very input
 that the live job has listed. Other failures do not wait for that search, and a refusal ends it at once.
 
-The drill still writes to real outputs. A leader cannot refuse a claim that names another store, since a store that has been restored to another path must be able to resume its jobs. So the live job fails, as for any other
+The drill still writes to real outputs. A leader cannot refuse a claim that names another store, since a store that has been restored to another path must be able to resume its jobs. So [the live job fails](copy-can-still-fail-the-live-job.md), as for any other
 writer, if the drill has read other files, if it is in the middle of publishing just when the live job is, or if it finishes before the live job has been able to claim the output.
 [The guide to operations](../../docs/operations.md) says how to hold a drill safely.
 

@@ -7,7 +7,7 @@
 **Cause.** The point was compared as it was spelt with the real path of the output or the store, whereas `mount` follows links. A line of three fields, which `mount` accepts, was skipped.
 
 **Fix.** The options may be left out, and the links in a point are followed. Only the disks above the path in question are asked for links, since an unrelated one that hangs would otherwise hold up every job.
-So a link that lies on such an unrelated mount is still not followed.
+So a link that lies on such an unrelated mount [is still not followed](fstab-link-on-another-mount-is-overlooked.md).
 
 **Test.** `a_line_of_the_table_counts_although_it_has_a_link_or_no_options`.
 

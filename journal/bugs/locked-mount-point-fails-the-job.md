@@ -10,7 +10,7 @@
 A leader asks that before a refusal fails a claim or a publication. Rights that have been taken from a folder in use still give a refusal.
 
 That alone failed for a point that had folders in it, and for a queued job whose input was on the same disk. So the leader also compares the point, which can be seen from outside, with the identity that the log has for the disk.
-It waits for the disk before it lists the input, and before it holds a denial against a member. A publication knows only the count of links, and bears a point that has folders in it for 15 minutes.
+It waits for the disk before it lists the input, and before it holds a denial against a member. A publication knows only the count of links, and [bears a point that has folders in it for 15 minutes](publication-gives-up-behind-a-locked-point.md).
 
 **Tests.** `an_anchored_store_in_a_bare_mount_point_that_may_not_be_entered_is_waited_for`, `a_job_outlasts_an_unmounted_disk_whose_bare_point_may_not_be_entered`,
 `a_job_whose_members_are_denied_behind_a_bare_point_waits_for_its_disk` and `a_queued_job_does_not_look_for_its_input_while_its_output_lies_behind_a_locked_point`.

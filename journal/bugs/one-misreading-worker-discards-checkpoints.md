@@ -12,7 +12,7 @@ Otherwise the checkpoint is discarded in the same attempt, as before. Asking a s
 The worker is still believed if the leader cannot read the file within a minute, and after three attempts without progress in which the leader has found that checkpoint's files sound. The leader's own cache may hide real damage,
 and the job would otherwise wait for ever. So a job that gets no other worker to take the misreader's place still loses the checkpoint, after seven failure timeouts.
 
-This covers only checkpoints. One misread of a compressed input file still fails its job, and one of a log entry ends that coordinator. Both end with an error, and neither discards anything.
+[This covers only checkpoints](one-misread-is-still-believed.md). One misread of a compressed input file still fails its job, and one of a log entry ends that coordinator. Both end with an error, and neither discards anything.
 
 **Test.** `a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_start_over`, `damage_that_the_leader_finds_too_is_given_up_at_once_and_costs_no_worker`,
 `a_worker_is_believed_if_the_leader_cannot_read_the_file_for_a_minute` and `damage_that_the_leaders_cache_hides_is_believed_in_the_fourth_attempt`.

@@ -6,7 +6,7 @@
 
 **Cause.** The only [watcher](slurm-first-node-lost.md) of the script's node ran on that node's neighbour.
 
-**Fix.** The last node has a watcher too. One on every node would have each of them call `squeue` every five seconds, so the loss of all three at once still needs `scontrol requeue`.
+**Fix.** The last node has a watcher too. One on every node would have each of them call `squeue` every five seconds, so [the loss of all three at once](slurm-first-node-lost-with-both-watchers.md) still needs `scontrol requeue`.
 
 **Test.** `test_the_loss_of_the_first_two_nodes_together_requeues_the_batch_job`.
 

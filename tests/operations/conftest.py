@@ -38,6 +38,6 @@ def pytest_runtest_setup(item):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
     report = yield
-    if report.skipped and item.config.getoption("--forbid-skips"):
+    if report.skipped and not hasattr(report, "wasxfail") and item.config.getoption("--forbid-skips"):
         report.outcome, report.longrepr = "failed", report.longrepr[-1]
     return report

@@ -217,6 +217,27 @@ def test_the_loss_of_the_first_two_nodes_together_requeues_the_batch_job(own_slu
     assert batch.last_status()["checkpoint_superstep"]
 
 
+class UnwatchedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=UnwatchedError, reason="known bug: only two nodes watch the first")
+def test_a_watcher_would_outlast_the_loss_of_the_first_two_nodes_and_the_last(slurm, tmp_path):
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB)
+    batch.await_checkpoint()
+
+    def is_watching(node):
+        processes = batch.processes().values()
+        return any(it[:2] == ["sleep", "5"] and f"SLURMD_NODENAME={node}" in env for it, env in processes)
+
+    eventually("the last node watches", lambda: is_watching("n4"))
+    has_other_watcher = is_watching("n3")
+    slurm("scancel", batch.id)
+    batch.end()
+    if not has_other_watcher:
+        raise UnwatchedError
+
+
 @pytest.mark.parametrize("fault", ["shut down", "set down"])
 def test_a_first_node_that_is_taken_away_alive_requeues_the_batch_job(own_slurm, tmp_path, fault):
     slurm = own_slurm

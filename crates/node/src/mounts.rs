@@ -983,6 +983,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug: the output would go into the bare point")]
+    fn a_line_of_the_table_counts_although_its_link_lies_on_another_mount() {
+        let site = tempfile::tempdir().unwrap();
+        let root = site.path().canonicalize().unwrap();
+        let (point, other) = (root.join("disk"), root.join("other"));
+        [&point, &other].iter().for_each(|folder| fs::create_dir(folder).unwrap());
+        std::os::unix::fs::symlink(&point, other.join("link")).unwrap();
+        let (listed, output) = (table(&[&other.join("link")]), format!("{}/ranks", point.display()));
+        outage(Mounts::new(&table(&[]), &listed, None).check_output(&output));
+        let outcome = Mounts::new(&table(&[&other]), &listed, None).check_output(&output);
+        assert!(outcome.is_err(), "known bug: the output would go into the bare point");
+    }
+
+    #[test]
     fn no_input_is_listed_while_a_disk_that_it_reaches_into_is_missing() {
         let site = tempfile::tempdir().unwrap();
         let root = site.path().canonicalize().unwrap();

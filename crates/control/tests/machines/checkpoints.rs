@@ -191,6 +191,45 @@ fn damage_that_the_leaders_cache_hides_is_believed_in_the_fourth_attempt() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: the misreader has been believed")]
+fn a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.checkpoint(4);
+    world.kill_executor(0);
+    world.run(MOMENT);
+    for _ in 0..5 {
+        call_corrupt(&mut world, 1);
+        world.run(60 * SECOND);
+        assert!(!world.status().state.has_ended());
+        assert_eq!(
+            world.status().checkpoint_superstep,
+            Some(4),
+            "known bug: the misreader has been believed"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: the coordinator has not read the entry again")]
+fn a_coordinator_outlasts_one_misread_of_a_log_entry() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    static HAS_MISREAD: AtomicBool = AtomicBool::new(false);
+    let mut world = World::running(2, spec("out", 2));
+    world.kill_coordinator(0);
+    world.storage.meddler = Some(|url, call| {
+        let is_entry = *call == StoreCall::Get && url.ends_with(&lockstep_control::log::path(1));
+        let garbage = lockstep_control::io::Answer::Bytes("a flipped bit".into());
+        (is_entry && !HAS_MISREAD.swap(true, Relaxed)).then_some(Ok(garbage))
+    });
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    assert!(HAS_MISREAD.load(Relaxed));
+    let has_given_up = world.exits.values().any(|it| it.contains("is damaged"));
+    assert!(!has_given_up, "known bug: the coordinator has not read the entry again");
+    assert!(!world.status().state.has_ended());
+}
+
+#[test]
 fn a_pipe_in_the_place_of_a_checkpoint_file_costs_that_checkpoint_and_no_worker() {
     let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
     world.checkpoint(4);

@@ -291,6 +291,22 @@ fn a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_a
 }
 
 #[test]
+#[should_panic(expected = "known bug: the job has not waited for the other machine")]
+fn a_job_of_one_worker_that_is_refused_waits_for_another_machine_that_reboots() {
+    let mut world = World::on_machines(2, 2, spec("out", 1));
+    world.checkpoint(7);
+    assert_eq!(world.member_names(), ["w0"]);
+    world.kill_worker(1);
+    keep_complaining(&mut world, &[0], refusal(), 300);
+    let status = world.status();
+    let has_given_up = status.state == Failed && status.reason.unwrap().contains("read-only file system");
+    assert!(!has_given_up, "known bug: the job has not waited for the other machine");
+    world.add_worker();
+    keep_complaining(&mut world, &[0], refusal(), 60);
+    assert_eq!(world.status().state, Running);
+}
+
+#[test]
 fn a_job_that_has_a_checkpoint_outlasts_a_refusal_of_all_workers_but_not_for_ever() {
     for (machines, workers, min_workers) in [(1, 2, 1), (1, 4, 4), (2, 6, 3), (30, 30, 15)] {
         for (worked_seconds, is_stored, refused_seconds) in
@@ -589,6 +605,25 @@ fn a_remount_during_the_first_listing_fails_no_job() {
     world.submit("job", spec);
     world.run(2 * SECOND);
     assert!(!world.storage.hides_input_once);
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the job has failed on one listing")]
+fn a_remount_during_the_first_listing_fails_no_job_whose_store_is_a_bucket() {
+    let mut world = World::with_workers(0);
+    world.kill_coordinator(0);
+    world.add_coordinator_with(|config| config.store_url = "s3://store".into());
+    (0..2).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "s3://store".into()));
+    world.run(2 * TIMEOUT);
+    world.storage.hides_input_once = true;
+    let mut spec = spec("out", 2);
+    spec.input.edges = "/edges".into();
+    world.submit("job", spec);
+    world.run(2 * TIMEOUT);
+    assert!(!world.storage.hides_input_once);
+    let has_missed_input = world.status().reason.is_some_and(|it| it.contains("no such input"));
+    assert!(!has_missed_input, "known bug: the job has failed on one listing");
     world.assert_job(Running, 1, "");
 }
 

@@ -1751,6 +1751,23 @@ fn a_job_outlasts_an_unmounted_disk_whose_bare_point_may_not_be_entered() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: the publication has not waited for its disk")]
+fn a_publication_outlasts_a_locked_bare_point_that_has_folders_in_it() {
+    let mut world = committed();
+    // Not even an anchored store can tell such a point, but the disk's identity does.
+    world.storage.meddler =
+        Some(|url, _| url.starts_with("/data").then(|| Err(Error::Refused("denied".into()))));
+    world.storage.is_unmounted = true;
+    world.run(LONG_TIME);
+    (world.storage.meddler, world.storage.is_unmounted) = (None, false);
+    world.run(60 * SECOND);
+    let status = world.status();
+    let has_given_up = status.state == Failed && status.reason.unwrap().contains("denied");
+    assert!(!has_given_up, "known bug: the publication has not waited for its disk");
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
 fn a_job_whose_members_are_denied_behind_a_bare_point_waits_for_its_disk() {
     for is_unmounted in [true, false] {
         let mut world = World::running(2, spec("out", 2));

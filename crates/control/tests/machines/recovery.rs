@@ -180,6 +180,17 @@ fn no_part_is_written_again_for_single_copies_if_that_is_needless_or_would_do_ha
 }
 
 #[test]
+#[should_panic(expected = "known bug: the last checkpoint is left with single copies")]
+fn a_job_that_needs_all_its_workers_saves_the_states_of_one_that_is_lost_during_a_long_write() {
+    let mut world = writing(4, 4);
+    lose_after_writing(&mut world, 1);
+    world.run(24 * TIMEOUT);
+    let is_remedied = world.executors.values().any(|it| it.orders.salvage.is_some())
+        || world.status().checkpoint_superstep == Some(50);
+    assert!(is_remedied, "known bug: the last checkpoint is left with single copies");
+}
+
+#[test]
 fn below_the_minimum_the_job_halts_and_resumes_by_itself() {
     let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
     world.kill_worker(0);

@@ -504,3 +504,66 @@ fn a_job_is_not_done_by_the_output_of_a_copy_that_has_read_another_input() {
     world.run(4 * TIMEOUT);
     world.assert_job(Failed, 1, "holds a finished result");
 }
+
+/// Starts a cluster of two workers on a copy of the store's log, and gives its coordinator once they compute.
+fn start_a_drill(world: &mut World) -> usize {
+    let log = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store/log"));
+    world.storage.objects.extend(log.map(|(url, it)| (url.replace("/store", "/backup"), it)));
+    let drill = world.add_coordinator_with(|config| config.store_url = "/backup".into());
+    (0..2).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "/backup".into()));
+    world.run(8 * TIMEOUT);
+    drill
+}
+
+/// Ends the drill, and has the live job go on with new workers.
+#[track_caller]
+fn assert_done_after_the_drill(mut world: World, drill: usize) {
+    world.kill_coordinator(drill);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    (0..2).for_each(|_| world.add_worker());
+    world.run(8 * TIMEOUT);
+    world.finish();
+    world.run(4 * TIMEOUT);
+    let status = world.status();
+    let fails_on_output = status.state == Failed && status.reason.as_ref().unwrap().contains("/data/out");
+    assert!(!fails_on_output, "known bug: the live job has failed on its copy's files: {:?}", status.reason);
+    assert_eq!(status.state, Done);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the live job has failed on its copy's files")]
+fn a_job_is_done_although_a_cluster_on_a_copy_has_finished_before_it_could_claim_its_output() {
+    let mut world = World::with_workers(0);
+    world.storage.meddler =
+        Some(|url, _| url.contains("/claim-").then(|| Err(Error::Unavailable("the claim is held".into()))));
+    world.submit("job", spec("out", 2));
+    (world.storage.meddler, world.stale_mounts) = (None, vec![0]);
+    let drill = start_a_drill(&mut world);
+    world.finish();
+    assert_eq!(world.storage.under("/data/out").len(), 3);
+    world.stale_mounts.clear();
+    assert_done_after_the_drill(world, drill);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the live job has failed on its copy's files")]
+fn a_job_is_done_although_a_cluster_on_a_copy_is_in_the_middle_of_publishing() {
+    let mut world = World::running(2, spec("out", 2));
+    let drill = start_a_drill(&mut world);
+    // Both commit while the output is empty, and the copy then publishes one part.
+    world.storage.meddler = Some(|url, call| {
+        let is_copy = matches!(call, StoreCall::Publish { .. }) && url.contains("/out/");
+        is_copy.then(|| Err(Error::Unavailable("the copy is held".into())))
+    });
+    world.finish();
+    world.stale_mounts.push(0);
+    world.storage.meddler = Some(|url, call| {
+        let is_copy = matches!(call, StoreCall::Publish { .. }) && url.ends_with("/out/part-00001.tsv");
+        is_copy.then(|| Err(Error::Unavailable("the copy is held".into())))
+    });
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
+    world.storage.meddler = None;
+    world.stale_mounts.clear();
+    assert_done_after_the_drill(world, drill);
+}

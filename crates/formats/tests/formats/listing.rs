@@ -105,6 +105,22 @@ fn a_change_in_the_middle_of_a_read_is_not_mistaken_for_damage() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: one reader's word is final")]
+fn a_gzip_input_that_fails_its_checksum_for_one_reader_is_left_to_a_second_opinion() {
+    let mut content = gzip(&encode(OutputFormat::Tsv, &sample_edges(50_000)));
+    // A reader cannot tell a bit that has flipped on its own machine from one that has in the file.
+    let checksum = content.len() - 8;
+    content[checksum] ^= 1;
+    let folder = Folder::new();
+    let input = folder.write("edges.gz", content);
+    let listing = Listing::list(&input).unwrap();
+    let outcome = read_splits(&Reader::new(&listing, &input, Weights::Any).unwrap(), &listing.splits(1));
+    let is_final = matches!(outcome, Err(lockstep_formats::Error::BadInput(_)));
+    assert_bad_input(outcome, &["damaged"]);
+    assert!(!is_final, "known bug: one reader's word is final");
+}
+
+#[test]
 fn a_glob_matches_what_it_would_in_a_shell() {
     let folder = Folder::new();
     let names =
@@ -180,4 +196,15 @@ fn a_glob_with_a_slash_between_braces_reaches_only_where_an_alternative_does() {
     ] {
         assert!(reaches(glob, folder), "{glob} and {folder}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: the glob is taken to reach anywhere")]
+fn a_glob_with_a_slash_and_a_class_between_braces_reaches_only_where_an_alternative_does() {
+    let site = tempfile::tempdir().unwrap();
+    let root = site.path().canonicalize().unwrap().display().to_string();
+    let glob = format!("{root}/{{a/x,b/[yz]}}/e.tsv");
+    let reaches = |folder: &str| lockstep_formats::reaches_into(&glob, &format!("{root}/{folder}"));
+    assert!(reaches("b"));
+    assert!(!reaches("usb"), "known bug: the glob is taken to reach anywhere");
 }
