@@ -8,6 +8,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [A job reads an old copy of its input under a missing mount that no coordinator has seen](unsighted-mount-uncovers-an-old-input.md)
 - [Leavers that have the only copies can wait too long to be donors](leavers-wait-too-long-to-be-donors.md)
+- [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
 - [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
 - [A failed job leaves `_SUCCESS` if it cannot prove that the marker is its own, recent and false](failed-job-leaves-a-marker-that-it-cannot-prove.md)
@@ -175,7 +176,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker that a checkup had borrowed left with the only copies of a checkpoint](doctor-keeps-a-leaver-from-handing-over.md)
 - [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 - [The only member of a job handed nothing to a spare when it got SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
-- [A move that could not finish used up the notice of leavers that had the only copies](move-uses-up-the-notice.md)
 - [A job waited for a silent spare that had never held anything, while its donors' time ran out](silent-spare-blocks-the-hand-over.md)
 - [A standby that took over during a notice waited for the store all over again](new-leader-begins-the-wait-of-a-notice-anew.md)
 - [One worker with a stale view of the input failed the whole job](stale-view-of-the-input-fails-the-job.md)

@@ -4,7 +4,7 @@
 
 **How it showed.** While a job read lost partitions from a slow store, an owner and its holder got SIGTERM. A copy of their states took 5.5 seconds. They waited for the load, began a move, and became donors too late. The job went from superstep 200 to 0. The answer is right.
 
-**Cause.** The job waits up to 15 seconds for an attempt that is loading, and a new leader begins that wait anew. Even [a slow move](move-uses-up-the-notice.md) leaves donors only about 11 seconds, since the leader does not know beforehand what a copy takes.
+**Cause.** The job waits up to 15 seconds for an attempt that is loading, and a new leader begins that wait anew. [A slow move](move-uses-up-the-notice.md) uses the notice up likewise.
 
 **Fix.** None has been tried. Seating donors earlier would throw away loads that are about to end.
 

@@ -10,7 +10,6 @@
 //! If they alone have part of the checkpoint on the peers and other workers could take that, the wait also leaves them
 //! time to hand it on as donors, unless the upload is on course to end within the notice. If no worker could, members that
 //! are still loading pause, and salvage what they hold. So do the others once their wait is over, in what is left of the notice.
-//! A move that proves too slow for the notice gives way to donors likewise.
 //!
 //! A job's only member has nobody to move its partitions to, so it waits for the store too. It has no holders either, and so no
 //! checkpoint to hand on. If the store is too slow, it is ordered to stop, for which it takes a snapshot, and is then a donor.
@@ -127,17 +126,6 @@ impl Handover {
                     true => (loading + worth).min(LONGEST_WAIT),
                     false => (loading + if can_save { worth } else { Duration::ZERO }).min(longest),
                 }
-            }
-            // A move sends the leavers' states twice: in a checkpoint, and then to members that stay. If the first takes
-            // half of the time, the second cannot end in the rest. Donors send them once.
-            Some(_)
-                if attempt.peer_checkpoint() <= Some(supersteps)
-                    && prospects.needs_leavers(&Reserves::default())
-                    && prospects.has_heirs() =>
-            {
-                (loading + superstep_time + LONGEST_WAIT_BEFORE_DONORS)
-                    .max(time_for_store())
-                    .min(LONGEST_WAIT)
             }
             None if is_to_salvage => BRIEF_WAIT,
             // Donors need no barrier.
