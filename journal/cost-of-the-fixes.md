@@ -7,15 +7,15 @@
 The main job is 50 iterations of PageRank on 268 million edges, on 16 workers of one thread, with default settings. The two commits took turns on a
 machine that ran nothing else, through `bench/main-job --pin`, and every answer was verified. The figures are the medians of three runs, with their ranges.
 
-| | `2fdcd74` | `a7326ca` |
+| | `2fdcd74` | `0cdc09d` |
 |---|--:|--:|
-| Seconds without losses | 6.61 (6.54–7.41) | 6.77 (6.60–7.08) |
-| Seconds with three losses | 9.48 (8.67–9.71) | 9.64 (9.18–9.79) |
-| Supersteps redone with three losses | 4 (0–7) | 4 (4–7) |
-| Peak memory without losses, MiB | 3,549 (3,533–4,345) | 3,591 (3,589–3,594) |
-| Peak memory with three losses, MiB | 3,345 (3,328–3,349) | 3,388 (3,388–3,400) |
+| Seconds without losses | 6.70 (6.45–7.21) | 6.37 (6.14–6.69) |
+| Seconds with three losses | 9.38 (8.83–9.53) | 9.03 (8.80–9.58) |
+| Supersteps redone with three losses | 2 (1–6) | 2 (1–8) |
+| Peak memory without losses, MiB | 3,564 (3,555–3,566) | 3,606 (3,578–3,615) |
+| Peak memory with three losses, MiB | 3,366 (3,348–3,387) | 3,374 (3,367–3,381) |
 
-The ranges of the times overlap, so no cost shows there. The peak of memory has grown by 1 to 2%.
+The ranges of the times overlap, so no cost shows there. The peak of memory has grown by about 1% at most.
 
 On 800 workers with three losses, `c1e02c9` took 42.2 s (40.0–42.3) against 38.9 and 41.3, and 2 MiB more for each worker.
 Those 800 shared the machine's 32 cores (`bench/main-job --workers 800 --faults wide`),
@@ -71,3 +71,10 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - Spools leave up to 1 GiB of their disk free, and renumbering and the sort of string ids leave a margin of memory. A job that fitted only just in those steps is now refused.
 - Joined Parquet files, unfinished copies and downloads, and lists of checksums in a folder are refused.
 - Input that has two readings [needs an option](../docs/input.md#input-that-needs-an-option), and a store that a stranger could have prepared is refused.
+- A job that is left open across a change of protocol keeps new jobs out until it is finished or cancelled, and the workers of a `run` serve no other job.
+- A job that pauses for long, or is about to evict the holders of its checkpoint, first saves that checkpoint. Its last leavers may stay for their whole notice, and `doctor` waits meanwhile.
+- If a member is lost after writing its part and the others write for long, all parts are written again in a new attempt.
+- A worker's word that a checkpoint is corrupt, or that the input has changed, waits for the leader's own look: for up to 60 s and 30 s.
+- A job waits for a disk that `/etc/fstab` lists within its input, and for one above it that the machine has had.
+- An executor near its limit of memory stops keeping freed pages, which costs more page faults.
+- A database's cursor whose names are not known needs `columns=`, and one that gives no edges is refused.

@@ -16,7 +16,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 - [Members that get SIGTERM during a long write can take the last checkpoint with them, if the store is slow too](notice-while-writing-loses-the-last-checkpoint.md)
 - [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
-- [A line of `/etc/fstab` guards nothing if it names its point through a link on another mount](fstab-link-on-another-mount-is-overlooked.md)
+- [A line of `/etc/fstab` guards nothing if it names its point through a link on an unrelated network mount](fstab-link-on-another-mount-is-overlooked.md)
 - [One machine's misread can still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
 - [A short remount of the input's disk can fail a job that lists its input or reads a prepared graph](short-remount-still-fails-some-jobs.md)
 - [A publication fails after 15 minutes behind a locked bare mount point that has folders in it](publication-gives-up-behind-a-locked-point.md)

@@ -31,6 +31,9 @@ const MOST_HOSTS: usize = 16;
 /// A store that has a log waits no longer than this for a home that hangs.
 const NOTE_PATIENCE: Duration = Duration::from_secs(5);
 
+/// A look at a file system of these types needs no server.
+const LOCAL_TYPES: [&str; 9] = ["ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay"];
+
 /// Linux follows no more links than this in one path.
 const MOST_LINKS: usize = 40;
 
@@ -72,6 +75,8 @@ impl Note {
 pub(crate) struct Mounts {
     /// The places at which something is mounted now.
     present: Vec<PathBuf>,
+    /// Those of them whose file system may depend on a server.
+    served: Vec<PathBuf>,
     /// The places at which the machine means to have something mounted.
     expected: Vec<PathBuf>,
     /// Whether those may be another machine's, as in a container that was made from its disk.
@@ -103,8 +108,11 @@ impl Mounts {
         let is_table_foreign = root_type(mounted).is_none_or(|found| {
             root_type(table).is_some_and(|listed| !listed.split(',').any(|it| it == found || it == "auto"))
         });
+        let is_local =
+            |line: &str| line.split_ascii_whitespace().nth(2).is_some_and(|it| LOCAL_TYPES.contains(&it));
         Mounts {
             present: mount_points(mounted),
+            served: mounted.lines().filter(|line| !is_local(line)).flat_map(mount_points).collect(),
             expected: mount_points(table),
             is_table_foreign,
             private: PRIVATE_POINTS.map(PathBuf::from).into(),
@@ -306,7 +314,7 @@ impl Mounts {
         points.find(|it| !self.is_table_foreign || is_bare(it))
     }
 
-    /// Follows the links in a listed point, as `mount` does. It looks only at the disks above `path`, since any other may hang.
+    /// Follows the links in a listed point, as `mount` does. It looks at no server's mount but those above `path`, since any may hang.
     fn resolve(&self, point: &Path, path: &Path) -> PathBuf {
         let (mut real, mut rest, mut links) = (PathBuf::new(), point.to_owned(), 0);
         loop {
@@ -317,8 +325,8 @@ impl Mounts {
                 Some(name) => real.push(name),
             }
             rest = names.as_path().to_owned();
-            let disk = self.present.iter().filter(|it| real.starts_with(it)).max();
-            if links < MOST_LINKS && disk.is_none_or(|it| path.starts_with(it) && *it != real) {
+            let may_hang = self.served.iter().any(|it| real.starts_with(it) && !path.starts_with(it));
+            if links < MOST_LINKS && !may_hang && !self.present.contains(&real) {
                 let _call = calls::begin_if_folder(&real.to_string_lossy().into());
                 if let Ok(target) = fs::read_link(&real) {
                     real.pop();
@@ -983,8 +991,20 @@ mod tests {
     }
 
     #[test]
+    fn a_line_of_the_table_counts_although_its_link_lies_on_another_local_mount() {
+        outage(check_output_with_a_link_on("xfs"));
+    }
+
+    #[test]
     #[should_panic(expected = "known bug: the output would go into the bare point")]
-    fn a_line_of_the_table_counts_although_its_link_lies_on_another_mount() {
+    fn a_line_of_the_table_counts_although_its_link_lies_on_another_servers_mount() {
+        assert!(
+            check_output_with_a_link_on("nfs4").is_err(),
+            "known bug: the output would go into the bare point"
+        );
+    }
+
+    fn check_output_with_a_link_on(file_system: &str) -> Result<()> {
         let site = tempfile::tempdir().unwrap();
         let root = site.path().canonicalize().unwrap();
         let (point, other) = (root.join("disk"), root.join("other"));
@@ -992,8 +1012,8 @@ mod tests {
         std::os::unix::fs::symlink(&point, other.join("link")).unwrap();
         let (listed, output) = (table(&[&other.join("link")]), format!("{}/ranks", point.display()));
         outage(Mounts::new(&table(&[]), &listed, None).check_output(&output));
-        let outcome = Mounts::new(&table(&[&other]), &listed, None).check_output(&output);
-        assert!(outcome.is_err(), "known bug: the output would go into the bare point");
+        let mounted = format!("{}\nsource {} {file_system} rw 0 0", table(&[]), other.display());
+        Mounts::new(&mounted, &listed, None).check_output(&output)
     }
 
     #[test]
