@@ -25,6 +25,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
 - [A Slurm batch job holds its nodes for ever if its first, second and last are lost together](slurm-first-node-lost-with-both-watchers.md)
 - [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
+- [SIGTERM to a member that has written its part can have all parts written again](drained-writer-has-the-parts-written-again.md)
 
 ## Lost data
 

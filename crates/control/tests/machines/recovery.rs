@@ -118,6 +118,16 @@ fn the_copies_of_a_worker_that_is_lost_after_writing_its_part_are_made_again_if_
     assert!(is_remedied, "the last checkpoint is left with single copies");
 }
 
+#[test]
+#[should_panic(expected = "known bug: a drain has cost a rollback")]
+fn a_member_that_leaves_on_notice_after_writing_costs_no_rollback_however_long_the_others_write() {
+    let mut world = writing(4, 2);
+    world.give_notice(1);
+    lose_after_writing(&mut world, 1);
+    world.run(24 * TIMEOUT);
+    assert!(world.plan().attempt.0 == 1, "known bug: a drain has cost a rollback");
+}
+
 /// The members write, and have their last checkpoint on the peers alone. Each holds for the one before it.
 fn writing(members: u32, min_workers: u32) -> World {
     let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", members) };
