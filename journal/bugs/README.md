@@ -315,6 +315,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Hangs
 
+- [A job stayed paused because it evicted four workers for broken links where three would do](greedy-evictions-leave-too-few-workers.md)
 - [Unrelated mounts that came and went kept a job queued](unrelated-mounts-keep-a-job-queued.md)
 - [A job stayed paused for a whole upload to a slow store, although its links worked again](salvage-outlasts-the-outage.md)
 - [A standby of another protocol took the lead from a running job, and the guide's way to resume that job did not work](standby-of-another-protocol-stops-a-job.md)
@@ -491,6 +492,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Tests
 
+- [The simulator refused a rollback to a checkpoint that was still on its way to the store](simulator-refused-a-checkpoint-on-its-way-to-the-store.md)
 - [The test of kills during a move raced the end of its job](test-of-kills-in-a-move-races-the-end-of-its-job.md)
 - [The test of a rollout on Kubernetes expected a rollback](test-of-a-rollout-expects-a-rollback.md)
 - [The audit excused rollbacks, moves and freezes that it should have reported, and never dealt several kinds of fault](audit-excused-too-much.md)

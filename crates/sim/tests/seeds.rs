@@ -103,6 +103,18 @@ fn check_copies_and_moves(seeds: Range<u64>, expected: &[Seen]) {
 }
 
 #[test]
+fn a_job_that_goes_back_to_a_checkpoint_on_its_way_to_the_store_gives_the_right_answer() {
+    let summary = run(1_880_007_703, Scale::Peers, None);
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+}
+
+#[test]
+fn a_job_that_needs_half_of_its_workers_finds_the_only_three_that_reach_each_other() {
+    let summary = run(1_880_014_159, Scale::Small, None);
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+}
+
+#[test]
 fn every_promise_holds_in_a_thousand_races_for_outputs_that_overlap() {
     let summary = run_all(0..1000, Scale::Overlapping);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();

@@ -52,7 +52,7 @@ pub use self::load::{Load, Measure, coordinator_hears, coordinator_says, linked,
 pub use self::log::computing;
 pub use self::moves::loading;
 use self::peers::{Participant, Successor};
-pub use self::peers::{letting_go, progress_shown, resuming};
+pub use self::peers::{letting_go, progress_shown, resuming, uploading};
 pub use self::permits::Transfer;
 pub use self::replies::Witness;
 pub use self::restore::check_losses;
@@ -155,6 +155,8 @@ struct AttemptFacts {
     on_peers: Vec<CheckpointId>,
     /// When it did so for the last of those.
     copied_at: Duration,
+    /// The newest checkpoint that a member has begun to send to the store.
+    uploaded: Option<CheckpointId>,
     /// By partition, the executors that have had a sound state of it in the last of those.
     keepers: Vec<BTreeSet<u32>>,
     /// This is set when leavers are let go on the strength of a newer checkpoint than that.
@@ -184,6 +186,7 @@ impl AttemptFacts {
             participants: BTreeMap::new(),
             resumed_from: None,
             has_run: false,
+            uploaded: None,
             agreed_superstep: None,
             witnesses: BTreeSet::new(),
             on_peers: Vec::new(),

@@ -264,6 +264,17 @@ pub(super) fn check_status(world: &World, job: &JobFacts, status: &JobStatus) ->
     Ok(())
 }
 
+/// A member is about to send the store a file of this checkpoint.
+pub fn uploading(executor: &Process, key: JobKey, attempt: Attempt, checkpoint: CheckpointId) {
+    if executor.world.checks.is_lost(executor) {
+        return;
+    }
+    let mut jobs = executor.world.checks.jobs.borrow_mut();
+    let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
+    let attempt = &mut job.attempts[attempt.0 as usize - 1];
+    attempt.uploaded = attempt.uploaded.max(Some(checkpoint));
+}
+
 /// A member is about to restore this checkpoint, or to start from superstep 0.
 pub fn resuming(executor: &Process, key: JobKey, attempt: Attempt, checkpoint: Option<CheckpointId>) {
     if executor.world.checks.is_lost(executor) {
@@ -296,15 +307,18 @@ fn check_resumption(
     if checkpoint != attempt.restore {
         world.see(Seen::ResumedFromPeers);
         // An attempt that has run has abandoned all earlier checkpoints but the one that it resumed from, and one that led to
-        // that and had no complete successor.
+        // that and either had no complete successor or was still on its way to the store.
         let (index, last_run) =
             earlier.iter().enumerate().rfind(|(_, it)| it.has_run).ok_or("no attempt has run")?;
         let is_its_own = checkpoint.is_some_and(|id| id.attempt.0 as usize > index);
         let later = &earlier[checkpoint.map_or(0, |id| id.attempt.0 as usize).min(earlier.len())..];
         let is_fallback = later.iter().all(|it| !it.has_run || it.resumed_from >= Some(checkpoint))
             && newest_on_peers(&earlier[..index]).map(|(_, id)| id) <= checkpoint;
+        let origin = |id: &CheckpointId| earlier[id.attempt.0 as usize - 1].resumed_from.flatten();
+        let mut line = std::iter::successors(last_run.resumed_from.flatten(), origin);
+        let is_carried_on = last_run.uploaded == checkpoint && line.any(|id| Some(id) == checkpoint);
         ensure!(
-            is_its_own || is_fallback || last_run.resumed_from == Some(checkpoint),
+            is_its_own || is_fallback || is_carried_on || last_run.resumed_from == Some(checkpoint),
             "attempt {} has abandoned that",
             index + 1
         );

@@ -10,6 +10,7 @@ use lockstep_store::Error as StoreError;
 use super::attempt::of_store;
 use super::holdings::Content;
 use super::{Assignment, Data, Error, Event, Line, Result};
+use crate::checks;
 use crate::coverage::Seen;
 use crate::graph::{File, Graph, Vertex};
 use crate::world::{World, millis, storage};
@@ -27,6 +28,7 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
                 upload(&assignment, path, &File { superstep: 0, vertices }).await.map(Event::GraphSaved)
             }
             Upload::Snapshot { path, id, states } => {
+                checks::uploading(&assignment.line.process, graph.job, assignment.plan.attempt, id);
                 let state = File { superstep: id.superstep, vertices: vertices_of(world, id, states) };
                 assignment.is_saving_checkpoint.set(true);
                 let file =

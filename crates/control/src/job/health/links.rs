@@ -9,7 +9,7 @@ use std::time::Duration;
 use lockstep_protocol::{Incarnation, Rank};
 
 use super::slow_links::testimony::Machine;
-use super::vertex_cover::vertex_cover;
+use super::vertex_cover::{small_vertex_cover, vertex_cover};
 use super::{Verdict, loss};
 use crate::job::LiveAttempt;
 use crate::job::staffing::Bars;
@@ -155,7 +155,7 @@ impl BrokenLinks {
             .partition(|(_, suspect)| self.lossy.contains(suspect));
         let mut workers = Vec::from_iter(with_lossy_end.iter().map(|&(_, suspect)| suspect));
         let is_left = |(a, b): &(_, _)| !workers.contains(a) && !workers.contains(b);
-        workers.extend(vertex_cover(others.into_iter().filter(is_left).collect()));
+        workers.extend(small_vertex_cover(others.into_iter().filter(is_left).collect()));
         for end in self.lasting.iter().flat_map(|(a, b)| [a, b]) {
             if !is_on_those(end) && !workers.contains(&end.worker) {
                 bars.lift(end.worker, &end.machine);

@@ -2,6 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The search for a cover takes twice as long with each further member.
+const LARGEST_SEARCHED_COVER: usize = 8;
+
+/// As [`vertex_cover`], unless a search finds a smaller one. A job may be unable to spare the member that makes the difference.
+pub(super) fn small_vertex_cover<M: Copy + Ord>(links: Vec<(M, M)>) -> Vec<M> {
+    let greedy = vertex_cover(links.clone());
+    let mut sizes = (1..greedy.len()).take(LARGEST_SEARCHED_COVER);
+    sizes.find_map(|size| cover_of_at_most(size, &links)).unwrap_or(greedy)
+}
+
+fn cover_of_at_most<M: Copy + Ord>(size: usize, links: &[(M, M)]) -> Option<Vec<M>> {
+    let Some(&(reporter, named)) = links.first() else { return Some(Vec::new()) };
+    let others = size.checked_sub(1)?;
+    [named, reporter].into_iter().find_map(|member| {
+        let rest = Vec::from_iter(links.iter().copied().filter(|&(a, b)| a != member && b != member));
+        let mut cover = cover_of_at_most(others, &rest)?;
+        cover.push(member);
+        Some(cover)
+    })
+}
+
 /// Greedily takes the member on the most remaining links. Links run from the member that complained to the
 /// one that it named, and of equals the one named more often goes first. But before them all goes a member
 /// with several partners of whom one has no other, since some smallest cover always holds it.
@@ -46,5 +67,15 @@ mod tests {
         let mut cover = vertex_cover(vec![(4, 6), (8, 6), (6, 8), (7, 8), (8, 7), (7, 5)]);
         cover.sort_unstable();
         assert_eq!(cover, [6, 7]);
+    }
+
+    #[test]
+    fn three_members_go_where_the_greedy_choice_takes_four() {
+        let mut links = vec![(3, 5), (3, 7), (4, 5), (4, 6), (4, 8), (5, 3)];
+        links.extend([(5, 4), (5, 8), (6, 3), (7, 8), (8, 5), (8, 7)]);
+        assert_eq!(vertex_cover(links.clone()).len(), 4);
+        let mut cover = small_vertex_cover(links);
+        cover.sort_unstable();
+        assert_eq!(cover, [3, 4, 8]);
     }
 }
