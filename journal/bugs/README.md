@@ -11,6 +11,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
 - [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
+- [An evicted worker's copies are not used once all members of an attempt that it has missed are lost](reserve-without-a-witness-is-not-used.md)
 - [A failed job leaves `_SUCCESS` if it cannot prove that the marker is its own, recent and false](failed-job-leaves-a-marker-that-it-cannot-prove.md)
 - [`doctor` cannot check the workers of a paused job while they save its checkpoint](doctor-waits-for-a-slow-salvage.md)
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
@@ -174,6 +175,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Starting over
 
 - [The same `run` on a machine with more cores failed its job, or waited for ever](run-on-more-cores-fails-its-job.md)
+- [A job that paused just after its first checkpoint let a leaver go with the only copies](pause-lets-a-leaver-go-with-the-first-checkpoint.md)
 - [A worker that a checkup had borrowed left with the only copies of a checkpoint](doctor-keeps-a-leaver-from-handing-over.md)
 - [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 - [The only member of a job handed nothing to a spare when it got SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)

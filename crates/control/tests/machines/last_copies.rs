@@ -744,6 +744,18 @@ fn a_leaver_in_reserve_hands_on_a_first_checkpoint_that_nobody_has_reported() {
 }
 
 #[test]
+fn a_leaver_hands_on_a_first_checkpoint_that_nobody_has_reported_although_the_job_must_pause() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+    world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(0));
+    world.advance_to(0);
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.give_notice(1);
+    world.kill_worker(0);
+    world.run(SECOND);
+    assert_donates(&mut world, 1);
+}
+
+#[test]
 fn a_donor_with_notice_hands_on_again_if_an_owner_is_lost_just_after_it_has_got_the_states() {
     let mut world = unsaved(4, 4, 4);
     world.kill_worker(0);

@@ -1,7 +1,7 @@
 //! Former members that may have the only copies of part of a checkpoint.
 
 use lockstep_protocol::JobState::Paused;
-use lockstep_protocol::{JobSpec, Phase, Trouble};
+use lockstep_protocol::{Footprint, JobSpec, Phase, Trouble};
 
 use crate::world::*;
 
@@ -180,4 +180,25 @@ fn a_worker_that_is_evicted_during_the_first_load_is_let_go_before_that_ends() {
     world.run(SECOND);
     assert_eq!(world.executor(0).progress.phase, Phase::Loading);
     assert!(!world.executors.contains_key(&3));
+}
+
+#[test]
+#[should_panic(expected = "known bug: the reserve has lost its executor")]
+fn a_reserve_that_has_missed_two_attempts_hands_on_although_their_members_are_lost() {
+    let mut world = World::running(3, all_of("out", 2));
+    world.checkpoint_on_peers(50);
+    (0..2).for_each(|worker| world.hold(worker, 50, &[0, 1]));
+    (world.begins_by_loading, world.never_resumes) = (true, true);
+    let reserve = world.executor(1).id;
+    world.complain(1, Trouble::Refused("the store is read-only".into()));
+    world.run(SECOND);
+    world.complain(0, Trouble::OutOfMemory(Footprint { fixed_bytes: 1, partition_bytes: 1 }));
+    world.run(TIMEOUT);
+    let (attempt, kept) = (world.executor(0).progress.attempt, world.executor(1));
+    assert_eq!((attempt.0, kept.id, kept.progress.attempt.0), (3, reserve, 1));
+    [0, 2].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.add_worker();
+    world.run(30 * TIMEOUT);
+    assert!(world.executor(1).progress.attempt > attempt);
+    assert!(world.executor(1).id == reserve, "known bug: the reserve has lost its executor");
 }

@@ -153,8 +153,14 @@ impl<'a> Prospects<'a> {
             || leavers.iter().any(|&rank| !(attempt.is_donor(rank) && are_donors_done));
         // Until the members have resumed, they may have a first checkpoint that none of them has reported.
         let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
-        let may_have_first = attempt.resumed_superstep().is_none()
+        let may_find_first = attempt.resumed_superstep().is_none()
             && record.attempt.as_ref().is_some_and(|logged| logged.superstep_before > stored);
+        // So may members that were halted as they computed, since only those that are lost may have seen it complete.
+        let may_have_taken_first = attempt.is_halted()
+            && attempt.furthest().is_some()
+            && attempt.peer_checkpoint().is_none()
+            && stored == 0;
+        let may_have_first = may_find_first || may_have_taken_first;
         let is_at_risk = || {
             attempt.risks_checkpoint_without(record, is_gone) && (may_have_first || !self.has_all_in_store())
         };
