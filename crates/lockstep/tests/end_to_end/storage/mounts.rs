@@ -101,7 +101,7 @@ fn a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it() {
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
 fn an_input_with_an_empty_disk_is_listed_although_other_mounts_keep_changing() {
     let site = Site::new();
-    (0..3000).for_each(|it| _ = site.write(&format!("in/first/{it}.tsv"), "1\t2\n"));
+    (0..3000).for_each(|it| site.write(&format!("in/first/{it}.tsv"), "1\t2\n"));
     let script = "mkdir in/empty other && mount -t tmpfs tmpfs in/empty && mount -t tmpfs tmpfs /etc && \
                   echo tmpfs $PWD/in/empty tmpfs defaults 0 0 > /etc/fstab && \
                   { while kill -0 $$ && mount -t tmpfs tmpfs other; do umount other; done >/dev/null 2>&1 & } && \
