@@ -27,6 +27,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A Slurm batch job holds its nodes for ever if its first, second and last are lost together](slurm-first-node-lost-with-both-watchers.md)
 - [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
 - [SIGTERM to a member that has written its part can have all parts written again](drained-writer-has-the-parts-written-again.md)
+- [One faulty machine can still fail a job while the other machines serve another](one-machine-still-fails-a-job-beside-busy-workers.md)
 
 ## Lost data
 

@@ -266,6 +266,17 @@ fn a_refusal_of_one_machine_fails_no_job_while_the_other_machines_serve_another(
 }
 
 #[test]
+#[should_panic(expected = "known bug: one machine has failed the job")]
+fn breakdowns_on_one_machine_fail_no_job_while_the_other_machines_serve_another() {
+    let mut world = World::on_machines(3, 6, spec("out", 2));
+    let members = Vec::from_iter(world.executors.keys().copied());
+    assert_eq!(members, [0, 3]);
+    world.submit("other", spec("other", 4));
+    keep_crashing(&mut world, &members);
+    assert!(world.status().state != Failed, "known bug: one machine has failed the job");
+}
+
+#[test]
 fn a_refusal_of_two_machines_or_of_the_only_one_fails_its_job_although_other_workers_serve_another() {
     for machines in [1, 6] {
         let mut world = World::on_machines(machines, 6, spec("out", 2));
