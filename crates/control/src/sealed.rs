@@ -8,15 +8,14 @@
 //! format from a damaged one. The checksum is XXH3 of all that follows it. Its seed says what the object is
 //! for, so an object that is whole but misplaced is refused too.
 //!
-//! The body is CBOR with the names of fields and variants. A later release can therefore add a variant, or a
-//! field that has a default, and still read this format.
+//! The body is CBOR with the names of fields and variants, so a migration can read it without the types that wrote it.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The version of the encoding. Raise it when a release can no longer read what the one before it wrote.
-pub const FORMAT: u32 = 2;
+/// The version of the encoding. The first change to a stored type after a release raises it.
+pub const FORMAT: u32 = 3;
 
 const MAGIC: &[u8] = b"LOCKSTEP";
 

@@ -1,14 +1,12 @@
-//! What this release writes to the store stays readable until the format's number changes.
+//! No stored type changes unnoticed.
 //!
-//! `recorded/` holds a log object and a history for each format, with every field and variant in them. To record
-//! those of the present format again, run
+//! `recorded/` lists every field and variant of the log's entries and of a job's history. After changing one, run
 //!
 //! ```sh
-//! LOCKSTEP_RECORD=1 cargo test --workspace --test encoding
+//! LOCKSTEP_RECORD=1 cargo test -p lockstep-control --test encoding
 //! ```
 //!
-//! Do so after raising `FORMAT`, when this test says that a change is compatible, or while no release has the
-//! present format.
+//! That is refused for a format which a release has written. Raise `FORMAT` then, and add a migration.
 
 use std::collections::BTreeSet;
 use std::{env, fs};
@@ -21,62 +19,41 @@ use lockstep_protocol::JobHistory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const RECORD: &str = "LOCKSTEP_RECORD=1 cargo test --workspace --test encoding";
+const RECORD: &str = "LOCKSTEP_RECORD=1 cargo test -p lockstep-control --test encoding";
+const NEWEST_RELEASED_FORMAT: u32 = 2;
 const MOST_VARIANTS: u8 = 24;
 
 #[test]
 fn the_encoding_of_the_log_changes_only_with_its_format() {
     let object = log::encode(0, samples::<Entry>());
-    compare("log", object.to_vec(), |recorded| Some(log::encode(0, log::decode(0, recorded)?).to_vec()));
+    assert_eq!(log::decode(0, &object).map(|entries| log::encode(0, entries)).as_ref(), Some(&object));
+    compare("log", FORMAT, &object);
 }
 
 #[test]
 fn the_encoding_of_a_history_changes_only_with_its_format() {
-    let recode = |recorded: &[u8]| Some(seal(0, &unseal_strictly::<Vec<JobHistory>>(0, recorded).ok()?.1).1);
-    compare("history", seal(0, &samples::<JobHistory>()).1, recode);
+    let histories = samples::<JobHistory>();
+    let object = seal(0, &histories).1;
+    assert_eq!(unseal_strictly(0, &object).map(|(_, read)| read), Ok(histories));
+    compare("history", FORMAT, &object);
 }
 
-/// Earlier releases of this format did not log the protocol, although the recorded log now has it.
-#[test]
-fn a_start_that_was_logged_without_a_protocol_is_read_as_of_protocol_zero() {
-    fn with_protocol(value: Value, protocol: Option<u32>) -> Value {
-        let field = |(key, value): (Value, Value)| match key.as_text() {
-            Some("protocol") => Some((key, protocol?.into())),
-            _ => Some((key, with_protocol(value, protocol))),
-        };
-        match value {
-            Value::Map(fields) => Value::Map(fields.into_iter().filter_map(field).collect()),
-            Value::Array(items) => {
-                Value::Array(items.into_iter().map(|it| with_protocol(it, protocol)).collect())
-            }
-            leaf => leaf,
-        }
+fn compare(name: &str, format: u32, object: &[u8]) {
+    let path = format!("{}/tests/recorded/{name}-{format}.txt", env!("CARGO_MANIFEST_DIR"));
+    let present = shape_of(&unseal(0, object).expect("it has just been sealed").1);
+    let is_released = format <= NEWEST_RELEASED_FORMAT;
+    if env::var_os("LOCKSTEP_RECORD").is_some() && !is_released {
+        fs::write(&path, String::from_iter(present.iter().map(|line| format!("{line}\n")))).unwrap();
     }
-    let present: Value = unseal(0, &log::encode(0, samples::<Entry>())).unwrap().1;
-    let (earlier, expected) = (with_protocol(present.clone(), None), with_protocol(present, Some(0)));
-    assert_ne!(earlier, expected, "no sample has a protocol");
-    let entries = log::decode(0, &seal(0, &earlier).1).expect("the log is readable");
-    assert_eq!(unseal(0, &log::encode(0, entries)).ok().map(|it| it.1), Some(expected));
-}
-
-/// `recode` reads an object as this release does, and writes it again.
-fn compare(name: &str, present: Vec<u8>, recode: impl Fn(&[u8]) -> Option<Vec<u8>>) {
-    let path = format!("{}/tests/recorded/{name}-{FORMAT}", env!("CARGO_MANIFEST_DIR"));
-    if env::var_os("LOCKSTEP_RECORD").is_some() {
-        fs::write(&path, &present).unwrap();
-    }
-    let recorded = fs::read(&path).unwrap_or_else(|_| panic!("{path} is missing; run `{RECORD}`"));
-    let shape = |object: &[u8]| shape_of(&unseal(0, object).expect("the frame never changes").1);
-    let (old, new) = (shape(&recorded), shape(&present));
-    let (removed, added) = (Vec::from_iter(old.difference(&new)), Vec::from_iter(new.difference(&old)));
-    let is_compatible =
-        removed.is_empty() && recode(&recorded).is_some_and(|again| shape(&again).is_superset(&old));
+    let recorded =
+        BTreeSet::from_iter(fs::read_to_string(&path).unwrap_or_default().lines().map(str::to_owned));
+    let (removed, added) =
+        (Vec::from_iter(recorded.difference(&present)), Vec::from_iter(present.difference(&recorded)));
+    let first = if is_released { "raise FORMAT, add a migration, and " } else { "" };
     assert!(
-        is_compatible,
-        "a {name} of format {FORMAT} can no longer be read. Give new fields a default, or raise FORMAT and run \
-         `{RECORD}`.\nRemoved: {removed:#?}\nAdded: {added:#?}"
+        recorded == present,
+        "the stored {name} has changed; {first}run `{RECORD}`.\nRemoved: {removed:#?}\nAdded: {added:#?}"
     );
-    assert!(added.is_empty(), "the change is compatible; run `{RECORD}` to cover it.\nAdded: {added:#?}");
 }
 
 /// Gives values that together have every field and variant of the type, so that nobody has to keep a list.
@@ -126,5 +103,5 @@ fn shape_of(value: &Value) -> BTreeSet<String> {
         Value::Null => "null".to_owned(),
         _ => "bytes".to_owned(),
     };
-    [format!(": {kind}")].into()
+    [format!(": {}", kind.trim_end())].into()
 }

@@ -1,8 +1,7 @@
 //! What the log holds: each decision that must outlive the coordinator that made it.
 //!
-//! Later releases read these types, and all that they contain, by the names of their fields and variants. Give
-//! a new field a default, and see [`crate::sealed::FORMAT`] before any other change. Outside a submission and a start,
-//! leave a field out while it has its default, since an earlier release may still need to read the entries of its own jobs.
+//! These types, and all that they contain, are the stored format. `tests/recorded/` lists its fields, and `tests/encoding.rs`
+//! says how to change it. They need no defaults for earlier releases, whose logs are converted by `lockstep store migrate`.
 
 use std::sync::Arc;
 
@@ -11,6 +10,8 @@ use lockstep_protocol::{
     JobState, JobStatus, Part, PreparedGraph, Rank, Reading, SavedFile, SubmissionKey, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
+
+use super::status::StoredStatus;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Entry {
@@ -23,10 +24,8 @@ pub enum Entry {
         spec: Box<JobSpec>,
         unix_seconds: f64,
         /// A bucket has none, nor has a root file system that did not answer in time.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
         landmark: Option<Landmark>,
         /// The most workers that the cluster has had at once, if that is more than the log has.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
         cluster_workers: Option<u32>,
     },
     Job {
@@ -108,7 +107,6 @@ pub struct Start {
     /// Of the files in that listing, which is itself deleted when the job ends.
     pub input: Fingerprint,
     /// The mount points under those files and the links to them, other than the root.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub input_mounts: Vec<Landmark>,
     /// The identity of the folder in which the output was claimed.
     pub output_parent: String,
@@ -117,7 +115,6 @@ pub struct Start {
     /// Which columns the listing took for what.
     pub reading: Box<Reading>,
     /// The listing's estimate of the edges, by which each attempt's exchange is chosen.
-    #[serde(default)]
     pub estimated_edges: u64,
     pub partitions: u32,
     pub workers: u32,
@@ -127,8 +124,7 @@ pub struct Start {
     /// The build of the coordinator that listed the input. Every member of every attempt has it, so the listing, the
     /// saved graph, the checkpoints and the messages are all read by the code that wrote them.
     pub build: Build,
-    /// The protocol of that build. It is 0 if the build is too old to have logged it.
-    #[serde(default)]
+    /// The protocol of that build.
     pub protocol: u32,
 }
 
@@ -139,7 +135,6 @@ pub struct Roster {
     /// Indexed by partition.
     #[serde(with = "lockstep_protocol::runs")]
     pub owners: Arc<[Rank]>,
-    #[serde(default)]
     pub reserves: Vec<Reserve>,
 }
 
@@ -182,10 +177,8 @@ pub struct Retraction {
     /// The folder in the staging without which nothing can be removed from the output.
     pub eraser: String,
     /// A hash of the name, the version and the origin of each file in the output that has been found to be the commit's.
-    #[serde(default)]
     pub files: Vec<u64>,
     /// Set if the output cannot be written again. Only the marker is then removed, and the job fails for this reason.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_final: bool,
 }
 
@@ -194,28 +187,24 @@ pub struct Retraction {
 pub struct Tally {
     /// Its attempt is 0 before the first, and it lists workers only once the job is done with them. It leaves
     /// out what the job's spec says.
+    #[serde(with = "StoredStatus")]
     pub status: JobStatus,
     /// Whether the job has reached its first superstep.
     pub loaded: bool,
     /// The largest that any member has reported, less what its threads beyond the first take.
     pub footprint: Option<Footprint>,
     /// A footprint that fitted the members when they last computed, and the exchange that they then had.
-    #[serde(default)]
     pub fitted: Option<(Footprint, Exchange)>,
     /// The exchange that attempts keep to, because another has needed too much memory.
-    #[serde(default)]
     pub exchange: Option<Exchange>,
     /// The newest that the status counts.
     pub counted_checkpoint: Option<CheckpointId>,
     /// What a committed job shows until its end, if it was halted there before all turned out to have finished.
     pub halted_superstep: Option<u64>,
     /// Whether the members have ever had a checkpoint among themselves. If so, only they can tell where an attempt resumes.
-    #[serde(default)]
     pub has_peer_checkpoints: bool,
     /// The superstep that the job had reached before a rollback, until the members have told where it ends.
-    #[serde(default)]
     pub rolled_back_from: Option<u64>,
     /// The input that the job has read, if it is done by its receipt. The log may have lost that start, or have another.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub input_by_receipt: Option<Fingerprint>,
 }

@@ -4,6 +4,7 @@
 //! holds the same one. It is all that a leader may act on, and all that its successor starts from.
 
 mod entry;
+mod status;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -197,6 +198,8 @@ impl Ledger {
             Entry::Job { id, events, tally } => {
                 let record = self.jobs.get_mut(&id).expect("a job is submitted before anything else");
                 record.tally = *tally;
+                record.tally.status.job = id.clone();
+                record.tally.status.program.clone_from(&record.spec.program.name);
                 let author = self.leader.as_ref().map(|leader| leader.coordinator).unwrap_or_default();
                 for event in events {
                     if let JobEvent::Started(Start { cluster_workers, .. })
