@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use lockstep_generate::{Graph, Lift};
+use lockstep_generate::{Graph, Hashing, Lift};
 
 use crate::id_type::IdNotes;
 use crate::reader::batch::{Batch, Content, Rows, Sink, Weights};
@@ -10,13 +10,15 @@ use crate::{Error, Result, Split};
 
 /// The most work that is wasted after the sink has had enough.
 const STRIDE_POSITIONS: u64 = 1 << 12;
+/// Errors name this in place of a file.
+const ORIGIN: &str = "the generated graph";
 
 /// Generated weights are never negative, so they suit any program.
 pub(crate) fn read(graph: &Graph, weights: Weights, split: &Split, notes: &IdNotes, sink: &mut Sink<'_>) {
     let sink = &mut |batch: Batch| {
         // Narrower ids fit whichever 64-bit type the graph gets.
         if let (u64::BITS, Batch::Edges { sources, targets, .. }) = (graph.id_bits(), batch) {
-            [sources, targets].iter().for_each(|ids| notes.note_column("the generated graph", ids, false));
+            [sources, targets].iter().for_each(|ids| notes.note_column(ORIGIN, ids, false));
         }
         sink(batch)
     };
@@ -65,6 +67,31 @@ pub(crate) fn lifted(
         })
     })?;
     checked
+}
+
+/// Returns a sink that hashes all ids and passes them on to `sink`.
+pub(crate) fn hashed<'a>(
+    hashing: &'a Hashing,
+    notes: &'a IdNotes,
+    sink: &'a mut Sink<'_>,
+) -> impl FnMut(Batch<'_>) -> ControlFlow<()> + 'a {
+    let (mut first, mut second) = (Vec::new(), Vec::new());
+    let hash = move |ids: &[u64], hashes: &mut Vec<u64>| {
+        hashes.clear();
+        hashes.extend(ids.iter().map(|&id| hashing.hash(id)));
+        notes.note_column(ORIGIN, hashes, false);
+    };
+    move |batch| match batch {
+        Batch::Edges { sources, targets, weights } => {
+            hash(sources, &mut first);
+            hash(targets, &mut second);
+            sink(Batch::Edges { sources: &first, targets: &second, weights })
+        }
+        Batch::Vertices(ids) => {
+            hash(ids, &mut first);
+            sink(Batch::Vertices(&first))
+        }
+    }
 }
 
 /// Fails if one of these ids of the base would reach into the next copy.

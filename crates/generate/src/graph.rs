@@ -45,7 +45,8 @@ impl Graph {
         let GraphSpec { kind, seed, ids, directory_links, side, streets, .. } = *spec;
         let positions = positions_of(spec)?;
         let scale = positions.next_power_of_two().ilog2();
-        let (for_shape, mut for_ids) = (Random::new(seed).fork(0), Random::new(seed).fork(1));
+        let random = Random::new(seed);
+        let for_shape = random.fork(0);
         let shape = match kind {
             Kind::PowerLaw => Shape::PowerLaw(PowerLaw::new(scale, for_shape)),
             Kind::Web => Shape::Web(Web::new(scale, directory_links, for_shape)),
@@ -57,8 +58,8 @@ impl Graph {
         };
         let renaming = match ids {
             Ids::Natural => None,
-            Ids::Scrambled => Some(Permutation::new(scale, &mut for_ids)),
-            Ids::Random => Some(Permutation::new(u64::BITS, &mut for_ids)),
+            Ids::Scrambled => Some(Permutation::of_ids(scale, &random)),
+            Ids::Random => Some(Permutation::of_ids(u64::BITS, &random)),
         };
         let id_bits = if ids == Ids::Random { u64::BITS } else { scale };
         Ok(Graph { positions, id_bits, shape, renaming })

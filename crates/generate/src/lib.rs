@@ -3,9 +3,11 @@
 //! A [`GraphSpec`] names one graph, on any machine and however it is cut into files or threads. The
 //! out-edges of each vertex are a function of the seed and that vertex alone, so a [`Graph`] gives any
 //! range of them without the rest, in constant memory. A [`Lift`] joins copies of any graph into
-//! a larger one whose PageRank is known. A [`Recipe`] names either in a URL that a job takes as its input.
+//! a larger one whose PageRank is known, and a [`Hashing`] hides its locality. A [`Recipe`] names any of these in a
+//! URL that a job takes as its input.
 
 mod graph;
+mod hashing;
 mod lift;
 mod power_law;
 mod random;
@@ -20,6 +22,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 pub use self::graph::{Edge, Graph};
+pub use self::hashing::Hashing;
 pub use self::lift::Lift;
 pub use self::recipe::{Base, Recipe};
 pub use self::road::{StreetWeights, Streets};

@@ -63,23 +63,59 @@ pub(crate) fn skewed_share(fraction: f64) -> f64 {
 }
 
 /// A random bijection on the numbers of a given width, in constant space.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Permutation {
     width_bits: u32,
-    rounds: [(u64, u64); 3],
+    rounds: [Round; 3],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Round {
+    offset: u64,
+    odd: u64,
+    /// The product of this and `odd` is 1, modulo 2^64.
+    inverse: u64,
 }
 
 impl Permutation {
     pub fn new(width_bits: u32, random: &mut Random) -> Permutation {
-        Permutation { width_bits, rounds: std::array::from_fn(|_| (random.bits(), random.bits() | 1)) }
+        let round = |_| {
+            let (offset, odd) = (random.bits(), random.bits() | 1);
+            // An odd number is its own inverse in three bits, and each step of Newton's method doubles those.
+            let step = |inverse: u64, _| inverse.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(inverse)));
+            Round { offset, odd, inverse: (0..5).fold(odd, step) }
+        };
+        Permutation { width_bits, rounds: std::array::from_fn(round) }
+    }
+
+    /// Returns the permutation that renames the vertices of the graph that is drawn from `random`.
+    pub fn of_ids(width_bits: u32, random: &Random) -> Permutation {
+        Permutation::new(width_bits, &mut random.fork(1))
     }
 
     /// Adding, multiplying by an odd number and folding the high half down are each invertible.
+    #[inline]
     pub fn apply(&self, number: u64) -> u64 {
-        let mask = u64::MAX >> (64 - self.width_bits);
-        self.rounds.iter().fold(number, |number, &(offset, odd)| {
-            let mixed = number.wrapping_add(offset).wrapping_mul(odd) & mask;
-            mixed ^ (mixed >> self.width_bits.div_ceil(2))
+        self.rounds.iter().fold(number, |number, round| {
+            self.fold(number.wrapping_add(round.offset).wrapping_mul(round.odd) & self.mask())
         })
+    }
+
+    #[inline]
+    pub fn invert(&self, number: u64) -> u64 {
+        self.rounds.iter().rfold(number, |number, round| {
+            self.fold(number).wrapping_mul(round.inverse).wrapping_sub(round.offset) & self.mask()
+        })
+    }
+
+    /// This is its own inverse.
+    #[inline]
+    fn fold(&self, number: u64) -> u64 {
+        number ^ (number >> self.width_bits.div_ceil(2))
+    }
+
+    #[inline]
+    fn mask(&self) -> u64 {
+        u64::MAX >> (64 - self.width_bits)
     }
 }

@@ -5,23 +5,29 @@
 //! generated:road?side=30000&weights=spread&one-way=20       also times, zero and fractional
 //! generated:chain?length=10000000&ids=scrambled
 //! generated:files?scale=24&copies=17&base=s3://crawl/links
+//! generated:files?scale=24&ids=random&copies=17&base=s3://crawl/links
 //! ```
 //!
-//! `base` comes last and takes the rest of the URL, so nothing in it needs escaping.
+//! `base` comes last and takes the rest of the URL, so nothing in it needs escaping. With `ids=random` the copies are
+//! joined first, and the ids of the whole are then hashed.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::{BadSpec, Graph, GraphSpec, Ids, Kind, Lift, StreetWeights, Streets};
+use crate::{BadSpec, Graph, GraphSpec, Hashing, Ids, Kind, Lift, StreetWeights, Streets};
 
 const SCHEME: &str = "generated:";
 const FILES: &str = "files";
+/// A base in files has no seed of its own.
+const SEED_OF_FILES: u64 = 1;
 
 /// A base graph and a number of copies, which are known to make a graph.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recipe {
     base: Base,
     lift: Option<Lift>,
+    /// Only a lift has one. Its base then has natural ids.
+    hashing: Option<Hashing>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,13 +40,64 @@ pub enum Base {
     },
 }
 
+impl Base {
+    fn id_bits(&self) -> Result<u32, BadSpec> {
+        match self {
+            Base::Generated(spec) => Ok(Graph::new(spec)?.id_bits()),
+            Base::Files { scale, .. } => Ok(*scale),
+        }
+    }
+}
+
 impl Recipe {
     pub fn new(base: Base, copies: u64) -> Result<Recipe, BadSpec> {
         let id_bits = match &base {
-            Base::Generated(spec) => Graph::new(spec)?.id_bits(),
-            Base::Files { scale, .. } => *scale,
+            Base::Generated(spec) if spec.ids == Ids::Random && copies != 1 => {
+                return Recipe::hashed(base, copies);
+            }
+            base => base.id_bits()?,
         };
-        Ok(Recipe { base, lift: (copies != 1).then(|| Lift::new(copies, id_bits)).transpose()? })
+        Ok(Recipe {
+            base,
+            lift: (copies != 1).then(|| Lift::new(copies, id_bits)).transpose()?,
+            hashing: None,
+        })
+    }
+
+    /// Makes copies of the graph in the files at `url`, whose ids are below 2^`scale`.
+    pub fn of_files(url: String, scale: u32, ids: Ids, copies: u64) -> Result<Recipe, BadSpec> {
+        match ids {
+            Ids::Natural => Recipe::new(Base::Files { url, scale }, copies),
+            Ids::Random => Recipe::hashed(Base::Files { url, scale }, copies),
+            Ids::Scrambled => Err(BadSpec("the ids of a base in files can be natural or random".into())),
+        }
+    }
+
+    fn hashed(mut base: Base, copies: u64) -> Result<Recipe, BadSpec> {
+        let mut seed = SEED_OF_FILES;
+        if let Base::Generated(spec) = &mut base {
+            (seed, spec.ids) = (spec.seed, Ids::Natural);
+        }
+        let lift = Lift::new(copies, base.id_bits()?)?;
+        Ok(Recipe { base, lift: Some(lift), hashing: Some(Hashing::new(seed)) })
+    }
+
+    /// Returns a recipe for the same graph in which any hashed ids come from [`Self::hashing`], even with one copy.
+    pub fn with_hashing_apart(self) -> Recipe {
+        match self.base {
+            Base::Generated(GraphSpec { ids: Ids::Random, .. }) => {
+                Recipe::hashed(self.base, 1).expect("the same graph has been checked under other ids")
+            }
+            _ => self,
+        }
+    }
+
+    /// Respells the URL of a base in files.
+    pub fn map_base_url<E>(mut self, respell: impl FnOnce(&str) -> Result<String, E>) -> Result<Recipe, E> {
+        if let Base::Files { url, .. } = &mut self.base {
+            *url = respell(url)?;
+        }
+        Ok(self)
     }
 
     /// `None` for the URL of ordinary files.
@@ -63,7 +120,7 @@ impl Recipe {
     /// The URL of one copy.
     pub fn base_url(&self) -> String {
         match &self.base {
-            Base::Generated(_) => Recipe { base: self.base.clone(), lift: None }.to_string(),
+            Base::Generated(_) => Recipe { base: self.base.clone(), lift: None, hashing: None }.to_string(),
             Base::Files { url, .. } => url.clone(),
         }
     }
@@ -74,9 +131,20 @@ impl Recipe {
         Some(Graph::new(spec).expect("a recipe's spec has been checked"))
     }
 
-    /// `None` for a single copy.
+    /// Returns `None` if the graph is its base.
     pub fn lift(&self) -> Option<Lift> {
         self.lift
+    }
+
+    /// Returns what is done to the ids of the lift, if anything.
+    pub fn hashing(&self) -> Option<Hashing> {
+        self.hashing
+    }
+
+    /// Returns the id in the whole graph of a vertex that has this `id` in the lift.
+    #[inline]
+    pub fn final_id(&self, id: u64) -> u64 {
+        self.hashing.as_ref().map_or(id, |hashing| hashing.hash(id))
     }
 
     pub fn copies(&self) -> u64 {
@@ -99,10 +167,12 @@ impl fmt::Display for Recipe {
         let copies = self.copies();
         match &self.base {
             Base::Files { url, scale } => {
-                write!(formatter, "{SCHEME}{FILES}?scale={scale}&copies={copies}&base={url}")
+                let ids = if self.hashing.is_some() { "&ids=random" } else { "" };
+                write!(formatter, "{SCHEME}{FILES}?scale={scale}{ids}&copies={copies}&base={url}")
             }
             Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side, streets, length }) => {
-                let (kind, ids) = (name_of(Kind::NAMES, *kind), name_of(Ids::NAMES, *ids));
+                let ids = if self.hashing.is_some() { Ids::Random } else { *ids };
+                let (kind, ids) = (name_of(Kind::NAMES, *kind), name_of(Ids::NAMES, ids));
                 let size = match (side, length) {
                     (Some(side), _) => format!("side={side}"),
                     (_, Some(length)) => format!("length={length}"),
@@ -128,6 +198,7 @@ fn parse<E: From<BadSpec>>(
 ) -> Result<Recipe, E> {
     let (kind, query) = text.split_once('?').unwrap_or((text, ""));
     let mut options = Options::parse(query)?;
+    let ids = options.take("ids").map_or(Ok(Ids::Natural), |name| named(Ids::NAMES, name))?;
     let base = if kind == FILES {
         let url =
             options.take("base").ok_or_else(|| BadSpec("end the URL with base=URL-OF-THE-FILES".into()))?;
@@ -143,7 +214,7 @@ fn parse<E: From<BadSpec>>(
         let default = GraphSpec::new(kind, scale);
         Base::Generated(GraphSpec {
             seed: options.number("seed")?.unwrap_or(default.seed),
-            ids: options.take("ids").map_or(Ok(default.ids), |name| named(Ids::NAMES, name))?,
+            ids,
             directory_links: options.number("directory-links")?,
             side,
             streets: Streets {
@@ -162,7 +233,10 @@ fn parse<E: From<BadSpec>>(
             Err(BadSpec(format!("{name:?} is not an option of this graph; see lockstep generate --help"))
                 .into())
         }
-        None => Ok(Recipe::new(base, copies)?),
+        None => Ok(match base {
+            Base::Files { url, scale } => Recipe::of_files(url, scale, ids, copies)?,
+            generated => Recipe::new(generated, copies)?,
+        }),
     }
 }
 

@@ -207,6 +207,8 @@ fn a_lift_gives_the_graph_that_it_always_gave() {
 fn a_recipe_has_one_spelling_that_reads_back() {
     for (url, spelling) in [
         ("web?copies=17&scale=24", "web?scale=24&seed=1&ids=natural&copies=17"),
+        ("web?scale=9&copies=3&ids=random", "web?scale=9&seed=1&ids=random&copies=3"),
+        ("files?ids=random&scale=9&base=a", "files?scale=9&ids=random&copies=1&base=a"),
         (
             "web?scale=9&directory-links=5&ids=random",
             "web?scale=9&seed=1&ids=random&directory-links=5&copies=1",
@@ -233,7 +235,8 @@ fn a_url_that_names_no_graph_says_why() {
         ("web?scale=4&copy=2", "\"copy\""),
         ("web?scale=4&scale=5", "twice"),
         ("web?scale=4&copies=0", "from 1 to"),
-        ("web?scale=4&ids=random&copies=2", "no room"),
+        ("files?scale=64&copies=2&base=links", "no room"),
+        ("files?scale=4&ids=scrambled&base=links", "natural or random"),
         ("web?side=10", "only a road"),
         ("web?scale=4&weights=zero", "only a road"),
         ("road?length=10", "only a chain"),

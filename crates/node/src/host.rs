@@ -10,8 +10,18 @@ use lockstep_control::io::ProcessName;
 use lockstep_protocol::Usage;
 use rustix::time::{ClockId, clock_gettime};
 
+/// The kernel needs memory for sockets, page tables and the pages of files on their way to or from the disk. It is left
+/// an eighth of the machine's, but no more than this.
+const MOST_KERNEL_BYTES: u64 = 4 << 30;
+
+/// Returns how much memory the workers of this machine may take together, if the user sets no limit.
+pub fn default_memory_bytes() -> u64 {
+    let bytes = machine_memory_bytes();
+    bytes - MOST_KERNEL_BYTES.min(bytes / 8)
+}
+
 /// The machine's memory, or the least limit of the cgroups that this process is in if that is lower.
-pub fn machine_memory_bytes() -> u64 {
+pub(crate) fn machine_memory_bytes() -> u64 {
     let physical = kibibytes_in("/proc/meminfo", "MemTotal:").map(|kibibytes| kibibytes << 10);
     let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     cgroups.lines().flat_map(cgroup_limits).chain(physical).min().unwrap_or(u64::MAX)

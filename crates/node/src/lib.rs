@@ -32,7 +32,7 @@ mod worker;
 pub use client::{Client, PageLink, RUN_ANEW, Submission, Submitted, workers_of_open_job};
 pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
-pub use host::machine_memory_bytes;
+pub use host::default_memory_bytes;
 pub use http::read_token;
 pub use hung_calls::watch_hung_calls;
 pub use inspector::inspect;

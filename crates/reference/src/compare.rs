@@ -4,7 +4,7 @@
 
 use std::fmt::Debug;
 
-use lockstep_generate::Lift;
+use lockstep_generate::{Hashing, Lift};
 
 use crate::algorithms::compensated_sum;
 use crate::answer::Answer;
@@ -22,6 +22,8 @@ pub(crate) struct Expected {
     pub answer: Answer,
     /// If there is one, the answer holds the ranks of its base.
     pub lift: Option<Lift>,
+    /// If there is one, the output has the hashes of the lift's ids.
+    pub hashing: Option<Hashing>,
 }
 
 /// What one part holds, or several together.
@@ -137,7 +139,8 @@ impl Expected {
         let Answer { vertices, values: answers, .. } = &self.answer;
         let mut findings = Findings { rows: ids.len() as u64, ..Findings::default() };
         for (&id, &found) in ids.iter().zip(values) {
-            let (copy, vertex) = self.lift.map_or((0, id), |lift| lift.place_of(id));
+            let in_lift = self.hashing.as_ref().map_or(id, |hashing| hashing.invert(id));
+            let (copy, vertex) = self.lift.map_or((0, id), |lift| lift.place_of(in_lift));
             let id = vertices.signedness.number(id);
             let Some(index) = vertices.index_of(vertex).filter(|_| copy < self.copies()) else {
                 return Err(Error::Wrong(format!("{id} is not a vertex")));
@@ -165,7 +168,9 @@ impl Expected {
     fn id_at(&self, place: u64) -> i128 {
         let per_copy = self.answer.vertices.len() as u64;
         let vertex = self.answer.vertices.id_of((place % per_copy) as usize);
-        self.lift.map_or(vertex, |lift| lift.id(place / per_copy, vertex as u64).into())
+        let Some(lift) = self.lift else { return vertex };
+        let id = lift.id(place / per_copy, vertex as u64);
+        self.hashing.map_or(id, |hashing| hashing.hash(id)).into()
     }
 }
 

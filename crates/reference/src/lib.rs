@@ -140,20 +140,23 @@ fn most_lenient<T>(mut verdicts: impl Iterator<Item = Result<T, Error>>) -> Resu
 fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Result<Expected, Error> {
     // The plain ranks of a lift follow from those of its base.
     let recipe = Recipe::from_url(&input.edges).map_err(lockstep_formats::Error::from)?;
-    let (input, lift) = match (&recipe, program) {
+    // The ids in a file of vertices are hashed only if the job's own recipe has a hashing.
+    let recipe =
+        recipe.map(|recipe| if input.vertices.is_none() { recipe.with_hashing_apart() } else { recipe });
+    let (input, lift, hashing) = match (&recipe, program) {
         (Some(recipe), Program::PageRank { bias, .. })
             if *bias == Bias::default() && input.initial.is_none() =>
         {
-            (InputSpec { edges: recipe.base_url(), ..input.clone() }, recipe.lift())
+            (InputSpec { edges: recipe.base_url(), ..input.clone() }, recipe.lift(), recipe.hashing())
         }
-        _ => (input.clone(), None),
+        _ => (input.clone(), None, None),
     };
     let compute = || Answer::compute(program, &input, recipe.is_some());
     let answer = match cache_url {
         Some(url) => cache::get_or_compute(url, program, &input, compute)?,
         None => compute()?,
     };
-    Ok(Expected { program: program.clone(), answer, lift })
+    Ok(Expected { program: program.clone(), answer, lift, hashing })
 }
 
 /// Accepts what [`verify`] accepts for `sssp`, by the conditions that only shortest paths meet. It takes

@@ -18,6 +18,7 @@ use lockstep_store::outputs::check_outside;
 use lockstep_store::{Store, Writer, real_url};
 use rayon::prelude::*;
 
+use super::file_sizes::FileSizes;
 use super::isolated::isolated_vertices;
 use super::marker::{MARKER, Marker};
 use super::shuffled;
@@ -27,7 +28,7 @@ use crate::reader::batch::BATCH_ROWS;
 use crate::{Batch, EdgeWriter, Listing, Reader, Split, Weights, would_include};
 
 /// Splits end where a base's files do, so they are uneven. Runs of this many are not.
-const SPLITS_PER_FILE: usize = 16;
+const SPLITS_PER_UNIT: usize = 16;
 
 /// The search for weights reads this many splits. It is the same on every machine, so that all shares agree.
 const SPLITS_TO_SEARCH: usize = 256;
@@ -40,6 +41,8 @@ pub struct Files<'a> {
     pub share: Option<Share>,
     /// Whether the rows are in random order across all files, as after a repartitioning in Spark.
     pub is_shuffled: bool,
+    /// Whether some files are many times as large as others.
+    pub is_uneven: bool,
     /// The folder for the vertices that are in no edge. The first share writes them all.
     pub vertices_url: Option<&'a str>,
 }
@@ -116,6 +119,7 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64
         base_checksum,
         holds_vertices,
         is_shuffled: files.is_shuffled,
+        is_uneven: files.is_uneven,
         files: count,
         format,
     };
@@ -145,7 +149,7 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64
         }
         _ => {}
     }
-    edges.fill(|folder, names| write_edges(&listing, &reader, is_weighted, files, folder, names))
+    edges.fill(|folder, names| write_edges(recipe, &listing, &reader, is_weighted, files, folder, names))
 }
 
 /// Whether any edge of a base in files has a weight. Only a program that uses weights fails for a column that holds
@@ -174,6 +178,7 @@ fn has_weights(listing: &Listing, input: &InputSpec) -> Result<bool, crate::Erro
 }
 
 fn write_edges(
+    recipe: &Recipe,
     listing: &Listing,
     reader: &Reader,
     is_weighted: bool,
@@ -193,8 +198,9 @@ fn write_edges(
         Ok(())
     };
     let own = files.share.map_or(0..names.len(), |share| share.of(names.len()));
+    let sizes = FileSizes::new(names.len(), files.is_uneven);
     if files.is_shuffled {
-        return shuffled::for_each_file(listing, reader, names.len(), own, |file, rows| {
+        return shuffled::for_each_file(recipe, listing, reader, &sizes, own, |file, rows| {
             let mut writer = open(file)?;
             for batch in rows.chunks(BATCH_ROWS) {
                 let (sources, targets): (Vec<_>, Vec<_>) =
@@ -205,10 +211,12 @@ fn write_edges(
         });
     }
 
-    let splits = listing.splits(names.len() * SPLITS_PER_FILE);
+    let splits = listing.splits(sizes.units() * SPLITS_PER_UNIT);
     let write_file = |file: usize| {
         let mut writer = open(file)?;
-        let own = &splits[Share { index: file as u32, count: files.count }.of(splits.len())];
+        let (units, first_split) =
+            (sizes.units_of(file..file + 1), |unit| unit * splits.len() / sizes.units());
+        let own = &splits[first_split(units.start)..first_split(units.end)];
         let edges = own.iter().map(|split| copy_split(reader, split, &mut writer)).sum::<Result<u64, _>>()?;
         finish(writer).map(|()| edges)
     };
@@ -288,7 +296,9 @@ fn write_vertices(recipe: &Recipe, vertices: &[u64], file: Writer) -> Result<(),
         Some(lift) => {
             check_ids(lift, vertices.iter().copied())?;
             for copy in 0..lift.copies() {
-                vertices.iter().try_for_each(|&vertex| writeln!(file, "{}", lift.id(copy, vertex)))?;
+                vertices
+                    .iter()
+                    .try_for_each(|&vertex| writeln!(file, "{}", recipe.final_id(lift.id(copy, vertex))))?;
             }
         }
     }
@@ -332,6 +342,7 @@ mod tests {
                 base_checksum: None,
                 holds_vertices: false,
                 is_shuffled: false,
+                is_uneven: false,
                 files: 2,
                 format: OutputFormat::Tsv,
             };

@@ -19,6 +19,8 @@ pub(crate) struct Marker {
     pub base_checksum: Option<u64>,
     pub holds_vertices: bool,
     pub is_shuffled: bool,
+    #[serde(default)]
+    pub is_uneven: bool,
     pub files: u32,
     pub format: OutputFormat,
 }

@@ -4,6 +4,7 @@
 
 mod delimited;
 pub(crate) mod export;
+mod file_sizes;
 mod isolated;
 pub(crate) mod marker;
 mod read_back;

@@ -1,27 +1,29 @@
 //! Deals a graph's edges to files at random, and shuffles each file, without holding the graph.
 //!
-//! With `K` copies and `F` files there are `K * F` places, and each file has `K` consecutive ones. A hash of an edge of
-//! the base picks the place of its first copy, and each further copy lies `F` places on. Every edge is therefore as
-//! likely to be in one file as in another, and one pass over the base finds all the edges of any run of files.
+//! With `K` copies and `U` [units](super::file_sizes) there are `K * U` places, and each unit has `K` consecutive ones. A
+//! hash of an edge of the base picks the place of its first copy, and each further copy lies `U` places on. Every edge is
+//! therefore as likely to be in one unit as in another, and one pass over the base finds all the edges of any run of files.
 
 use std::ops::{ControlFlow, Range};
 
-use lockstep_generate::Edge;
+use lockstep_generate::{Edge, Recipe};
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Batch, ExportError, Listing, Reader, Split};
+use super::file_sizes::FileSizes;
+use crate::{Batch, ExportError, Listing, Reader, Split, generated};
 
 /// A pass gathers about this many edges, or one file if that has more. They take 1.5 GiB, and up to
 /// as much again while their files are shuffled.
 const PASS_EDGES: u64 = 1 << 26;
 const BASE_SPLITS: usize = 256;
 
-/// Hands `write` the rows of each of the `own` files, which are among `files` in all. Returns the number of rows.
+/// Hands `write` the rows of each of the `own` files. Returns the number of rows.
 pub(super) fn for_each_file(
+    recipe: &Recipe,
     listing: &Listing,
     reader: &Reader,
-    files: usize,
+    sizes: &FileSizes,
     own: Range<usize>,
     write: impl Fn(usize, &[Edge]) -> Result<(), ExportError> + Sync,
 ) -> Result<u64, ExportError> {
@@ -30,62 +32,79 @@ pub(super) fn for_each_file(
     base.retain(|split| split.copy == 0);
     let count = |split| {
         let mut edges = 0;
-        for_each_edge(reader, split, |_| edges += 1).map(|()| edges)
+        for_each_edge(recipe, reader, split, |_| edges += 1).map(|()| edges)
     };
-    let file_edges = base.par_iter().map(count).sum::<crate::Result<u64>>()? * copies / files as u64;
-    let (files_at_once, mut written) = ((PASS_EDGES / (file_edges + 1)).max(1) as usize, 0);
-    for first in own.clone().step_by(files_at_once) {
-        let pass = first..own.end.min(first + files_at_once);
-        let deal = |split| deal(listing, reader, split, files as u64, pass.clone());
+    let unit_edges = base.par_iter().map(count).sum::<crate::Result<u64>>()? * copies / sizes.units() as u64;
+    let (units_at_once, mut first, mut written) = ((PASS_EDGES / (unit_edges + 1)) as usize, own.start, 0);
+    while first < own.end {
+        let ends = (first + 2..=own.end).take_while(|&end| sizes.units_of(first..end).len() <= units_at_once);
+        let pass = first..ends.last().unwrap_or(first + 1);
+        let wanted = sizes.units_of(pass.clone());
+        let deal = |split| deal(recipe, reader, split, sizes.units() as u64, wanted.clone());
         let by_split = base.par_iter().map(deal).collect::<crate::Result<Vec<_>>>()?;
         let shuffle_and_write = |file: usize| {
-            let mut rows = Vec::from_iter(by_split.iter().map(|by_file| &by_file[file - first][..])).concat();
+            let units = sizes.units_of(file..file + 1);
+            let units = units.start - wanted.start..units.end - wanted.start;
+            let runs = by_split.iter().flat_map(|by_unit| &by_unit[units.clone()]);
+            let mut rows = Vec::from_iter(runs.map(Vec::as_slice)).concat();
             fastrand::Rng::with_seed(file as u64).shuffle(&mut rows);
             write(file, &rows).map(|()| rows.len() as u64)
         };
+        first = pass.end;
         written += pass.into_par_iter().with_max_len(1).map(shuffle_and_write).sum::<Result<u64, _>>()?;
     }
     Ok(written)
 }
 
-/// Gives the copies of a `split` of the base that belong in each of the `wanted` files.
+/// Gives the copies of a `split` of the base that belong in each of the `wanted` units.
 fn deal(
-    listing: &Listing,
+    recipe: &Recipe,
     reader: &Reader,
     split: &Split,
-    files: u64,
+    units: u64,
     wanted: Range<usize>,
 ) -> crate::Result<Vec<Vec<Edge>>> {
-    let (copies, mut by_file) = (listing.copies(), vec![Vec::new(); wanted.len()]);
+    let (copies, mut by_unit) = (recipe.copies(), vec![Vec::new(); wanted.len()]);
     let places = wanted.start as u64 * copies..wanted.end as u64 * copies;
-    let (first_lap, first_offset) = (places.start / files, places.start % files);
-    for_each_edge(reader, split, |edge| {
-        // The edge's copies have the places `lap * files + offset`, one in each lap.
+    let (first_lap, first_offset) = (places.start / units, places.start % units);
+    for_each_edge(recipe, reader, split, |edge| {
+        // The edge's copies have the places `lap * units + offset`, one in each lap.
         let draw = xxh3_64((u128::from(edge.source) << 64 | u128::from(edge.target)).to_le_bytes().as_ref());
-        let (offset, copy_in_lap_0) = (((draw >> 32) * files) >> 32, (u64::from(draw as u32) * copies) >> 32);
+        let (offset, copy_in_lap_0) = (((draw >> 32) * units) >> 32, (u64::from(draw as u32) * copies) >> 32);
         let mut lap = first_lap + u64::from(offset < first_offset);
-        while lap * files + offset < places.end {
+        while lap * units + offset < places.end {
             let copy = (copy_in_lap_0 + lap) % copies;
-            by_file[((lap * files + offset) / copies) as usize - wanted.start].push(match listing.lift {
+            by_unit[((lap * units + offset) / copies) as usize - wanted.start].push(match recipe.lift() {
                 Some(lift) => {
                     let target = lift.target(copy, edge.source, lift.place_of(edge.target).1);
-                    Edge { source: lift.id(copy, edge.source), target, ..edge }
+                    let [source, target] = [lift.id(copy, edge.source), target].map(|id| recipe.final_id(id));
+                    Edge { source, target, ..edge }
                 }
                 None => edge,
             });
             lap += 1;
         }
     })?;
-    Ok(by_file)
+    Ok(by_unit)
 }
 
-fn for_each_edge(reader: &Reader, split: &Split, mut take: impl FnMut(Edge)) -> crate::Result<()> {
-    reader.read(split, &mut |batch| {
+/// Hands `take` the edges of a split of the first copy, with the ids that they have before any hashing.
+fn for_each_edge(
+    recipe: &Recipe,
+    reader: &Reader,
+    split: &Split,
+    mut take: impl FnMut(Edge),
+) -> crate::Result<()> {
+    let sink = &mut |batch: Batch<'_>| {
         if let Batch::Edges { sources, targets, weights } = batch {
             for (row, (&source, &target)) in sources.iter().zip(targets).enumerate() {
                 take(Edge { source, target, weight: weights.get(row).copied().unwrap_or(1.0) });
             }
         }
         ControlFlow::Continue(())
-    })
+    };
+    match recipe.lift() {
+        Some(lift) => generated::lifted(lift, 0, sink, |sink| reader.read_base(split, None, sink)),
+        None => reader.read(split, sink),
+    }
 }

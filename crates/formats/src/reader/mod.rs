@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use lockstep_generate::{Graph, Lift};
+use lockstep_generate::{Graph, Hashing, Lift, Recipe};
 use lockstep_protocol::InputSpec;
 use lockstep_store::{Object, Store};
 use rayon::prelude::*;
@@ -32,6 +32,8 @@ pub struct Reader {
     edges: EdgeSource,
     vertices: Option<Source>,
     lift: Option<Lift>,
+    /// It is applied to the ids of the lift.
+    hashing: Option<Hashing>,
     input: InputSpec,
     id_notes: Arc<IdNotes>,
     has_mirrored: AtomicBool,
@@ -87,6 +89,7 @@ impl Reader {
             },
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
+            hashing: Recipe::from_url(&input.edges)?.and_then(|recipe| recipe.hashing()),
             input: input.clone(),
             id_notes,
             has_mirrored: listing
@@ -137,9 +140,16 @@ impl Reader {
     ///
     /// After an error, discard what the split gave: a checksum may come after the rows that it covers.
     pub fn read(&self, split: &Split, sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>) -> Result<()> {
-        match self.lift {
-            Some(lift) => generated::lifted(lift, split.copy, sink, |sink| self.read_base(split, None, sink)),
-            None => self.read_base(split, None, sink),
+        let read_base = |sink: &mut Sink<'_>| self.read_base(split, None, sink);
+        match (self.lift, &self.hashing) {
+            (None, _) => read_base(sink),
+            (Some(lift), None) => generated::lifted(lift, split.copy, sink, read_base),
+            (Some(lift), Some(hashing)) => generated::lifted(
+                lift,
+                split.copy,
+                &mut generated::hashed(hashing, &self.id_notes, sink),
+                read_base,
+            ),
         }
     }
 

@@ -17,7 +17,7 @@ fn recipe(input: &InputSpec) -> Recipe {
 }
 
 fn files(count: u32, format: OutputFormat) -> Files<'static> {
-    Files { count, format, share: None, is_shuffled: false, vertices_url: None }
+    Files { count, format, share: None, is_shuffled: false, is_uneven: false, vertices_url: None }
 }
 
 #[test]
@@ -114,6 +114,36 @@ fn shuffled_files_hold_the_same_edges_and_each_has_sources_from_all_over_the_gra
         let first_rows = &edges(&folder.input("whole/part-00001.tsv"))[..500];
         let sixteenths = first_rows.iter().map(|edge| edge.0 * 16 / recipe(&input).positions());
         assert_eq!(BTreeSet::from_iter(sixteenths).len(), 16, "{rest}");
+    }
+}
+
+#[test]
+fn hashed_copies_are_the_same_graph_in_uneven_files_that_any_shares_write_alike() {
+    let pairs = |edges: Vec<Edge>| {
+        let mut pairs = Vec::from_iter(edges.into_iter().map(|edge| (edge.0, edge.1)));
+        pairs.sort_unstable();
+        pairs
+    };
+    let (input, natural) =
+        (generated("web?scale=10&ids=random&copies=3"), generated("web?scale=10&copies=3"));
+    let hashing = recipe(&input).hashing().unwrap();
+    let unhashed =
+        edges(&input).into_iter().map(|edge| (hashing.invert(edge.0), hashing.invert(edge.1), edge.2));
+    assert!(Vec::from_iter(unhashed) == edges(&natural));
+    assert_eq!(BTreeSet::from_iter(edges(&input).iter().map(|edge| edge.0 >> 60)).len(), 16);
+
+    for is_shuffled in [false, true] {
+        let folder = Folder::new();
+        let uneven = Files { is_shuffled, is_uneven: true, ..files(20, OutputFormat::Tsv) };
+        let (whole, in_shares) = (folder.input("whole"), folder.input("shares"));
+        export(&recipe(&input), &whole.edges, uneven).unwrap();
+        for share in [2, 0, 1].map(|index| Share::new(index, 3)) {
+            export(&recipe(&input), &in_shares.edges, Files { share, ..uneven }).unwrap();
+        }
+        assert!(edges(&whole) == edges(&in_shares) && pairs(edges(&whole)) == pairs(edges(&input)));
+        let rows = (0..20).map(|file| edges(&folder.input(&format!("whole/part-{file:05}.tsv"))).len());
+        let rows = BTreeSet::from_iter(rows);
+        assert!(rows.last().unwrap() / rows.first().unwrap() >= 6, "{rows:?}");
     }
 }
 

@@ -19,7 +19,7 @@ pub struct GenerateArgs {
     kind: Option<Kind>,
     /// In place of a kind: take copies of the graph in these files, whose ids are below 2^SCALE
     #[arg(long, value_name = "URL", value_parser = values::url)]
-    #[arg(conflicts_with_all = ["kind", "seed", "ids", "directory_links", "side", "weights", "one_way", "length"])]
+    #[arg(conflicts_with_all = ["kind", "seed", "directory_links", "side", "weights", "one_way", "length"])]
     base: Option<String>,
     /// The folder for the edge files; it must be new or empty
     #[arg(long, value_name = "URL", value_parser = values::url)]
@@ -36,7 +36,7 @@ pub struct GenerateArgs {
     /// The same seed gives the same graph, on any machine
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Keep the graph's locality, shuffle the ids, or draw them from all 64 bits
+    /// Keep the graph's locality, shuffle the ids, or hash them to 64 bits as a crawler does
     // The other kinds are off because they only make the input harder, and there is no measured gain. Use
     // them to test graphs without locality. With scrambled ids and no renumbering, 50 iterations on `web24`
     // took 16.9 s against 5.1 (16 one-thread workers, one run). See journal/communities.md and
@@ -63,6 +63,11 @@ pub struct GenerateArgs {
     // only makes the input harder, and its files are about twice as large. See journal/unordered-input.md.
     #[arg(long)]
     pub shuffle: bool,
+    /// Make the files uneven, the largest with about 16 times the rows of the smallest
+    // Turn this on to test how reading is balanced; it has no measured gain. It is off because it only makes
+    // the input harder. See journal/generated-input.md.
+    #[arg(long)]
+    pub uneven: bool,
     /// The format of the files
     // Parquet is smaller and quicker to read: 3.9 bytes and 4.8 ns an edge, against 16.5 and 9.5 for text
     // (17.2 million edges, one thread). Use it for large graphs. No reason for the default of text is
@@ -96,20 +101,21 @@ impl GenerateArgs {
     pub fn to_recipe(&self) -> anyhow::Result<Recipe> {
         let GenerateArgs { scale, seed, ids, directory_links, side, length, .. } = *self;
         let streets = Streets { weights: self.weights, one_way_percent: self.one_way };
-        let base = match self.kind {
+        let recipe = match self.kind {
             Some(kind) => {
                 let scale = scale.unwrap_or(DEFAULT_SCALE);
-                Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side, streets, length })
+                let spec = GraphSpec { kind, scale, seed, ids, directory_links, side, streets, length };
+                Recipe::new(Base::Generated(spec), self.copies)
             }
             None => {
                 let url = self.base.clone().expect("it is required without a kind");
                 let scale = scale.map_or_else(|| declared_scale(&url), |scale| Ok(Some(scale)))?;
                 let no_scale =
                     || UsageError("pass a --scale such that the ids of the base are below 2^SCALE".into());
-                Base::Files { url, scale: scale.ok_or_else(no_scale)? }
+                Recipe::of_files(url, scale.ok_or_else(no_scale)?, ids, self.copies)
             }
         };
-        Ok(Recipe::new(base, self.copies).map_err(|error| UsageError(error.to_string()))?)
+        Ok(recipe.map_err(|error| UsageError(error.to_string()))?)
     }
 }
 

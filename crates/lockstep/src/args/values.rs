@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lockstep_formats::Share;
-use lockstep_generate::{Base, Recipe};
+use lockstep_generate::Recipe;
 use lockstep_protocol::{Compress, Exchange, Ids, JobId, OutputFormat, Tls};
 
 /// Makes a relative path absolute, since the processes that use it have other working directories.
@@ -41,11 +41,7 @@ pub fn files_url(text: &str) -> Result<String, lockstep_store::Error> {
 pub fn input_url(text: &str) -> anyhow::Result<String> {
     let find_scale = |base: &str| anyhow::Ok(lockstep_formats::declared_scale(&url(base)?)?);
     let Some(recipe) = Recipe::from_url_with(text, find_scale)? else { return Ok(files_url(text)?) };
-    let base = match recipe.base().clone() {
-        Base::Files { url: files, scale } => Base::Files { url: files_url(&files)?, scale },
-        generated => generated,
-    };
-    Ok(Recipe::new(base, recipe.copies())?.to_string())
+    Ok(recipe.map_base_url(files_url)?.to_string())
 }
 
 pub fn share(text: &str) -> Result<Share, &'static str> {

@@ -36,6 +36,7 @@ pub fn demo() -> Result<()> {
         format: OutputFormat::Tsv,
         share: None,
         is_shuffled: false,
+        is_uneven: false,
         vertices_url: None,
     };
     let links = lockstep_formats::export(&Recipe::new(Base::Generated(CRAWL), 1)?, &spec.input.edges, files)?;

@@ -20,10 +20,11 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
         format: args.format,
         share: args.share,
         is_shuffled: args.shuffle,
+        is_uneven: args.uneven,
         vertices_url: args.vertices_output.as_deref(),
     };
     let edges = lockstep_formats::export(&recipe, &args.output, files)?;
-    let source = recipe.graph().map(|graph| graph.source());
+    let source = recipe.graph().map(|graph| recipe.final_id(graph.source()));
     display::result(json!({ "edges": edges, "files": count, "source": source, "input": recipe.to_string() }))
 }
 

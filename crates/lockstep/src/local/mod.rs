@@ -108,12 +108,12 @@ impl LocalCluster {
 pub fn workers_that_fit(each: &ResourceArgs) -> u32 {
     let by_cores = cores() / each.threads.unwrap_or(1);
     let memory_bytes = each.memory_bytes.unwrap_or(LEAST_DEFAULT_MEMORY_BYTES);
-    let by_memory = lockstep_node::machine_memory_bytes() / memory_bytes;
+    let by_memory = lockstep_node::default_memory_bytes() / memory_bytes;
     by_memory.min(by_cores.into()).max(1) as u32
 }
 
 fn share_machine(asked: ResourceArgs, workers: u32) -> ResourceArgs {
-    let share_bytes = lockstep_node::machine_memory_bytes() / u64::from(workers);
+    let share_bytes = lockstep_node::default_memory_bytes() / u64::from(workers);
     ResourceArgs {
         threads: asked.threads.or(Some((cores() / workers).max(1))),
         memory_bytes: asked.memory_bytes.or(Some(share_bytes.max(LEAST_DEFAULT_MEMORY_BYTES))),

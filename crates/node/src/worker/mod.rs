@@ -40,7 +40,7 @@ pub struct WorkerOptions {
     pub machine: Option<String>,
     /// By default one for each core that this process may use.
     pub threads: Option<u32>,
-    /// By default [`crate::machine_memory_bytes`].
+    /// By default [`crate::default_memory_bytes`].
     pub memory_bytes: Option<u64>,
     /// By default the system's temporary folder.
     pub scratch: Option<PathBuf>,
@@ -67,7 +67,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         address: port.advertised.clone(),
         machine: options.machine.unwrap_or_else(default_machine),
         threads: options.threads.unwrap_or_else(cores),
-        memory_bytes: options.memory_bytes.unwrap_or_else(host::machine_memory_bytes),
+        memory_bytes: options.memory_bytes.unwrap_or_else(host::default_memory_bytes),
         scratch,
         build: options.build,
         only_job: options.only_job,

@@ -12,6 +12,7 @@ use crate::program::Program;
 use crate::{Error, Verified, verify};
 
 pub(super) const LIFT: &str = "generated:web?scale=10&copies=5";
+const HASHED_LIFT: &str = "generated:web?scale=10&ids=random&copies=5";
 const SPAN: u64 = 1 << 10;
 
 /// Ids, with the bits of their values.
@@ -27,6 +28,7 @@ impl Case {
             format: OutputFormat::Tsv,
             share: None,
             is_shuffled: false,
+            is_uneven: false,
             vertices_url: None,
         };
         export(&Recipe::from_url(url).unwrap().unwrap(), &written.edges, files).unwrap();
@@ -66,9 +68,13 @@ fn with_two_copies_swapped(rows: &[(u64, u64)]) -> Rows {
 
 #[test]
 fn the_ranks_of_a_lift_are_those_of_its_base_divided_by_the_copies() {
-    for url in
-        [LIFT, "generated:power-law?scale=8&copies=17&ids=scrambled", "generated:road?side=21&copies=2"]
-    {
+    for url in [
+        LIFT,
+        "generated:power-law?scale=8&copies=17&ids=scrambled",
+        "generated:road?side=21&copies=2",
+        HASHED_LIFT,
+        "generated:web?scale=9&seed=4&ids=random",
+    ] {
         for program in ["pagerank", "pagerank tolerance=1e-4"] {
             let (case, rows) = Case::generated(program, url);
             let verified = case.verify_parts(&rows).unwrap();
@@ -91,6 +97,20 @@ fn each_vertex_of_each_copy_must_appear_exactly_once() {
             assert_wrong(with((twin, value)), &format!("vertex {twin} appears more than once"));
             assert_wrong(with((id % SPAN + 5 * SPAN, value)), "is not a vertex");
         }
+    }
+}
+
+#[test]
+fn each_hashed_id_of_a_lift_must_appear_exactly_once_and_errors_name_it() {
+    for program in ["pagerank", "checksum iterations=2", "wcc"] {
+        let (case, rows) = Case::generated(program, HASHED_LIFT);
+        case.verify_parts(&rows).unwrap();
+        let ((id, value), rest) = (rows[0], &rows[1..]);
+        let with = |row| case.verify_parts(&[rest, &[row]].concat());
+        assert_wrong(case.verify_parts(rest), &format!("vertex {id} is missing"));
+        assert_wrong(with(rows[1]), &format!("vertex {} appears more than once", rows[1].0));
+        assert_wrong(with((id + 1, value)), &format!("{} is not a vertex", id + 1));
+        assert_wrong(with((id, value ^ 1 << 40)), &format!("vertex {id} has"));
     }
 }
 
