@@ -83,3 +83,18 @@ Scratch was limited to 1 GiB a worker, so workers read some of their input twice
 **No job of more than 2^32 vertices has been run.** Without snapshots the engine reckons 32 bytes a vertex, which is
 137 GB before any edge. 65,536 copies of a base of 33,000 separate edges would be the cheapest such graph, and the check
 of its ranks would take a bitmap of 0.5 GB.
+
+## Hashed ids at any size
+
+`--ids random` was a permutation of the base's ids, which left a lift no bits for its copies. A check of such a graph also kept a hash
+table entry for every id, and had not finished at scale 26 after five minutes. Now the copies are joined first, and the same permutation is
+applied to the whole. It can be inverted, so a check turns each id of the output back into a copy and a vertex of the base, which has natural ids.
+One copy is the same graph as before, and is checked in the same way.
+
+| On a busy machine | Processor time | Memory |
+|---|--:|--:|
+| `verify --share 0/2` of 4 hashed copies of `web22`, which computes the base's ranks | 28 s | 494 MB |
+| The other share, with those in `--cache` | 1.2 s | 298 MB |
+| `generate --shuffle --uneven --share 3/1024` of 256 hashed copies of `web24`: 40M edges, 15.4 bytes each | 20 s | 2.2 GB |
+
+Each 67M shuffled edges cost one pass over the base. `--uneven` draws each file's size from 1 to 16 units, most of them small.
