@@ -41,8 +41,11 @@ pub use settle::settling_pays;
 pub use slots::bins::{span_bytes, useful_bin_bytes};
 pub use slots::stripe::STRIPE_SLOTS;
 pub use snapshot::{BlockHash, Change, ReadPieces, Snapshot, apply_difference};
+pub use spill::folder::MakeRoom;
+pub use spill::pager::{Page, PageBuffer, PageKind, Pager, Reservation};
+pub use spill::read_ahead::ReadAhead;
 pub use spill::scratch::{Extent, SCRATCH_CALLS, Scratch};
-pub use spill::sorter::{MakeRoom, Spill};
+pub use spill::sorter::Spill;
 
 #[cfg(test)]
 mod tests;

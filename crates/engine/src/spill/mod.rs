@@ -1,4 +1,7 @@
-//! What does not fit in memory: addressed messages in sorted runs, and the files that hold them.
+//! What may not fit in memory: pages of bytes, addressed messages in sorted runs, and the files that hold them.
 
+pub mod folder;
+pub mod pager;
+pub mod read_ahead;
 pub mod scratch;
 pub mod sorter;

@@ -2,12 +2,14 @@
 
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use lockstep_store::calls::Calls;
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Caller;
@@ -16,6 +18,13 @@ use crate::Caller;
 pub static SCRATCH_CALLS: Calls = Calls::new();
 
 const FREED_AT_ONCE_BYTES: u64 = 256 << 20;
+/// The page cache and the file system free only whole blocks of this size.
+const BLOCK_BYTES: u64 = 4096;
+/// Writing back begins after each such step, and what was written this many steps before is dropped from the page cache.
+const WRITE_BEHIND_BYTES: u64 = 4 << 20;
+const WRITE_BEHIND_STEPS: u64 = 16;
+/// The kernel cuts a longer request to read ahead down to the device's largest read.
+const READ_AHEAD_STEP_BYTES: usize = 256 << 10;
 
 pub struct Scratch {
     file: Arc<OpenFile>,
@@ -46,6 +55,13 @@ impl OpenFile {
     fn call<T>(&self, call: impl FnOnce(&File) -> T) -> T {
         let _call = SCRATCH_CALLS.begin(&self.folder);
         call(self.file.as_ref().expect("it is open until it is dropped"))
+    }
+
+    /// Advice changes no content, so it does not matter if the file system ignores it.
+    fn advise(&self, offset: u64, bytes: u64, advice: Advice) {
+        if let Some(bytes) = NonZeroU64::new(bytes) {
+            self.call(|file| fadvise(file, offset, Some(bytes), advice)).ok();
+        }
     }
 }
 
@@ -86,12 +102,60 @@ impl Scratch {
         self.bytes += bytes.len() as u64;
         Ok(Extent { file: self.file.clone(), offset, bytes: bytes.len(), checksum: xxh3_64(bytes) })
     }
+
+    /// Appends an extent that shares no block with another, and that does not stay in the page cache.
+    pub(super) fn append_uncached(&mut self, bytes: &[u8]) -> io::Result<Extent> {
+        let extent = self.append(bytes)?;
+        self.bytes = self.bytes.next_multiple_of(BLOCK_BYTES);
+        if extent.offset / WRITE_BEHIND_BYTES < self.bytes / WRITE_BEHIND_BYTES {
+            let start = extent.offset.saturating_sub(WRITE_BEHIND_STEPS * WRITE_BEHIND_BYTES);
+            self.file.advise(start, self.bytes - start, Advice::DontNeed);
+        }
+        Ok(extent)
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
 }
 
 impl Extent {
     /// Replaces the contents of `into`.
     pub fn read(&self, into: &mut Vec<u8>) -> io::Result<()> {
         into.resize(self.bytes, 0);
+        self.read_exactly(into)
+    }
+
+    /// Fills `into`, which has the extent's length, and drops the extent from the page cache.
+    pub(super) fn read_uncached(&self, into: &mut [u8]) -> io::Result<()> {
+        self.read_exactly(into)
+            .inspect(|()| self.file.advise(self.offset, self.disk_bytes(), Advice::DontNeed))
+    }
+
+    /// Has the kernel begin to read the extent.
+    pub(super) fn read_ahead(&self) {
+        for start in (0..self.bytes).step_by(READ_AHEAD_STEP_BYTES) {
+            let bytes = READ_AHEAD_STEP_BYTES.min(self.bytes - start);
+            self.file.advise(self.offset + start as u64, bytes as u64, Advice::WillNeed);
+        }
+    }
+
+    /// Frees the blocks of an extent from [`Scratch::append_uncached`]. If that fails, they go with their file.
+    pub(super) fn free(self) {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        self.file.call(|file| fallocate(file, punch, self.offset, self.disk_bytes())).ok();
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        (self.bytes as u64).next_multiple_of(BLOCK_BYTES)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn damage(&self) {
+        self.file.call(|file| file.write_all_at(b"damage!", self.offset)).unwrap();
+    }
+
+    fn read_exactly(&self, into: &mut [u8]) -> io::Result<()> {
         let mut read = self.file.call(|file| file.read_exact_at(into, self.offset));
         if read.is_ok() && xxh3_64(into) != self.checksum {
             read = Err(io::Error::new(io::ErrorKind::InvalidData, "a scratch file came back changed"));

@@ -7,16 +7,14 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
-use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use lockstep_program::Datum;
-use lockstep_protocol::Trouble;
-use parking_lot::Mutex;
 
+use super::folder::{Folder, MakeRoom};
 use crate::{Caller, Error, Extent, Result, Scratch};
 
 /// A run is read and written a page at a time: vertex, message, vertex, message, ...
@@ -24,41 +22,33 @@ const PAGE_BYTES: usize = 32 << 10;
 /// This many runs of one generation are merged into one, which bounds the pages open at once.
 const FAN_IN: usize = 64;
 
-/// Whoever can free scratch space for a [`Spill`].
-pub trait MakeRoom: Send + Sync {
-    /// Calls `write` until it says that it has found room, or until no more can be made. The spill has `own_bytes` on scratch.
-    fn make_room(&self, own_bytes: u64, write: &mut dyn FnMut() -> bool) -> Result<()>;
-}
-
 /// A worker's room for messages that wait for their superstep, shared by all its sorters and snapshots.
 pub struct Spill {
-    folder: PathBuf,
+    folder: Folder,
     allowance_bytes: AtomicUsize,
     held_bytes: AtomicUsize,
     spilled_bytes: AtomicU64,
     /// Of the runs that still exist.
     scratch_bytes: AtomicU64,
-    when_full: Mutex<Option<Arc<dyn MakeRoom>>>,
 }
 
 impl Spill {
     pub fn new(folder: PathBuf) -> Spill {
         Spill {
-            folder,
+            folder: Folder::new(folder, "messages"),
             allowance_bytes: 0.into(),
             held_bytes: 0.into(),
             spilled_bytes: 0.into(),
             scratch_bytes: 0.into(),
-            when_full: Mutex::default(),
         }
     }
 
     pub fn folder(&self) -> &Path {
-        &self.folder
+        self.folder.path()
     }
 
     pub fn when_full(&self, maker: Arc<dyn MakeRoom>) {
-        *self.when_full.lock() = Some(maker);
+        self.folder.when_full(maker);
     }
 
     /// Half is for runs, and half for the buffers that they are made from.
@@ -80,35 +70,8 @@ impl Spill {
             return Ok(Page::Held(page.to_vec()));
         }
         self.spilled_bytes.fetch_add(page.len() as u64, Relaxed);
-        let mut append = || match &mut *scratch {
-            Some(scratch) => scratch.append(page),
-            none => none.insert(Scratch::create(&self.folder)?).append(page),
-        };
-        let is_full = |written: &io::Result<Extent>| {
-            written
-                .as_ref()
-                .is_err_and(|it| matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
-        };
-        let mut written = Caller::waiting(&mut append);
-        if let Some(maker) = is_full(&written).then(|| self.when_full.lock().clone()).flatten() {
-            let write = &mut || {
-                written = append();
-                !is_full(&written)
-            };
-            Caller::waiting(|| maker.make_room(self.scratch_bytes.load(Relaxed), write))?;
-        }
-        written.map(Page::Spilled).map_err(|error| self.unfit(error))
-    }
-
-    /// A refusal does not pass as a full disk may, so it fails the job if the other machines have it too.
-    fn unfit(&self, error: io::Error) -> Error {
-        let what = format!("cannot spill messages to {}: {error}", self.folder.display());
-        Error::Trouble(match error.kind() {
-            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::FileTooLarge => {
-                Trouble::Refused(format!("{what}; give it another --scratch"))
-            }
-            _ => Trouble::Unfit(format!("{what}; make room, or give it another --scratch")),
-        })
+        let append = |scratch: &mut Scratch| scratch.append(page);
+        self.folder.write(scratch, self.scratch_bytes.load(Relaxed), append).map(Page::Spilled)
     }
 }
 
@@ -149,7 +112,7 @@ impl Run {
         match self.pages.get(page) {
             Some(Page::Held(bytes)) => bytes.clone_into(into),
             Some(Page::Spilled(extent)) => {
-                Caller::waiting(|| extent.read(into)).map_err(|error| self.spill.unfit(error))?
+                Caller::waiting(|| extent.read(into)).map_err(|error| self.spill.folder.unfit(error))?
             }
             None => return Ok(false),
         }
@@ -370,11 +333,15 @@ impl<M: Datum> Eq for Head<M> {}
 
 #[cfg(test)]
 mod tests {
+    use std::io::ErrorKind;
+
+    use lockstep_protocol::Trouble;
+
     use super::*;
 
     #[test]
     fn a_scratch_folder_that_refuses_a_spill_is_not_taken_for_a_full_one() {
-        let trouble = |kind: ErrorKind| Spill::new("/scratch".into()).unfit(kind.into());
+        let trouble = |kind: ErrorKind| Spill::new("/scratch".into()).folder.unfit(kind.into());
         assert!(matches!(trouble(ErrorKind::PermissionDenied), Error::Trouble(Trouble::Refused(_))));
         assert!(matches!(trouble(ErrorKind::StorageFull), Error::Trouble(Trouble::Unfit(_))));
     }

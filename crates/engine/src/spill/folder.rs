@@ -1,0 +1,75 @@
+//! Writing to scratch what a job cannot do without, and what becomes of the attempt if that fails.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lockstep_protocol::Trouble;
+use parking_lot::Mutex;
+
+use crate::{Caller, Error, Extent, Result, Scratch};
+
+/// Whoever can free scratch space for a [`Spill`](crate::Spill) or a [`Pager`](crate::Pager).
+pub trait MakeRoom: Send + Sync {
+    /// Calls `write` until it says that it has found room, or until no more can be made. The caller has `own_bytes` on scratch.
+    fn make_room(&self, own_bytes: u64, write: &mut dyn FnMut() -> bool) -> Result<()>;
+}
+
+pub(super) struct Folder {
+    path: PathBuf,
+    /// Errors call what is written by this name.
+    contents: &'static str,
+    when_full: Mutex<Option<Arc<dyn MakeRoom>>>,
+}
+
+impl Folder {
+    pub fn new(path: PathBuf, contents: &'static str) -> Folder {
+        Folder { path, contents, when_full: Mutex::default() }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn when_full(&self, maker: Arc<dyn MakeRoom>) {
+        *self.when_full.lock() = Some(maker);
+    }
+
+    /// Lets `append` write to `scratch`, which is created if need be. If the disk is full, it tries again as room is made.
+    pub fn write(
+        &self,
+        scratch: &mut Option<Scratch>,
+        own_bytes: u64,
+        append: impl Fn(&mut Scratch) -> io::Result<Extent>,
+    ) -> Result<Extent> {
+        let mut append = || match &mut *scratch {
+            Some(scratch) => append(scratch),
+            none => append(none.insert(Scratch::create(&self.path)?)),
+        };
+        let is_full = |written: &io::Result<Extent>| {
+            written
+                .as_ref()
+                .is_err_and(|it| matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        };
+        let mut written = Caller::waiting(&mut append);
+        if let Some(maker) = is_full(&written).then(|| self.when_full.lock().clone()).flatten() {
+            let write = &mut || {
+                written = append();
+                !is_full(&written)
+            };
+            Caller::waiting(|| maker.make_room(own_bytes, write))?;
+        }
+        written.map_err(|error| self.unfit(error))
+    }
+
+    /// A refusal does not pass as a full disk may, so it fails the job if the other machines have it too.
+    pub fn unfit(&self, error: io::Error) -> Error {
+        let what = format!("cannot spill {} to {}: {error}", self.contents, self.path.display());
+        Error::Trouble(match error.kind() {
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::FileTooLarge => {
+                Trouble::Refused(format!("{what}; give it another --scratch"))
+            }
+            _ => Trouble::Unfit(format!("{what}; make room, or give it another --scratch")),
+        })
+    }
+}

@@ -1,0 +1,375 @@
+//! A buffer pool for bytes that never change. A [`Page`] lies in memory while its [`Pager`]'s allowance has room, and
+//! otherwise on scratch.
+//!
+//! Invariant: a read returns exactly the bytes that were kept, or an error. So no result depends on where a page lies.
+//!
+//! A page that needs room evicts those of lower [kinds](PageKind), but never of its own. Supersteps read their pages in a
+//! cycle, for which keeping a fixed subset is best, and evicting the least recently used would keep nothing.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+
+use bytemuck::Pod;
+use lockstep_protocol::Trouble;
+use parking_lot::Mutex;
+
+use super::folder::{Folder, MakeRoom};
+use crate::{Caller, Error, Extent, Result, Scratch};
+
+/// A new file is begun once the last has this share of all that is on scratch, which keeps the open files few.
+const FILE_SHARE: u64 = 8;
+const LEAST_FILE_BYTES: u64 = 64 << 20;
+
+/// What memory is used for, from the use that gains least by it to the one that gains most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PageKind {
+    /// A partition's own copy of its edges, which busy supersteps do not read.
+    Partition,
+    /// What loading or planning writes once and reads once.
+    Temporary,
+    /// What every busy superstep reads.
+    Tape,
+    /// What every superstep reads, however few vertices are active.
+    Vertices,
+    /// What a superstep writes and the next one reads.
+    Messages,
+    /// Working memory that saves more time than any page does.
+    Working,
+}
+
+pub struct Pager {
+    folder: Folder,
+    allowance_bytes: AtomicU64,
+    held_bytes: AtomicU64,
+    scratch_limit_bytes: AtomicU64,
+    scratch_bytes: AtomicU64,
+    serials: AtomicU64,
+    /// The pages that are in memory, in the order in which they are evicted.
+    held: Mutex<BTreeMap<Key, Weak<Entry>>>,
+    /// Each kind is appended to a file of its own, so that its pages lie in the order in which they are read.
+    files: [Mutex<Option<Scratch>>; PageKind::Working as usize + 1],
+}
+
+/// The number is a page's serial with its bits reversed. Evicted pages are thus spread evenly among the others, and the
+/// disk can read ahead while those are computed on.
+type Key = (PageKind, u64);
+
+/// Part of a pager's allowance, which is given back when this is dropped.
+pub struct Reservation {
+    pager: Arc<Pager>,
+    bytes: u64,
+}
+
+/// A handle on some bytes. Their memory or scratch space is freed with the last handle.
+#[derive(Clone)]
+pub struct Page(Arc<Entry>);
+
+struct Entry {
+    pager: Arc<Pager>,
+    key: Key,
+    len: usize,
+    /// It is taken only when the entry is dropped.
+    place: Mutex<Option<Place>>,
+    is_spoilt: AtomicBool,
+}
+
+#[derive(Clone)]
+enum Place {
+    Memory(Arc<Held>),
+    Scratch(Arc<Extent>),
+}
+
+struct Held {
+    items: Box<dyn Items>,
+    _reservation: Reservation,
+}
+
+/// An array of any plain type, which thus keeps that type's alignment.
+trait Items: Send + Sync {
+    fn bytes(&self) -> &[u8];
+}
+
+impl<T: Pod + Send + Sync> Items for Vec<T> {
+    fn bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(self)
+    }
+}
+
+/// Working memory for reading pages. It keeps the page that was read last in memory.
+#[derive(Default)]
+pub struct PageBuffer {
+    held: Option<Arc<Held>>,
+    words: Vec<u64>,
+}
+
+impl Pager {
+    /// Returns a pager without limits, which uses its scratch `folder` only once it has an [allowance](Self::allow).
+    pub fn new(folder: PathBuf) -> Arc<Pager> {
+        Arc::new(Pager {
+            folder: Folder::new(folder, "the graph's pages"),
+            allowance_bytes: u64::MAX.into(),
+            held_bytes: 0.into(),
+            scratch_limit_bytes: u64::MAX.into(),
+            scratch_bytes: 0.into(),
+            serials: 0.into(),
+            held: Mutex::default(),
+            files: Default::default(),
+        })
+    }
+
+    /// Sets how much memory the pages and reservations may take together, and evicts the pages that exceed it.
+    pub fn allow(&self, bytes: u64) -> Result<()> {
+        self.allowance_bytes.store(bytes, Relaxed);
+        while self.held_bytes() > bytes && self.evict_one_below(PageKind::Working)? {}
+        Ok(())
+    }
+
+    /// Sets how much scratch space the pages may take. Writing a page beyond that is an error.
+    pub fn limit_scratch(&self, bytes: u64) {
+        self.scratch_limit_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn when_full(&self, maker: Arc<dyn MakeRoom>) {
+        self.folder.when_full(maker);
+    }
+
+    pub fn allowance_bytes(&self) -> u64 {
+        self.allowance_bytes.load(Relaxed)
+    }
+
+    /// Returns the memory that pages and reservations take now.
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes.load(Relaxed)
+    }
+
+    /// Returns the size of the pages that are on scratch now.
+    pub fn scratch_bytes(&self) -> u64 {
+        self.scratch_bytes.load(Relaxed)
+    }
+
+    /// Takes so many `bytes` of the allowance, if that is possible by evicting pages of lower kinds.
+    pub fn reserve(self: &Arc<Self>, kind: PageKind, bytes: u64) -> Result<Option<Reservation>> {
+        let fits = |held: u64| held.checked_add(bytes).filter(|&held| held <= self.allowance_bytes());
+        while self.held_bytes.fetch_update(Relaxed, Relaxed, fits).is_err() {
+            if bytes > self.allowance_bytes() || !self.evict_one_below(kind)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(Reservation { pager: self.clone(), bytes }))
+    }
+
+    /// Makes a page of the `items`, without copying them if there is room in memory.
+    pub fn keep<T: Pod + Send + Sync>(self: &Arc<Self>, kind: PageKind, mut items: Vec<T>) -> Result<Page> {
+        let len = items.bytes().len();
+        let Some(_reservation) = self.reserve(kind, len as u64)? else {
+            return self.write(kind, items.bytes());
+        };
+        items.shrink_to_fit();
+        let page =
+            self.page(kind, len, Place::Memory(Arc::new(Held { items: Box::new(items), _reservation })));
+        self.held.lock().insert(page.0.key, Arc::downgrade(&page.0));
+        Ok(page)
+    }
+
+    /// Makes a page on scratch, whether or not there is room in memory.
+    pub fn write(self: &Arc<Self>, kind: PageKind, bytes: &[u8]) -> Result<Page> {
+        Ok(self.page(kind, bytes.len(), self.append(kind, bytes)?))
+    }
+
+    fn page(self: &Arc<Self>, kind: PageKind, len: usize, place: Place) -> Page {
+        let key = (kind, self.serials.fetch_add(1, Relaxed).reverse_bits());
+        let place = Mutex::new(Some(place));
+        Page(Arc::new(Entry { pager: self.clone(), key, len, place, is_spoilt: false.into() }))
+    }
+
+    fn append(&self, kind: PageKind, bytes: &[u8]) -> Result<Place> {
+        let mut file = Caller::waiting(|| self.files[kind as usize].lock());
+        let (own_bytes, limit_bytes) = (self.scratch_bytes(), self.scratch_limit_bytes.load(Relaxed));
+        if own_bytes + bytes.len() as u64 > limit_bytes {
+            return Err(Error::Trouble(Trouble::Unfit(format!(
+                "the graph's pages need more than the {} MiB that they may take in {}",
+                limit_bytes >> 20,
+                self.folder.path().display()
+            ))));
+        }
+        file.take_if(|file| file.bytes() >= LEAST_FILE_BYTES.max(own_bytes / FILE_SHARE));
+        let extent = self.folder.write(&mut file, own_bytes, |file| file.append_uncached(bytes))?;
+        self.scratch_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(Place::Scratch(Arc::new(extent)))
+    }
+
+    /// Returns whether there was a page of a lower kind in memory. One that cannot be written stays there.
+    fn evict_one_below(&self, kind: PageKind) -> Result<bool> {
+        let first = self.held.lock().first_entry().filter(|first| first.key().0 < kind).map(|it| it.remove());
+        let Some(victim) = first else { return Ok(false) };
+        if let Some(entry) = victim.upgrade()
+            && let Place::Memory(held) = entry.place()
+        {
+            let written = self.append(entry.key.0, held.items.bytes());
+            *entry.place.lock() =
+                Some(written.inspect_err(|_| _ = self.held.lock().insert(entry.key, victim))?);
+        }
+        Ok(true)
+    }
+
+    /// Damages every page of these that is on scratch.
+    #[cfg(test)]
+    pub(crate) fn damage<'a>(pages: impl IntoIterator<Item = &'a Page>) {
+        for page in pages {
+            if let Place::Scratch(extent) = page.0.place() {
+                extent.damage();
+            }
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.pager.held_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Entry {
+    fn place(&self) -> Place {
+        self.place.lock().clone().expect("it has a place until it is dropped")
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        match self.place.get_mut().take() {
+            Some(Place::Scratch(extent)) => {
+                self.pager.scratch_bytes.fetch_sub(self.len as u64, Relaxed);
+                Caller::waiting(|| Arc::into_inner(extent).map(Extent::free));
+            }
+            _ => _ = self.pager.held.lock().remove(&self.key),
+        }
+    }
+}
+
+impl Page {
+    pub fn len(&self) -> usize {
+        self.0.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Reads a page that was made of such items.
+    pub fn read_as<'a, T: Pod>(&self, buffer: &'a mut PageBuffer) -> Result<&'a [T]> {
+        self.read(buffer).map(bytemuck::cast_slice)
+    }
+
+    /// Returns the page's bytes. A page that is in memory is not copied.
+    pub fn read<'a>(&self, buffer: &'a mut PageBuffer) -> Result<&'a [u8]> {
+        buffer.held = None;
+        let extent = match self.0.place() {
+            Place::Memory(held) => return Ok(buffer.held.insert(held).items.bytes()),
+            Place::Scratch(extent) => extent,
+        };
+        let words = self.len().div_ceil(size_of::<u64>());
+        if buffer.words.len() < words {
+            buffer.words = Vec::new();
+            buffer.words = vec![0; words];
+        }
+        let bytes = &mut bytemuck::cast_slice_mut(&mut buffer.words)[..self.len()];
+        Caller::waiting(|| extent.read_uncached(bytes)).map_err(|error| {
+            self.0.is_spoilt.store(true, Relaxed);
+            let folder = self.0.pager.folder.path().display();
+            Error::broken(format!("cannot read a page of the graph back from {folder}: {error}"))
+        })?;
+        Ok(bytes)
+    }
+
+    /// Returns whether a read of this page has failed, so that what it holds must be got again.
+    pub fn is_spoilt(&self) -> bool {
+        self.0.is_spoilt.load(Relaxed)
+    }
+
+    pub fn is_on_scratch(&self) -> bool {
+        matches!(self.0.place(), Place::Scratch(_))
+    }
+
+    /// Has the kernel begin to read the page if it is on scratch, and returns whether it is.
+    pub(super) fn read_ahead(&self) -> bool {
+        let Place::Scratch(extent) = self.0.place() else { return false };
+        Caller::waiting(|| extent.read_ahead());
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::PageKind::*;
+    use super::*;
+
+    fn pager(allowance_bytes: u64) -> (Arc<Pager>, tempfile::TempDir) {
+        let folder = tempfile::tempdir().unwrap();
+        let pager = Pager::new(folder.path().into());
+        pager.allow(allowance_bytes).unwrap();
+        (pager, folder)
+    }
+
+    fn contents(page: &Page) -> Vec<u8> {
+        page.read(&mut PageBuffer::default()).unwrap().to_vec()
+    }
+
+    #[test]
+    fn pages_read_back_wherever_they_lie_and_free_their_room() {
+        let (pager, _folder) = pager(10_000);
+        let all = [0, 1, 4095, 4097, 9000, 0, 70_000]
+            .map(|len| Vec::from_iter((0..len).map(|it| (it % 251) as u8)));
+        let pages = all.clone().map(|bytes| pager.keep(Tape, bytes).unwrap());
+        assert_eq!((pager.held_bytes(), pager.scratch_bytes()), (8193, 79_000));
+        for allowance_bytes in [10_000, 5000, 0] {
+            pager.allow(allowance_bytes).unwrap();
+            assert!(pager.held_bytes() <= allowance_bytes);
+            let mut buffer = PageBuffer::default();
+            for (page, bytes) in pages.iter().zip(&all) {
+                let read = page.read(&mut buffer).unwrap();
+                assert!(read == bytes);
+            }
+        }
+        let [.., freed, _, last] = pages;
+        drop(freed);
+        assert_eq!(contents(&last), all[6]);
+    }
+
+    #[test]
+    fn a_page_evicts_only_those_of_lower_kinds() {
+        let (pager, _folder) = pager(200);
+        let pages = [Tape, Partition, Tape, Tape, Temporary, Messages]
+            .map(|kind| pager.keep(kind, vec![7u8; 100]).unwrap());
+        assert_eq!(pages.each_ref().map(Page::is_on_scratch), [true, true, false, true, true, false]);
+        assert!(pager.reserve(Working, 201).unwrap().is_none() && !pages[5].is_on_scratch());
+        let reservation = pager.reserve(Working, 200).unwrap();
+        assert!(reservation.is_some() && pages.iter().all(Page::is_on_scratch));
+        drop((pages, reservation));
+        assert_eq!((pager.held_bytes(), pager.scratch_bytes(), pager.held.lock().len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_damaged_page_is_an_error_and_spoils_no_other() {
+        let (pager, _folder) = pager(0);
+        let [damaged, sound] = [1u8, 2].map(|byte| pager.keep(Tape, vec![byte; 100]).unwrap());
+        Pager::damage([&damaged]);
+        assert!(matches!(damaged.read(&mut PageBuffer::default()), Err(Error::Trouble(Trouble::Broken(_)))));
+        assert!(damaged.is_spoilt() && contents(&sound) == [2; 100] && !sound.is_spoilt());
+    }
+
+    #[test]
+    fn a_page_that_scratch_has_no_room_for_stays_in_memory_until_there_is() {
+        let (pager, _folder) = pager(100);
+        let page = pager.keep(Tape, vec![1u8; 100]).unwrap();
+        pager.limit_scratch(99);
+        assert!(
+            matches!(pager.allow(0), Err(Error::Trouble(Trouble::Unfit(_)))) && contents(&page) == [1; 100]
+        );
+        pager.limit_scratch(100);
+        assert!(pager.allow(0).is_ok() && page.is_on_scratch());
+    }
+}
