@@ -45,6 +45,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 ## Programs
 
 - [program-trait](program-trait.md): Combiners and aggregators are types with an identity, and every worker runs the master step for itself.
+- [convergence](convergence.md): PageRank makes as many updates as its damping can need, and fails if they do not reach the tolerance.
 - [built-in-programs](built-in-programs.md): `lcc` keeps its lists in messages, which can spill, and each kind of PageRank is a type of its own.
 - [executor-process](executor-process.md): Each job runs in a child process, which is handed its peers' sockets.
 - [shipping-programs](shipping-programs.md): The executor joins the attempt first, then fetches a user's binary from the store and becomes it.

@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+import warnings
 from collections.abc import Iterable
 from typing import Any, Self, Unpack, cast
 
@@ -43,7 +44,8 @@ class Client:
         """Gives each vertex's PageRank. The ranks sum to 1.
 
         It makes 20 updates, or `iterations`. With `tolerance` it stops once an update's absolute changes
-        sum to less than that, after 1000 at most by default. `damping` is the chance of following a link.
+        sum to less than that, and fails if they never do. With both, the result's `converged` says whether
+        they did. `damping` is the chance of following a link.
         With `weighted`, links are followed in proportion to their weights. With `personalise`, every jump
         lands on one of those vertices, each with the same chance.
         """
@@ -144,6 +146,8 @@ class Client:
             if scratch:
                 scratch.remove()
             raise
+        if report["converged"] is False:
+            warnings.warn(f"{report['program']} has not reached its tolerance", RuntimeWarning, stacklevel=3)
         return Result(url, report, scratch)
 
 

@@ -61,6 +61,8 @@ class Options(LoadOptions, total=False):
     """The columns of `initial` that hold the ids and the values."""
     checkpoint_every: int
     """Supersteps between checkpoints, or 0 for none. By default, by their measured cost."""
+    max_supersteps: int
+    """Fail the job if it has not halted after this many supersteps."""
     strict: bool
     """Keep to strict supersteps, even if the program takes its messages in any order."""
     compress: Literal["auto", "always", "never"]
@@ -110,7 +112,8 @@ def run(
                     columns[role] = [f"name:{it}" if it.isascii() and it.isdigit() else it for it in names]
 
         values = {
-            name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every", "compress")
+            name: options.get(name)
+            for name in ("workers", "min_workers", "checkpoint_every", "max_supersteps", "compress")
         } | {
             "input": urls.get("edges"),
             "vertices": urls.get("vertices"),

@@ -51,6 +51,17 @@ class Result:
             self._check_folder(*locate(url))
 
     @property
+    def aggregators(self) -> dict[str, Any]:
+        """The program's aggregators after the last superstep, by name."""
+        return {name: _with_floats(value) for name, value in self.report["aggregators"].items()}
+
+    @property
+    def converged(self) -> bool | None:
+        """Whether the job has reached its tolerance, or None if it had none."""
+        converged: bool | None = self.report["converged"]
+        return converged
+
+    @property
     def schema(self) -> pa.Schema:
         with self._reading() as (files, parts):
             return pq.read_schema(parts[0], filesystem=files)
@@ -116,7 +127,8 @@ class Result:
         self.close()
 
     def __len__(self) -> int:
-        return int(self.report["vertices"])
+        rows = self.report.get("rows")
+        return int(self.report["vertices"] if rows is None else rows)
 
     def __repr__(self) -> str:
         return f"<lockstep.Result of {self.report['program']}: {len(self):,} vertices at {self.url}>"
@@ -182,6 +194,13 @@ class Result:
             raise UsageError(
                 f"the result at {self.url} has {rows:,} rows, and not {len(self):,}; run the job again"
             )
+
+
+def _with_floats(value: Any) -> Any:
+    """JSON has the floats that are not finite as strings."""
+    if isinstance(value, list):
+        return [_with_floats(item) for item in value]
+    return float(value) if value in ("inf", "-inf", "NaN") else value
 
 
 def _from_contents(report: dict[str, Any], contents: dict[str, bytes]) -> Result:

@@ -48,3 +48,13 @@ def test_a_file_runs_like_a_function():
 def test_a_function_without_the_decorator_is_refused():
     with pytest.raises(lockstep.UsageError, match="@lockstep.program"):
         lockstep.run(lambda vertex, messages: None, TRIANGLE_WITH_TAIL)
+
+
+def test_a_result_has_its_final_aggregators_and_says_whether_it_converged():
+    edges = [(0, 1), (1, 0), (2, 0)]
+    ranks = lockstep.pagerank(edges, tolerance=1e-6, workers=1)
+    assert ranks.converged is True and 0 < ranks.aggregators["change"] < 1e-6
+    with pytest.warns(RuntimeWarning, match="has not reached its tolerance"):
+        assert lockstep.pagerank(edges, tolerance=1e-6, iterations=3, workers=1).converged is False
+    with pytest.raises(lockstep.JobError, match="not halted after 5 supersteps"):
+        lockstep.pagerank(edges, max_supersteps=5, workers=1)

@@ -4,8 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_net::Mesh;
-use lockstep_program::{Declarations, Delivery, Edges, NamedColumn, Output, Program, VertexId, Weights};
-use lockstep_protocol::{Footprint, JobSpec, Layout, PartitionId, Position, Span};
+use lockstep_program::{
+    Declarations, Delivery, Edges, Fold, NamedColumn, Output, Program, Rows, VertexId, Weights,
+};
+use lockstep_protocol::{Footprint, JobSpec, Layout, PartitionId, Position, Span, Summary};
 
 use crate::settle::Settling;
 use crate::strict::Strict;
@@ -126,7 +128,10 @@ pub trait Computation: Send + Sync {
     fn share_messages(&mut self, snapshot: &Snapshot, partition: PartitionId);
 
     /// The results of some vertices of one of the plan's shards.
-    fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn>;
+    fn results(&self, shard: usize, vertices: Range<usize>) -> Rows;
+
+    /// What the job's report says of the aggregate after the last superstep.
+    fn summary(&self) -> Summary;
 }
 
 /// This member's view of one superstep.
@@ -152,6 +157,7 @@ impl<P: Program> AnyProgram for P {
     fn traits(&self) -> Traits {
         Chore::Building.run(|| Traits {
             required_vertices: self.required_vertices(),
+            columns: self.rows(&[], &P::Aggregator::identity()).columns,
             id_columns: self.id_columns(),
             supersteps: self.supersteps(),
             ..Traits::declared::<P>(self.declarations())

@@ -9,8 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_net::Mesh;
-use lockstep_program::{NamedColumn, Output, Program};
-use lockstep_protocol::{PartitionId, Span};
+use lockstep_program::host::report_aggregators;
+use lockstep_program::{Program, Rows};
+use lockstep_protocol::{PartitionId, Span, Summary};
 
 use crate::barrier::Tally;
 use crate::snapshot::Snapshotter;
@@ -153,7 +154,20 @@ impl<P: Program> Computation for Supersteps<P> {
         self.engine.adopt_runs(shard.expect("the member owns it"), snapshot.runs(partition));
     }
 
-    fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {
-        Chore::Writing.run(|| P::Value::columns(&self.engine.values(shard)[vertices]))
+    fn results(&self, shard: usize, vertices: Range<usize>) -> Rows {
+        Chore::Writing
+            .run(|| self.program.rows(&self.engine.values(shard)[vertices], self.tally.aggregated()))
+    }
+
+    fn summary(&self) -> Summary {
+        let (program, aggregated) = (&*self.program, self.tally.aggregated());
+        Chore::Aggregating.run(|| Summary {
+            aggregators: report_aggregators(program, aggregated)
+                .into_iter()
+                .map(|(name, value)| (name, value.into()))
+                .collect(),
+            converged: program.has_converged(aggregated),
+            ..Summary::default()
+        })
     }
 }

@@ -9,7 +9,7 @@ use lockstep_engine::{
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
-    Activity, Engine, ID_PARAMETERS, Ids, JobSetup, ProgramSpec, Rank, Resources, with_numbers,
+    Activity, Engine, ID_PARAMETERS, Ids, JobSetup, ProgramSpec, Rank, Resources, Staged, with_numbers,
 };
 use lockstep_recovery::Outcome;
 use lockstep_store::{Store, outputs};
@@ -106,7 +106,9 @@ impl Executor {
                 running = Some(started);
                 Ok(restored)
             }
-            Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(&self.budget),
+            Task::Superstep => {
+                running.as_mut().expect(IN_ORDER).superstep(&self.budget, self.job.spec.max_supersteps)
+            }
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
             Task::Copy { outgoing, base, is_hand_over } => replicas::copy(
                 &assignment.mesh,
@@ -319,6 +321,7 @@ impl Executor {
         };
         let staged = output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)?;
         assignment.turn_to(None);
-        Ok(Event::Staged(staged))
+        let summary = (assignment.mesh.rank() == Rank(0)).then(|| Box::new(computation.summary()));
+        Ok(Event::Staged(Staged { summary, ..staged }))
     }
 }

@@ -41,7 +41,7 @@ impl<'a> IdWriter<'a> {
             let vertices = plan.shards[shard].ids.len();
             let batch =
                 |first: usize| computation.results(shard, first..vertices.min(first + BATCH_VERTICES));
-            (0..vertices).step_by(BATCH_VERTICES).all(|first| batch(first).iter().all(fits))
+            (0..vertices).step_by(BATCH_VERTICES).all(|first| batch(first).columns.iter().all(fits))
         };
         let all_fit = id_columns.is_empty() || ids.integer == ids.widest() || {
             let own = parallel_map(0..plan.shards.len(), |(), shard| Ok(shard_fits(shard)))?;

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::PartWriter;
-use lockstep_program::Column;
+use lockstep_program::{Column, Rows};
 use lockstep_protocol::{Attempt, CoordinatorId, JobSpec, OutputFormat, Part, Seal, Staged};
 use lockstep_store::{Store, Writer, outputs};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -67,7 +67,10 @@ pub fn write(
     })?;
     Ok(Staged {
         partitions: plan.shards.iter().map(|shard| shard.id).collect(),
-        rows: written.iter().map(|(_, rows)| rows).sum(),
+        rows: written.iter().map(|(_, counts)| counts.vertices).sum(),
+        written_rows: (!plan.shards.is_empty() && computation.results(0, 0..0).vertices.is_some())
+            .then(|| written.iter().map(|(_, counts)| counts.rows).sum()),
+        summary: None,
         parts: written.into_iter().map(|(part, _)| part).collect(),
     })
 }
@@ -127,7 +130,13 @@ fn group_shards(vertices: &[u64], threads: usize, copied: Option<usize>) -> Vec<
     bounds.windows(2).filter_map(occupied).collect()
 }
 
-/// Gives the number of rows that it has written.
+/// How much of the result one part holds.
+#[derive(Default)]
+struct Counts {
+    vertices: u64,
+    rows: u64,
+}
+
 fn encode(
     format: OutputFormat,
     plan: &Plan,
@@ -135,17 +144,22 @@ fn encode(
     id_writer: &IdWriter,
     shards: Range<usize>,
     sink: &mut Sink,
-) -> io::Result<u64> {
+) -> io::Result<Counts> {
     let rows = |shard: usize, vertices: Range<usize>| {
-        let mut ids = ("id", Column::U64(plan.shards[shard].names().slice(vertices.clone()).collect()));
-        let mut results = computation.results(shard, vertices);
+        let names = plan.shards[shard].names();
+        let Rows { vertices: of_rows, columns: mut results } = computation.results(shard, vertices.clone());
+        let ids: Vec<u64> = match of_rows {
+            None => names.slice(vertices).collect(),
+            Some(indices) => indices.into_iter().map(|nth| names.get(vertices.start + nth)).collect(),
+        };
+        let (count, mut ids) = (ids.len() as u64, ("id", Column::U64(ids)));
         results.iter_mut().chain([&mut ids]).for_each(|column| id_writer.spell(shard, column));
-        (ids, results)
+        (count, ids, results)
     };
-    let (no_ids, no_rows) = rows(shards.start, 0..0);
+    let (_, no_ids, no_rows) = rows(shards.start, 0..0);
     let heads: Vec<_> = no_rows.iter().map(|column| (column.0, id_writer.view(column).kind())).collect();
     let mut writer = PartWriter::new(format, id_writer.view(&no_ids).kind(), &heads, sink)?;
-    let mut written = 0;
+    let mut written = Counts::default();
     for shard in shards {
         let vertices = plan.shards[shard].ids.len();
         let batch_ids = BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1);
@@ -157,8 +171,9 @@ fn encode(
                 None => vec![batch],
             };
             for piece in pieces {
-                written += piece.len() as u64;
-                let (ids, results) = rows(shard, piece);
+                written.vertices += piece.len() as u64;
+                let (count, ids, results) = rows(shard, piece);
+                written.rows += count;
                 let columns = Vec::from_iter(results.iter().map(|it| id_writer.view(it)));
                 writer.write(id_writer.view(&ids), &columns)?;
             }

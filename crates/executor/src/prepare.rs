@@ -107,7 +107,7 @@ impl Preparer {
         }
         assignment.turn_to(None);
         let partitions = plan.shards.iter().map(|shard| shard.id).collect();
-        Ok(Event::Staged(Staged { parts, partitions, rows: plan.own_vertices() }))
+        Ok(Event::Staged(Staged { parts, partitions, rows: plan.own_vertices(), ..Staged::default() }))
     }
 
     fn stage_partitions(&self, assignment: &Assignment, plan: &Plan, writers: usize) -> Result<Vec<Written>> {

@@ -303,7 +303,7 @@ fn lesser_hubs_are_done_without_if_their_edges_would_pile_up_at_one_target() {
     let mut edges = skewed_without_locality(1_000_000);
     edges.iter_mut().step_by(2).for_each(|edge| edge.1 = 12_345);
     let cuts = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
-    assert_eq!(cuts.hubs().ids(), []);
+    assert!(cuts.hubs().ids().is_empty());
 }
 
 #[test]

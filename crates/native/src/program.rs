@@ -68,7 +68,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
         let mut stored;
         let (first, extras) = if self.needs_extras {
             let reads_initial = self.arguments.has_initial_values && superstep.number == 0;
-            let initial = reads_initial.then(|| host.initial(index)).flatten();
+            let initial = reads_initial.then(|| host.given(index).initial).flatten();
             let (first, unread) = match self.declarations.combines {
                 true => (messages.combined_if_any(), None),
                 false => (messages.next(), Some(messages)),

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use lockstep_program::{Column, Datum, Fold, NamedColumn, Output};
+use lockstep_program::{Column, Datum, Fold, Json, NamedColumn, Output};
 
 use crate::Library;
 use crate::abi::Word;
@@ -114,6 +114,15 @@ impl Fold for Aggregators {
             Number::F64 => f64::from_bits(word).describe(),
             Number::I64 => word.cast_signed().describe(),
             Number::U64 => word.describe(),
+        }));
+    }
+
+    fn report(item: &Self::Item, values: &mut Vec<Json>) {
+        let words = Library::running().manifest().aggregate.iter().zip(item.0);
+        values.extend(words.map(|(field, word)| match field.number {
+            Number::F64 => f64::from_bits(word).to_json(),
+            Number::I64 => word.cast_signed().to_json(),
+            Number::U64 => word.to_json(),
         }));
     }
 }

@@ -2,6 +2,8 @@
 
 use std::cmp::Ordering;
 
+use crate::Json;
+
 const _: () = assert!(cfg!(target_endian = "little"), "arrays of numbers are shipped as they lie in memory");
 
 const MOST_DESCRIBED_ITEMS: usize = 4;
@@ -28,6 +30,11 @@ pub trait Datum: Clone + Default + Send + Sync + 'static {
         let mut bytes = Vec::new();
         self.encode(&mut bytes);
         format!("{bytes:02x?}")
+    }
+
+    /// The datum as JSON, for the job's report if it is an aggregate. Unless you say better, it is the description.
+    fn to_json(&self) -> Json {
+        self.describe().into()
     }
 
     /// The same bytes as encoding each in turn.
@@ -58,6 +65,11 @@ macro_rules! numbers {
 
             fn describe(&self) -> String {
                 format!("{self:?}")
+            }
+
+            /// JSON has no number for an infinity or a NaN, so those are the strings `inf`, `-inf` and `NaN`.
+            fn to_json(&self) -> Json {
+                Some(Json::from(*self)).filter(Json::is_number).unwrap_or_else(|| self.describe().into())
             }
 
             fn encode_all(data: &[Self], out: &mut Vec<u8>) {
@@ -97,6 +109,10 @@ macro_rules! tuples {
                 let parts: &[String] = &[$(self.$field.describe()),*];
                 format!("({})", parts.join(", "))
             }
+
+            fn to_json(&self) -> Json {
+                Json::Array(vec![$(self.$field.to_json()),*])
+            }
         }
     )*};
 }
@@ -118,6 +134,10 @@ impl Datum for bool {
 
     fn describe(&self) -> String {
         self.to_string()
+    }
+
+    fn to_json(&self) -> Json {
+        (*self).into()
     }
 }
 
@@ -145,6 +165,10 @@ impl<T: Datum> Datum for Vec<T> {
         let rest =
             if self.len() > first.len() { format!(", … {} in all", self.len()) } else { String::new() };
         format!("[{}{rest}]", first.join(", "))
+    }
+
+    fn to_json(&self) -> Json {
+        self.iter().map(T::to_json).collect()
     }
 }
 

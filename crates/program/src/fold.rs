@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use crate::Datum;
+use crate::{Datum, Json};
 
 /// An associative and commutative operation, up to rounding, with an identity. The engine folds in
 /// an order fixed by the graph and its placement, so even rounding repeats from run to run.
@@ -18,6 +18,11 @@ pub trait Fold: 'static {
     /// Of an aggregator: adds its value in words, or one for each of its parts if it is several.
     fn describe(item: &Self::Item, values: &mut Vec<String>) {
         values.push(item.describe());
+    }
+
+    /// Of an aggregator: adds its value for the job's report, with the same parts as [`Self::describe`].
+    fn report(item: &Self::Item, values: &mut Vec<Json>) {
+        values.push(item.to_json());
     }
 }
 
@@ -110,6 +115,10 @@ macro_rules! tuples {
 
             fn describe(item: &Self::Item, values: &mut Vec<String>) {
                 $($part::describe(&item.$field, values);)*
+            }
+
+            fn report(item: &Self::Item, values: &mut Vec<Json>) {
+                $($part::report(&item.$field, values);)*
             }
         }
     )*};

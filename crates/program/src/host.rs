@@ -2,7 +2,7 @@
 
 pub use crate::failure::Failure;
 use crate::vertex::Unread;
-use crate::{Aggregate, Edge, Fold, Master, Messages, Number, Program, Vertex, VertexId};
+use crate::{Aggregate, Edge, Fold, Json, Master, Messages, Number, Program, Vertex, VertexId};
 
 /// What all vertices see in one superstep.
 pub struct Superstep<P: Program> {
@@ -14,10 +14,15 @@ pub struct Superstep<P: Program> {
 impl<P: Program> Superstep<P> {
     /// The master step that follows this superstep, whose contributions came to `aggregated`. Gives whether it
     /// ends the job.
-    pub fn run_master(&self, program: &P, aggregated: &mut Aggregate<P>) -> bool {
+    pub fn run_master(&self, program: &P, aggregated: &mut Aggregate<P>, has_messages: bool) -> bool {
         P::Aggregator::carry(&self.aggregated, aggregated);
-        let mut master =
-            Master { aggregated, superstep: self.number, vertex_count: self.vertex_count, ends_job: false };
+        let mut master = Master {
+            aggregated,
+            superstep: self.number,
+            vertex_count: self.vertex_count,
+            has_messages,
+            ends_job: false,
+        };
         program.master(&mut master);
         master.ends_job
     }
@@ -40,10 +45,24 @@ fn unknown_id(deed: &str, id: i128, superstep: u64) -> String {
     )
 }
 
+/// Why a job fails that has run as many supersteps as it may.
+pub fn not_halted(supersteps: u64) -> String {
+    format!("the program has not halted after {supersteps} supersteps")
+}
+
+/// What the job's tables say of one vertex.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Given {
+    pub initial: Option<Number>,
+    pub seed_weight: Option<f64>,
+    pub is_target: bool,
+}
+
 /// The less usual things that a vertex asks for. `vertex` is the host's own index.
 pub trait Host<P: Program> {
     fn id(&self, vertex: usize) -> VertexId;
-    fn initial(&self, vertex: usize) -> Option<Number>;
+    /// Only in superstep 0.
+    fn given(&self, vertex: usize) -> Given;
     fn send(&mut self, to: VertexId, message: P::Message);
     /// For all but the last such message of a call, which is in its [`Outcome`].
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message);
@@ -125,7 +144,29 @@ pub fn describe_aggregators<P: Program>(program: &P, aggregate: &Aggregate<P>) -
         if let Some((cut, _)) = value.char_indices().nth(MOST_DESCRIBED_CHARACTERS) {
             value = format!("{}…", &value[..cut]);
         }
-        (names.get(nth).map_or_else(|| format!("aggregator {nth}"), |name| (*name).to_owned()), value)
+        (aggregator_name(&names, nth), value)
     };
     values.into_iter().take(MOST_DESCRIBED_AGGREGATORS).enumerate().map(named).collect()
+}
+
+/// The aggregators go into the log with the job's end, so their size is bounded.
+const MOST_REPORTED_BYTES: usize = 64 << 10;
+
+/// The name and the value of each aggregator, for the job's report. One that is too long has its description instead.
+pub fn report_aggregators<P: Program>(program: &P, aggregate: &Aggregate<P>) -> Vec<(String, Json)> {
+    let (names, mut values, mut room) = (program.aggregator_names(), Vec::new(), MOST_REPORTED_BYTES);
+    P::Aggregator::report(aggregate, &mut values);
+    let described = describe_aggregators(program, aggregate);
+    let named = |(nth, value): (usize, Json)| match room.checked_sub(value.to_string().len()) {
+        Some(left) => {
+            room = left;
+            (aggregator_name(&names, nth), value)
+        }
+        None => (aggregator_name(&names, nth), described.get(nth).map(|it| it.1.as_str()).into()),
+    };
+    values.into_iter().enumerate().map(named).collect()
+}
+
+fn aggregator_name(names: &[&str], nth: usize) -> String {
+    names.get(nth).map_or_else(|| format!("aggregator {nth}"), |name| (*name).to_owned())
 }

@@ -56,8 +56,9 @@ pub use fold::{Broadcast, Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all
 pub use harness::{Harness, Report};
 pub use master::Master;
 pub use number::Number;
-pub use output::{Column, NamedColumn, Output};
+pub use output::{Column, NamedColumn, Output, Rows};
 pub use parameters::Parameters;
+pub use serde_json::Value as Json;
 pub use signedness::{Signedness, parse_id};
 pub use vertex::{Edge, Messages, Vertex};
 
@@ -165,7 +166,18 @@ pub trait Program: Sized + Send + Sync + 'static {
         Vec::new()
     }
 
-    /// What the job page calls the aggregators, in the order in which they are written in [`Self::Aggregator`].
+    /// The rows that some vertices give in the output, once the job has ended with this aggregate. By default each
+    /// gives one. A program may leave vertices out, or give one several rows.
+    fn rows(&self, values: &[Self::Value], _aggregated: &Aggregate<Self>) -> Rows {
+        Rows { vertices: None, columns: Self::Value::columns(values) }
+    }
+
+    /// Whether a job that has ended with this aggregate has reached its tolerance, if it has one. The report says so.
+    fn has_converged(&self, _aggregated: &Aggregate<Self>) -> Option<bool> {
+        None
+    }
+
+    /// What the job page and the report call the aggregators, in the order in which they are written in [`Self::Aggregator`].
     /// Those without a name are numbered.
     fn aggregator_names(&self) -> Vec<&'static str> {
         Vec::new()

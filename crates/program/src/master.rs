@@ -44,6 +44,7 @@ pub struct Master<'a, P: Program> {
     pub aggregated: &'a mut Aggregate<P>,
     pub(crate) superstep: u64,
     pub(crate) vertex_count: u64,
+    pub(crate) has_messages: bool,
     pub(crate) ends_job: bool,
 }
 
@@ -55,6 +56,12 @@ impl<P: Program> Master<'_, P> {
 
     pub fn vertex_count(&self) -> u64 {
         self.vertex_count
+    }
+
+    /// Whether any message was sent in this superstep, or is still held back from an earlier one. If not, a phase of
+    /// the program has come to rest, and only the vertices that have not voted to halt will be called.
+    pub fn has_messages(&self) -> bool {
+        self.has_messages
     }
 
     /// Halts every vertex for good, so the values that they have now are the result. The last superstep's

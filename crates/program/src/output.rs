@@ -12,6 +12,15 @@ pub enum Column {
 
 pub type NamedColumn = (&'static str, Column);
 
+/// What some vertices give in the output. See [`Program::rows`](crate::Program::rows).
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rows {
+    /// For each row, the index of its vertex among those that were asked for. `None` stands for one row each.
+    pub vertices: Option<Vec<usize>>,
+    /// Each column has an entry for each row. Their names and variants are the same in every call.
+    pub columns: Vec<NamedColumn>,
+}
+
 /// A value that can be written as a result. A value with working state writes only its result.
 pub trait Output: Sized {
     /// At least one column, each with an entry for each value. Their names and variants are the same

@@ -63,6 +63,16 @@ impl Parameters {
         self.left.remove("initial").is_some()
     }
 
+    /// Whether the job has a table of `--seeds`, for [`Vertex::seed_weight`](crate::Vertex::seed_weight).
+    pub fn has_seeds(&mut self) -> bool {
+        self.left.remove("seeds").is_some()
+    }
+
+    /// Whether the job has a table of `--targets`, for [`Vertex::is_target`](crate::Vertex::is_target).
+    pub fn has_targets(&mut self) -> bool {
+        self.left.remove("targets").is_some()
+    }
+
     pub fn optional<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<Option<T>, String> {
         let parse = |text: String| text.parse().map_err(|error| format!("--{name} {text}: {error}"));
         self.is_given(name).then(|| self.left.remove(name)).flatten().map(parse).transpose()

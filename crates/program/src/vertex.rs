@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use crate::host::{Host, Outcome, Superstep};
+use crate::host::{Given, Host, Outcome, Superstep};
 use crate::{Aggregate, Combiner, Edges, Fold, Number, Program, VertexId, combine_all, fail};
 
 pub struct Vertex<'a, P: Program> {
@@ -49,11 +49,35 @@ impl<'a, P: Program> Vertex<'a, P> {
     /// After superstep 0.
     #[inline]
     pub fn initial<T: TryFrom<Number, Error: Display>>(&self) -> Option<T> {
-        assert!(self.superstep() == 0, "initial values can be read only in superstep 0");
         Some(
-            T::try_from(self.host.initial(self.index)?)
-                .unwrap_or_else(|why| fail(format!("its initial value {why}"))),
+            T::try_from(self.given().initial?).unwrap_or_else(|why| fail(format!("its initial value {why}"))),
         )
+    }
+
+    /// Returns the vertex's weight in the job's `--seeds` table, which is 1 if that has no weights, or `None` if the
+    /// vertex is no seed. The program must ask [`Parameters::has_seeds`](crate::Parameters::has_seeds).
+    ///
+    /// # Panics
+    /// After superstep 0.
+    #[inline]
+    pub fn seed_weight(&self) -> Option<f64> {
+        self.given().seed_weight
+    }
+
+    /// Returns whether the job's `--targets` table lists the vertex. The program must ask
+    /// [`Parameters::has_targets`](crate::Parameters::has_targets).
+    ///
+    /// # Panics
+    /// After superstep 0.
+    #[inline]
+    pub fn is_target(&self) -> bool {
+        self.given().is_target
+    }
+
+    #[inline]
+    fn given(&self) -> Given {
+        assert!(self.superstep() == 0, "initial values, seeds and targets can be read only in superstep 0");
+        self.host.given(self.index)
     }
 
     /// How many messages [`Self::send_to_neighbours`] sends. Duplicate edges and self-loops count.

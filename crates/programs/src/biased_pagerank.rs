@@ -10,11 +10,12 @@
 use std::collections::BTreeSet;
 
 use lockstep_program::{
-    Column, Datum, Edges, Messages, NamedColumn, Output, Parameters, Precision, Program, Sum, Vertex,
+    Column, Datum, Edges, Master, Messages, NamedColumn, Output, Parameters, Precision, Program, Sum, Vertex,
     VertexId, Weights, fail,
 };
 
 use crate::PageRank;
+use crate::pagerank::DanglingAndChange;
 
 /// A vertex sends its *share*, the rank for each unit of weight. With heavy edges that can be too small for a float,
 /// although what an edge carries is not. Such a share is sent multiplied by this, -2^1020, and its sign says so.
@@ -42,6 +43,14 @@ impl Program for PersonalisedPageRank {
         let out_degree = vertex.out_degree() as f64;
         let share_of = |rank| rank / out_degree;
         *vertex.value = self.0.update(vertex, messages, *vertex.value, out_degree, |_| 1.0, share_of);
+    }
+
+    fn master(&self, master: &mut Master<Self>) {
+        self.0.plain.stop_at_tolerance(master);
+    }
+
+    fn has_converged(&self, aggregated: &(f64, f64)) -> Option<bool> {
+        self.0.plain.has_converged(aggregated)
     }
 
     fn required_vertices(&self) -> Vec<VertexId> {
@@ -110,6 +119,14 @@ impl Program for WeightedPageRank {
         share * weight * if share < 0.0 { 1.0 / MAGNIFIED } else { 1.0 }
     }
 
+    fn master(&self, master: &mut Master<Self>) {
+        self.0.plain.stop_at_tolerance(master);
+    }
+
+    fn has_converged(&self, aggregated: &(f64, f64)) -> Option<bool> {
+        self.0.plain.has_converged(aggregated)
+    }
+
     fn required_vertices(&self) -> Vec<VertexId> {
         self.0.seeds.iter().copied().collect()
     }
@@ -131,8 +148,6 @@ fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
     };
     terms.fold((0.0, 0.0), add).0
 }
-
-type DanglingAndChange = (Sum<f64>, Sum<f64>);
 
 struct Walk {
     /// For its options.
@@ -160,12 +175,8 @@ impl Walk {
     where
         P: Program<Message = f64, Aggregator = DanglingAndChange>,
     {
-        let PageRank { iterations, damping: d, tolerance, .. } = self.plain;
+        let PageRank { iterations, damping: d, .. } = self.plain;
         let (dangling, change) = *vertex.aggregated();
-        if vertex.superstep() > 1 && change < tolerance {
-            vertex.vote_to_halt();
-            return before;
-        }
         let preference = match self.seeds.len() {
             0 => 1.0 / vertex.vertex_count() as f64,
             seeds if self.seeds.contains(&vertex.id()) => 1.0 / seeds as f64,

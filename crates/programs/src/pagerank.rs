@@ -1,4 +1,4 @@
-use lockstep_program::{Messages, Parameters, Precision, Program, Sum, Vertex, fail};
+use lockstep_program::{Master, Messages, Parameters, Precision, Program, Sum, Vertex, fail};
 
 /// This is half of the 1e-9 that each rank is promised to be within. The other half is left to arithmetic on floats.
 const ROUNDING_ERROR: f64 = 5e-10;
@@ -7,6 +7,10 @@ const ROUNDING_ERROR: f64 = 5e-10;
 /// on the workers. They would decide when a job with a lower tolerance stops.
 const LEAST_TOLERANCE: f64 = 1e-13;
 
+/// A job that has a tolerance and no number of iterations makes as many updates as its damping can need, within this
+/// range. With a damping of 1 the ranks need not converge at all, so it makes the least.
+const UPDATES_FOR_TOLERANCE: std::ops::RangeInclusive<f64> = 1e3..=1e5;
+
 /// Scaling the initial ranks up by no more than this leaves what has underflowed far below the least normal float.
 const HARMLESS_SCALE: f64 = 1024.0;
 
@@ -14,7 +18,8 @@ const HARMLESS_SCALE: f64 = 1024.0;
 /// `(1 - d)/N + d * (sum of rank/out-degree over its in-edges + dangling/N)`, where `dangling` is the
 /// rank of all vertices without out-edges. Ranks are never renormalised.
 ///
-/// With a tolerance, it stops after the first update whose absolute changes sum to less than that.
+/// With a tolerance, it stops after the first update whose absolute changes sum to less than that. It fails if
+/// there is none, unless it was given a number of iterations.
 ///
 /// With initial values, ranks start at those, and at `1/N` for vertices that have none, all divided by their sum.
 /// So they sum to 1 whichever vertices have come or gone. The first update does the dividing, as only then is the
@@ -22,12 +27,38 @@ const HARMLESS_SCALE: f64 = 1024.0;
 pub struct PageRank {
     pub(crate) iterations: u64,
     pub(crate) damping: f64,
-    pub(crate) tolerance: f64,
+    tolerance: f64,
+    must_converge: bool,
     starts_warm: bool,
 }
 
+/// The dangling rank, and the sum of the absolute changes.
+pub(crate) type DanglingAndChange = (Sum<f64>, Sum<f64>);
+
+/// An update's changes sum to at most 2, and each update multiplies that sum by `damping` or less.
+fn updates_for(tolerance: f64, damping: f64) -> u64 {
+    let needed = if damping < 1.0 && tolerance > 0.0 { (tolerance / 4.0).log(damping) + 2.0 } else { 0.0 };
+    needed.max(*UPDATES_FOR_TOLERANCE.start()).min(*UPDATES_FOR_TOLERANCE.end()) as u64
+}
+
 impl PageRank {
-    /// Before it is [scaled](Self::scale).
+    /// The master step of every kind of PageRank.
+    pub(crate) fn stop_at_tolerance<P: Program<Aggregator = DanglingAndChange>>(
+        &self,
+        master: &mut Master<P>,
+    ) {
+        let (updates, change, tolerance) = (master.superstep(), master.aggregated.1, self.tolerance);
+        if updates > 0 && change < tolerance {
+            master.end_job();
+        } else if self.must_converge && updates == self.iterations {
+            fail(format!(
+                "the ranks have not reached --tolerance {tolerance:e}: after {updates} updates they still change by \
+                 {change:.1e} in all; lower --damping, or give --iterations to take the ranks as they are by then"
+            ));
+        }
+    }
+
+    /// Returns the rank that a vertex starts with, before that is [scaled](Self::scale).
     #[inline(always)]
     pub(crate) fn first_rank<P: Program>(&self, vertex: &Vertex<P>, otherwise: f64) -> f64 {
         if !self.starts_warm {
@@ -75,24 +106,24 @@ impl Program for PageRank {
     type Value = f64;
     type Message = f64;
     type Combiner = Sum<f64>;
-    /// The dangling rank, and the change.
-    type Aggregator = (Sum<f64>, Sum<f64>);
+    type Aggregator = DanglingAndChange;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         let tolerance: Option<f64> = parameters.optional("tolerance")?;
-        let iterations =
-            parameters.optional("iterations")?.unwrap_or(if tolerance.is_some() { 1000 } else { 20 });
+        let iterations: Option<u64> = parameters.optional("iterations")?;
         let damping = parameters.optional("damping")?.unwrap_or(0.85);
         if !(0.0..=1.0).contains(&damping) {
             return Err(format!("--damping {damping}: must be from 0 to 1"));
         }
+        let must_converge = iterations.is_none() && tolerance > Some(0.0);
+        let iterations = iterations.or(tolerance.map(|it| updates_for(it, damping))).unwrap_or(20);
         let starts_warm = parameters.has_initial_values();
         if starts_warm && iterations == 0 {
             return Err("--initial needs at least one iteration".into());
         }
         match tolerance.unwrap_or(0.0) {
             tolerance @ (0.0 | LEAST_TOLERANCE..) => {
-                Ok(PageRank { iterations, damping, tolerance, starts_warm })
+                Ok(PageRank { iterations, damping, tolerance, must_converge, starts_warm })
             }
             tolerance => Err(format!(
                 "--tolerance {tolerance:?}: must be 0, or at least {LEAST_TOLERANCE:e}, below which rounding decides \
@@ -108,9 +139,6 @@ impl Program for PageRank {
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         let (dangling, change) = *vertex.aggregated();
-        if vertex.superstep() > 1 && change < self.tolerance {
-            return vertex.vote_to_halt();
-        }
         let (d, even_share) = (self.damping, 1.0 / vertex.vertex_count() as f64);
         let out_degree = vertex.out_degree() as f64;
         let scale = self.scale(vertex, change, *vertex.value, || 1.0 / out_degree);
@@ -127,6 +155,14 @@ impl Program for PageRank {
         } else {
             vertex.vote_to_halt();
         }
+    }
+
+    fn master(&self, master: &mut Master<Self>) {
+        self.stop_at_tolerance(master);
+    }
+
+    fn has_converged(&self, &(_, change): &(f64, f64)) -> Option<bool> {
+        (self.tolerance > 0.0).then_some(self.iterations > 0 && change < self.tolerance)
     }
 
     /// With a tolerance, the least error could move the last update by one, which changes ranks by far more than 1e-9.

@@ -33,6 +33,8 @@ pub struct JobSpec {
     pub repeatable: bool,
     /// How long one call of a user's program may take. `None` leaves that to the executor.
     pub vertex_timeout: Option<Duration>,
+    /// The job fails if it has not halted after this many supersteps.
+    pub max_supersteps: Option<u64>,
     /// Makes the job a checkup, which reads no input, runs no program, and has an empty output.
     pub checkup: Option<Box<CheckupSpec>>,
     /// Makes the job run no program, and write the graph itself, loaded in this layout, as its output.
@@ -57,6 +59,7 @@ impl JobSpec {
             compress: Compress::default(),
             repeatable: false,
             vertex_timeout: None,
+            max_supersteps: None,
             checkup: None,
             prepare: None,
         }
@@ -159,6 +162,12 @@ pub struct InputSpec {
     pub vertices: Option<String>,
     /// A file, folder or glob of ids with their initial values. It repeats the program's parameter `initial`.
     pub initial: Option<String>,
+    /// A file, folder or glob of ids, perhaps with weights. It repeats the program's parameter `seeds`.
+    pub seeds: Option<String>,
+    /// Whether a seed that is no vertex is passed over. If not, it fails the job.
+    pub skips_missing_seeds: bool,
+    /// A file, folder or glob of ids. It repeats the program's parameter `targets`.
+    pub targets: Option<String>,
     /// Each edge also counts in the other direction.
     pub undirected: bool,
     /// The source, the target and perhaps the weight, by name or by position from 1. If this or one of the

@@ -24,6 +24,7 @@ mod saved_files;
 mod spans;
 mod status;
 mod string_ids;
+mod summary;
 mod timing;
 
 pub use build::*;
@@ -43,6 +44,7 @@ pub use reason::*;
 pub use spans::*;
 pub use status::*;
 pub use string_ids::*;
+pub use summary::*;
 pub use timing::*;
 
 /// A hash of this crate's source. Binaries that differ in it may not understand each other, and refuse to talk.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CheckpointId, Findings, PartitionId, Rank, SavedFile, Series, Timing};
+use crate::{Attempt, CheckpointId, Findings, PartitionId, Rank, SavedFile, Series, Summary, Timing};
 
 /// All that an executor knows of its current attempt. It is sent at once when anything changes that
 /// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
@@ -79,8 +79,12 @@ pub struct Staged {
     pub parts: Vec<Part>,
     /// The partitions whose vertices the parts hold. One without vertices needs no part.
     pub partitions: Vec<PartitionId>,
-    /// How many vertices the parts hold.
+    /// How many vertices the parts account for.
     pub rows: u64,
+    /// How many rows those vertices have given, if the program may give a vertex none or several.
+    pub written_rows: Option<u64>,
+    /// Only from the first member.
+    pub summary: Option<Box<Summary>>,
 }
 
 /// One file of an output.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Build, CheckupStatus, Exchange, JobId, OptionValue, Phases, Reading, WorkerBuild,
-    describe_builds,
+    AggregatorValue, Attempt, Build, CheckupStatus, Exchange, JobId, MissingIds, OptionValue, Phases,
+    Reading, WorkerBuild, describe_builds,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -158,6 +158,14 @@ pub struct JobStatus {
     pub reading: Box<Reading>,
     pub vertices: u64,
     pub edges: u64,
+    /// How many rows the output has, once it is written, if that need not be one for each vertex.
+    pub rows: Option<u64>,
+    /// The program's aggregators after the last superstep, by name, once the output is written.
+    pub aggregators: BTreeMap<String, AggregatorValue>,
+    /// Whether the program has reached its tolerance, if it has one, once the output is written.
+    pub converged: Option<bool>,
+    /// The seeds that were passed over because they are no vertices, once the output is written.
+    pub missing_seeds: MissingIds,
     pub messages_sent: u64,
     pub messages_received: u64,
     pub network_bytes: u64,

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use crate::Error;
 use crate::adjacency::{Adjacency, Direction};
 use crate::graph::Graph;
+use crate::program::UNTIL_CONVERGED;
 
 /// Kahan's summation, whose error does not grow with the number of terms. That of a plain sum over a
 /// hub's in-edges could use up the whole bound that the engine is held to.
@@ -35,6 +36,9 @@ impl Compensated {
 
 /// How far rounding may move the sum of an update's changes in a job. It is usually about 1e-16.
 const CHANGE_NOISE: f64 = 1e-14;
+
+/// No job makes more updates to reach a tolerance, unless it is given a number of iterations.
+const MOST_UPDATES: u64 = 100_000;
 
 /// Power iteration from the preferences `p`, which are even over the ascending `seeds` or else over all vertices:
 /// `(1 - d) * p + d * (sum of rank * weight / out-weight over in-edges + dangling rank * p)`, never renormalised.
@@ -70,7 +74,7 @@ pub(crate) fn pagerank(
         ranks.iter_mut().for_each(|rank| *rank /= sum);
     }
     let (mut answer, mut close_calls) = (None, Vec::new());
-    for updates in 1..=iterations {
+    for updates in 1..=if iterations == UNTIL_CONVERGED { MOST_UPDATES } else { iterations } {
         let dangling_rank = compensated_sum(dangling.iter().map(|&vertex| ranks[vertex]));
         let share = |(rank, &weight): (&f64, &f64)| if weight > 0.0 { rank / weight } else { 0.0 };
         let shares: Vec<f64> = ranks.par_iter().zip(&out_weights).map(share).collect();
@@ -96,6 +100,11 @@ pub(crate) fn pagerank(
         if change < tolerance - CHANGE_NOISE {
             break;
         }
+    }
+    if answer.is_none() && iterations == UNTIL_CONVERGED {
+        return Err(Error::BadProgram(format!(
+            "the ranks do not reach --tolerance in {MOST_UPDATES} updates"
+        )));
     }
     Ok((answer.unwrap_or(ranks), close_calls))
 }

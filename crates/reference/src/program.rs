@@ -8,6 +8,9 @@ use lockstep_protocol::ProgramSpec;
 
 use crate::Error;
 
+/// The iterations of a PageRank that must reach its tolerance.
+pub(crate) const UNTIL_CONVERGED: u64 = u64::MAX;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Program {
     PageRank { iterations: u64, damping: f64, tolerance: Option<f64>, bias: Bias },
@@ -31,7 +34,11 @@ impl Program {
         Ok(match spec.name.as_str() {
             "pagerank" => {
                 let tolerance = parameter(spec, "tolerance")?;
-                let default_iterations = if tolerance.is_some() { 1000 } else { 20 };
+                let default_iterations = match tolerance {
+                    None => 20,
+                    Some(0.0) => 1000,
+                    Some(_) => UNTIL_CONVERGED,
+                };
                 Program::PageRank {
                     iterations: parameter(spec, "iterations")?.unwrap_or(default_iterations),
                     damping: parameter(spec, "damping")?.unwrap_or(0.85),

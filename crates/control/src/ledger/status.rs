@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use lockstep_protocol::{
-    Attempt, Build, CheckupStatus, Exchange, JobId, JobState, JobStatus, MemberStatus, OptionValue, Phases,
-    Reading, Saving, Seconds,
+    AggregatorValue, Attempt, Build, CheckupStatus, Exchange, JobId, JobState, JobStatus, MemberStatus,
+    MissingIds, OptionValue, Phases, Reading, Saving, Seconds,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -42,6 +42,10 @@ pub(super) struct StoredStatus {
     reading: Box<Reading>,
     vertices: u64,
     edges: u64,
+    rows: Option<u64>,
+    aggregators: BTreeMap<String, AggregatorValue>,
+    converged: Option<bool>,
+    missing_seeds: MissingIds,
     messages_sent: u64,
     messages_received: u64,
     network_bytes: u64,

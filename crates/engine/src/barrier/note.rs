@@ -12,8 +12,9 @@ use crate::{Chore, Error, Result, Watched};
 /// Of one member, one row, or all.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Note {
-    /// Or, in a job that settles, any message held back.
     pub any_awake: bool,
+    /// Whether a job that settles holds any message back.
+    pub any_held: bool,
     pub any_requests: bool,
     pub calls: u64,
     pub sent: u64,
@@ -63,6 +64,7 @@ impl Note {
         let (mut all, mut aggregate) = (Note::default(), P::Aggregator::identity());
         for note in notes {
             all.any_awake |= note.any_awake;
+            all.any_held |= note.any_held;
             all.any_requests |= note.any_requests;
             all.calls += note.calls;
             all.sent += note.sent;

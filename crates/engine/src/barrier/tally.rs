@@ -54,6 +54,11 @@ impl<P: Program> Tally<P> {
         Chore::Aggregating.run(|| describe_aggregators(program, &self.aggregated))
     }
 
+    /// The aggregate of the last superstep, as the master step left it.
+    pub fn aggregated(&self) -> &Aggregate<P> {
+        &self.aggregated
+    }
+
     /// The next one, as vertices see it.
     pub fn superstep(&self) -> Watched<Superstep<P>> {
         let Position { superstep: number, totals, .. } = self.position;
@@ -74,9 +79,9 @@ impl<P: Program> Tally<P> {
     pub fn advance(&mut self, program: &P, rows: Vec<Note>, cost: Cost, work: u64) -> Result<(Note, Step)> {
         let (all, mut aggregated) = Note::merge::<P>(rows)?;
         self.reconcile(all.late)?;
-        let ended = self.superstep();
-        let ends_job =
-            Stint::Master { superstep: ended.number }.run(|_| ended.run_master(program, &mut aggregated))?;
+        let (ended, has_messages) = (self.superstep(), all.sent > 0 || all.any_held);
+        let ends_job = Stint::Master { superstep: ended.number }
+            .run(|_| ended.run_master(program, &mut aggregated, has_messages))?;
         let (network_bytes, spent) = (cost.sent_bytes, Spent::of(self.began.elapsed(), cost));
         let network_bytes_between_machines = cost.bytes_between_machines;
         self.untold = Late {
@@ -89,7 +94,7 @@ impl<P: Program> Tally<P> {
         self.position.totals.messages_sent += all.sent;
         self.position.totals.spilled_bytes += all.spilled_bytes;
         self.position.superstep += 1;
-        self.position.finished = ends_job || (!all.any_awake && all.sent == 0);
+        self.position.finished = ends_job || !(all.any_awake || has_messages);
         let step = Step {
             unanimous: !all.veto,
             calls: all.calls,

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use lockstep_program::host::{Call, Host, Superstep};
-use lockstep_program::{Aggregate, Combiner, Datum, Fold, Number, Program, VertexId};
+use lockstep_program::host::{Call, Given, Host, Superstep};
+use lockstep_program::{Aggregate, Combiner, Datum, Fold, Program, VertexId};
 
 use super::adjacency::Adjacency;
 use super::limit::{self, Front};
@@ -40,8 +40,9 @@ pub struct Outcome<P: Program> {
     /// Of the calls of vertices that were awake. They are made whatever the limit, so the front leaves them out.
     pub awake_work: u64,
     pub front: Front,
-    /// Whether any vertex is awake, or any message held back.
-    pub has_more: bool,
+    pub any_awake: bool,
+    /// Whether any message is held back.
+    pub any_held: bool,
 }
 
 /// What all districts work from in one superstep.
@@ -76,7 +77,8 @@ impl<P: Program> District<P> {
             from_hubs: Vec::new(),
             awake_work: 0,
             front: Front::NONE,
-            has_more: false,
+            any_awake: false,
+            any_held: false,
         };
         let (superstep, first_shard) = (scene.superstep.number, self.adjacency.shards.start);
         Stint::Vertices { superstep, plan: scene.plan.clone(), first_shard }
@@ -86,7 +88,7 @@ impl<P: Program> District<P> {
         outcome.front.lowest_held = self.mail.queue.lowest().unwrap_or(Key::MOST);
         outcome.front.lowest = from_hubs.fold(outcome.front.lowest_held, Key::min);
         outcome.front.fullness = outcome.front.work as f64 / self.allowance() as f64;
-        outcome.has_more = self.mail.queue.lowest().is_some() || !self.risers.is_empty();
+        (outcome.any_awake, outcome.any_held) = (!self.risers.is_empty(), self.mail.queue.lowest().is_some());
         Ok(outcome)
     }
 
@@ -218,7 +220,7 @@ impl<P: Program> Host<P> for Desk<'_, P::Message> {
         self.plan.shards[shard].names().get(vertex)
     }
 
-    fn initial(&self, vertex: usize) -> Option<Number> {
+    fn given(&self, vertex: usize) -> Given {
         let (shard, vertex) = self.adjacency.home_of(vertex);
         self.initial.get(shard, vertex)
     }

@@ -186,7 +186,8 @@ impl<P: Program> Settling<P> {
         let mut aggregate = P::Aggregator::identity();
         note.late.received = received;
         for outcome in outcomes {
-            note.any_awake |= outcome.has_more;
+            note.any_awake |= outcome.any_awake;
+            note.any_held |= outcome.any_held;
             note.calls += outcome.calls;
             note.sent += outcome.sent;
             P::Aggregator::fold(&mut aggregate, outcome.aggregate);

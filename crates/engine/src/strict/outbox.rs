@@ -4,8 +4,8 @@ use std::convert::Infallible;
 
 use lockstep_graph::{BLOCK_SENDERS, OutEdges};
 use lockstep_net::Round;
-use lockstep_program::host::Host;
-use lockstep_program::{Edges, Number, Program, VertexId, combine_all};
+use lockstep_program::host::{Given, Host};
+use lockstep_program::{Edges, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
@@ -144,8 +144,8 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
         self.shard.names().get(vertex)
     }
 
-    fn initial(&self, vertex: usize) -> Option<Number> {
-        self.settings.initial.get(self.plan.shard_index(self.shard.id)?, vertex)
+    fn given(&self, vertex: usize) -> Given {
+        self.settings.initial.get(self.plan.shard_index(self.shard.id).expect("the plan has it"), vertex)
     }
 
     #[inline]

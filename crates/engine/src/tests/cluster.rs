@@ -105,7 +105,10 @@ impl Cluster<'_> {
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);
             let values_of = |shard: &Shard| shard.names().iter().map(self.initial).collect();
-            let initial = InitialValues { by_shard: plan.shards.iter().map(values_of).collect() };
+            let initial = InitialValues {
+                by_shard: plan.shards.iter().map(values_of).collect(),
+                ..InitialValues::default()
+            };
             let mut computation = program.clone().start(
                 plan.clone(),
                 Settings {
@@ -137,7 +140,10 @@ impl Cluster<'_> {
             let snapshot = computation.snapshot(mesh)?;
             let shards = plan.shards.iter().enumerate();
             let values = shards.flat_map(|(index, shard)| {
-                shard.names().iter().zip(bits(computation.results(index, 0..shard.ids.len()).remove(0).1))
+                shard
+                    .names()
+                    .iter()
+                    .zip(bits(computation.results(index, 0..shard.ids.len()).columns.remove(0).1))
             });
             Ok(Outcome {
                 values: values.collect(),

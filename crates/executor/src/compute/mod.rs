@@ -10,7 +10,8 @@ mod stopwatch;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lockstep_engine::{Computation, Result};
+use lockstep_engine::{Computation, Error, Result};
+use lockstep_program::host::not_halted;
 use lockstep_protocol::{Activity, Engine};
 
 use self::meter::Meter;
@@ -40,8 +41,11 @@ impl<'a> Running<'a> {
         (Running { assignment, computation, meter, next_memory_look: Instant::now() }, restored)
     }
 
-    pub fn superstep(&mut self, budget: &Budget) -> Result<Event> {
+    pub fn superstep(&mut self, budget: &Budget, max_supersteps: Option<u64>) -> Result<Event> {
         let Running { assignment, computation, meter, next_memory_look } = self;
+        if let Some(most) = max_supersteps.filter(|&most| computation.position().superstep >= most) {
+            return Err(Error::fatal(not_halted(most) + "; raise --max-supersteps, or leave it out"));
+        }
         if Instant::now() >= *next_memory_look {
             budget.stop_keeping_freed_memory_near_limit();
             *next_memory_look = Instant::now() + MEMORY_LOOK_GAP;

@@ -120,7 +120,7 @@ fn join(
         })?;
         Ok(values)
     })?;
-    Ok(InitialValues { by_shard })
+    Ok(InitialValues { by_shard, ..InitialValues::default() })
 }
 
 /// An id, the kind of its number, and that number's bits.

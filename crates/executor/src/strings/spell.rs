@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use lockstep_engine::{Computation, Error, Plan, Result};
 use lockstep_graph::Packed;
-use lockstep_program::{Column, NamedColumn};
+use lockstep_program::{Column, NamedColumn, Rows};
 
 use super::exchange::{Letter, exchange};
 use super::{Bounds, runs};
@@ -89,10 +89,11 @@ impl<'a> Spellings<'a> {
             Column::Text(lists) if self.id_columns.contains(&name) => Some(lists),
             _ => None,
         };
-        computation.results(shard, 0..0).into_iter().find_map(lists)?;
+        computation.results(shard, 0..0).columns.into_iter().find_map(lists)?;
         let mut counts = vec![0; vertices.len()];
-        for column in computation.results(shard, vertices).into_iter().filter_map(lists) {
-            counts.iter_mut().zip(column).for_each(|(count, list)| *count += items(&list).count());
+        let Rows { vertices, columns } = computation.results(shard, vertices);
+        for (row, list) in columns.into_iter().filter_map(lists).flat_map(|it| it.into_iter().enumerate()) {
+            counts[vertices.as_ref().map_or(row, |indices| indices[row])] += items(&list).count();
         }
         Some(counts)
     }
@@ -129,9 +130,15 @@ fn ids_in_results(
     shard: usize,
     id_columns: &[&str],
 ) -> Result<Vec<u64>> {
-    let mut ids: Vec<u64> = plan.shards[shard].names().iter().collect();
-    if !id_columns.is_empty() {
-        for (name, column) in computation.results(shard, 0..ids.len()) {
+    let (names, vertices, mut ids) = (plan.shards[shard].names(), plan.shards[shard].ids.len(), Vec::new());
+    for first in (0..vertices).step_by(IDS_A_LETTER) {
+        let batch = first..vertices.min(first + IDS_A_LETTER);
+        let rows = computation.results(shard, batch.clone());
+        match rows.vertices {
+            None => ids.extend(names.slice(batch)),
+            Some(indices) => ids.extend(indices.into_iter().map(|nth| names.get(first + nth))),
+        }
+        for (name, column) in rows.columns {
             match column {
                 Column::U64(values) if id_columns.contains(&name) => ids.extend(values),
                 Column::Text(lists) if id_columns.contains(&name) => {

@@ -144,6 +144,11 @@ pub struct JobArgs<P: Choice> {
     /// Fail the job if a program of your own computes or sleeps for longer than this in one call [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     vertex_timeout: Option<Duration>,
+    /// Fail the job if it has not halted after this many supersteps
+    // This stops a program that would never halt, a gain that was not measured. It is off because only the user
+    // knows how many are too many. Give it in scheduled jobs. See journal/convergence.md.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    max_supersteps: Option<u64>,
     /// Name the job; submitting the same job under this name again gives that job, not a second
     // A name makes it safe to submit again after a lost reply, a gain that was not measured. It is off
     // because only the user knows which submissions are one job. Give it in any script that retries. See
@@ -174,6 +179,7 @@ impl<P: Choice> JobArgs<P> {
             compress: self.compress,
             repeatable: self.repeatable,
             vertex_timeout: self.vertex_timeout,
+            max_supersteps: self.max_supersteps,
             checkup: None,
             prepare: None,
         };

@@ -21,13 +21,14 @@ pub struct ProgramArgs {
     /// or checksum. To run or submit a program of your own, its FILE.py
     #[arg(help_heading = "Arguments")]
     program: String,
-    /// pagerank, cdlp, checksum: how many updates [default: 20; 10 for cdlp; 1000 with --tolerance]
+    /// pagerank, cdlp, checksum: how many updates [default: 20; 10 for cdlp; as many as --tolerance needs]
     #[arg(long, value_name = "K")]
     iterations: Option<String>,
     /// pagerank: the chance of following a link [default: 0.85]
     #[arg(long, value_name = "D")]
     damping: Option<String>,
-    /// pagerank: stop once an update's absolute changes sum to less than this
+    /// pagerank: stop once an update's absolute changes sum to less than this. Without --iterations, a job that
+    /// does not get there fails
     // Give this if the ranks must converge and you do not know how many updates that takes. The updates that
     // it saves were not measured. No reason for leaving it off is recorded, but such a job is not rounded.
     // Without rounding, PageRank sent 0.209 bytes an edge and superstep against 0.104 on `web24` with 16

@@ -100,6 +100,10 @@ fn facts(status: &JobStatus) -> Vec<String> {
             "compute\t{compute:.2} s\t{messages} messages by superstep {superstep}, {sent} sent"
         ));
     }
+    facts.extend(status.converged.map(|has| match has {
+        true => "tolerance\treached".to_owned(),
+        false => "tolerance\tNOT reached in the iterations that were given".to_owned(),
+    }));
     facts.extend(exchange(status));
     if status.attempt.0 > 1 {
         let (attempts, redone) = (status.attempt, status.supersteps_redone);

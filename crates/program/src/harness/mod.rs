@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use self::post::{Post, Sent};
-use crate::host::{self, Call, Failure, Superstep};
+use crate::host::{self, Call, Failure, Given, Superstep};
 use crate::{Aggregate, Datum, Edge, Edges, Fold, Number, Parameters, Program, VertexId, Weights};
 
 const DEFAULT_SUPERSTEP_LIMIT: u64 = 100_000;
@@ -59,7 +59,7 @@ pub struct Harness<P: Program> {
     program: P,
     edges: Vec<(VertexId, VertexId, f64)>,
     vertices: Vec<VertexId>,
-    initial: BTreeMap<VertexId, Number>,
+    given: BTreeMap<VertexId, Given>,
     is_undirected: bool,
     superstep_limit: u64,
 }
@@ -88,7 +88,7 @@ impl<P: Program> Harness<P> {
             program,
             edges: Vec::new(),
             vertices: Vec::new(),
-            initial: BTreeMap::new(),
+            given: BTreeMap::new(),
             is_undirected: false,
             superstep_limit: DEFAULT_SUPERSTEP_LIMIT,
         }
@@ -119,7 +119,23 @@ impl<P: Program> Harness<P> {
     /// Adds values for [`Vertex::initial`](crate::Vertex::initial). To have the program told that there are any,
     /// give [`Self::from_options`] an `("initial", "")`.
     pub fn initial(mut self, values: impl IntoIterator<Item = (VertexId, impl Into<Number>)>) -> Self {
-        self.initial.extend(values.into_iter().map(|(id, value)| (id, value.into())));
+        values
+            .into_iter()
+            .for_each(|(id, value)| self.given.entry(id).or_default().initial = Some(value.into()));
+        self
+    }
+
+    /// Adds seeds with their weights. Give [`Self::from_options`] a `("seeds", "")` too.
+    pub fn seeds(mut self, seeds: impl IntoIterator<Item = (VertexId, f64)>) -> Self {
+        seeds
+            .into_iter()
+            .for_each(|(id, weight)| self.given.entry(id).or_default().seed_weight = Some(weight));
+        self
+    }
+
+    /// Adds targets. Give [`Self::from_options`] a `("targets", "")` too.
+    pub fn targets(mut self, ids: impl IntoIterator<Item = VertexId>) -> Self {
+        ids.into_iter().for_each(|id| self.given.entry(id).or_default().is_target = true);
         self
     }
 
@@ -151,7 +167,7 @@ impl<P: Program> Harness<P> {
         let (mut aggregates, mut messages) = (Vec::new(), 0);
         while !inboxes.is_empty() || vertices.values().any(|vertex| !vertex.halted) {
             if superstep.number == self.superstep_limit {
-                return Err(format!("the program has not halted after {} supersteps", superstep.number));
+                return Err(host::not_halted(superstep.number));
             }
             let (sent, mut aggregate) = self.compute(&superstep, &mut vertices, inboxes, &responses);
             messages += sent.messages.values().map(|inbox| inbox.len() as u64).sum::<u64>();
@@ -166,7 +182,7 @@ impl<P: Program> Harness<P> {
             let respond = |(asker, of)| Some((asker, vertices.get(&of)?.value.clone()));
             responses = sent.requests.into_iter().filter_map(respond).collect();
             inboxes = sent.messages;
-            let ends_job = superstep.run_master(program, &mut aggregate);
+            let ends_job = superstep.run_master(program, &mut aggregate, !inboxes.is_empty());
             aggregates.push(aggregate.clone());
             (superstep.number, superstep.aggregated) = (superstep.number + 1, aggregate);
             if ends_job {
@@ -219,8 +235,8 @@ impl<P: Program> Harness<P> {
         for (&id, State { value, halted, edges }) in vertices {
             let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
             inbox.sort_by(Datum::order);
-            let (initial, response) = (self.initial.get(&id).copied(), responses.get(&id));
-            let mut post = Post { program, id, initial, edges, response, sent: &mut sent };
+            let (given, response) = (self.given.get(&id).copied().unwrap_or_default(), responses.get(&id));
+            let mut post = Post { program, id, given, edges, response, sent: &mut sent };
             let call = Call {
                 superstep,
                 host: &mut post,

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use crate::host::Host;
-use crate::{Edge, Number, Program, VertexId, Weights};
+use crate::host::{Given, Host};
+use crate::{Edge, Program, VertexId, Weights};
 
 pub(super) struct Post<'a, P: Program> {
     pub program: &'a P,
     pub id: VertexId,
-    pub initial: Option<Number>,
+    pub given: Given,
     pub edges: &'a [Edge],
     pub response: Option<&'a P::Value>,
     pub sent: &'a mut Sent<P::Message>,
@@ -28,8 +28,8 @@ impl<P: Program> Host<P> for Post<'_, P> {
         self.id
     }
 
-    fn initial(&self, _: usize) -> Option<Number> {
-        self.initial
+    fn given(&self, _: usize) -> Given {
+        self.given
     }
 
     fn send(&mut self, to: VertexId, message: P::Message) {

@@ -289,6 +289,7 @@ impl Executor {
                 parts: vec![Part { path: name, bytes: state.encode().len() as u64, seal, origin }],
                 partitions: state.partitions(),
                 rows: state.vertices.len() as u64,
+                ..Staged::default()
             })
         };
         assignment.retry(Need::Essential, put).await

@@ -31,6 +31,9 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
                 edges: _,
                 vertices,
                 initial: _,
+                seeds: _,
+                skips_missing_seeds,
+                targets: _,
                 undirected,
                 columns,
                 vertex_column,
@@ -50,6 +53,7 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         compress,
         repeatable,
         vertex_timeout,
+        max_supersteps,
         checkup: _,
         prepare: _,
     } = spec;
@@ -73,6 +77,8 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         ("exchange", exchange.map(|exchange| word(&exchange))),
         ("compress", Some(word(compress))),
         ("repeatable", Some(Flag(*repeatable))),
+        ("max_supersteps", max_supersteps.map(Count)),
+        ("missing_seeds", skips_missing_seeds.then(|| Text("skip".into()))),
         ("vertex_timeout", vertex_timeout.map(|timeout| Text(format!("{}s", timeout.as_secs_f64())))),
     ];
     let mut options = BTreeMap::from_iter(of_job.map(|(name, value)| (name.to_owned(), value)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Checkpoint, CheckupStatus, Exchange, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases,
-    Trouble, seconds,
+    Summary, Trouble, seconds,
 };
 
 use super::narrator;
@@ -221,6 +221,9 @@ impl Meter {
         }
         self.has_halted = attempt.furthest_phase() >= Phase::Halted;
         self.is_publishing = attempt.common_phase() == Phase::Finished;
+        if self.is_publishing {
+            summarise(attempt, status);
+        }
         let before = record.attempt.as_ref().map(|logged| logged.phases_before).unwrap_or_default();
         let timings = attempt.reports().map(|(_, work)| &work.progress.own.timing);
         status.phases = Phases { publish: status.phases.publish, ..before.with_attempt(timings) };
@@ -450,6 +453,19 @@ impl Meter {
 /// The checkpoint after the last superstep is the start of one that never runs, so it shows as the last.
 fn shown(checkpoint_superstep: u64, status: &JobStatus) -> u64 {
     checkpoint_superstep.min(status.last_superstep.unwrap_or(u64::MAX))
+}
+
+/// Shows what the members of an attempt have said of its result, now that all have written their parts.
+fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
+    let staged = || attempt.reports().map(|(_, work)| &work.progress.staged);
+    status.rows = staged().filter_map(|it| it.written_rows).reduce(|a, b| a + b);
+    if let Some(summary) = staged().find_map(|it| it.summary.as_deref()) {
+        Summary {
+            aggregators: status.aggregators,
+            converged: status.converged,
+            missing_seeds: status.missing_seeds,
+        } = summary.clone();
+    }
 }
 
 fn larger(a: Footprint, b: Footprint) -> Footprint {

@@ -185,7 +185,8 @@ impl World {
         let origin = Some(crate::storage::origin(&url, content.as_bytes()));
         let parts = vec![Part { path, bytes: content.len() as u64, seal: Some(seal), origin }];
         let rows = if executor.rank.0 == 0 { executor.progress.totals.vertices } else { 0 };
-        executor.progress.staged = Staged { parts, partitions: executor.partitions(), rows };
+        executor.progress.staged =
+            Staged { parts, partitions: executor.partitions(), rows, ..Staged::default() };
         executor.progress.phase = Phase::Finished;
         self.storage.objects.insert(url, content.into());
     }

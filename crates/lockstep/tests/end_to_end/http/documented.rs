@@ -22,7 +22,9 @@ fn documented(heading: &str, header: &str) -> BTreeSet<String> {
 fn fields(value: &Value, path: &str) -> BTreeSet<String> {
     match value {
         // Its names depend on the program.
-        Value::Object(_) if ["options", "jobs[].options"].contains(&path) => [path.to_owned()].into(),
+        Value::Object(_) if ["options", "aggregators"].contains(&path.trim_start_matches("jobs[].")) => {
+            [path.to_owned()].into()
+        }
         Value::Object(object) => (object.iter())
             .flat_map(|(name, value)| fields(value, format!("{path}.{name}").trim_start_matches('.')))
             .collect(),

@@ -3,6 +3,7 @@
 
 mod answers;
 mod compression;
+mod convergence;
 mod corners;
 mod faults;
 mod graphalytics;
