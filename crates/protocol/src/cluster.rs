@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, Incarnation, JobHistory, JobId, JobKey,
-    JobSetup, JobSpec, JobStatus, Orders, Permit, Progress, Rank, SubmissionKey, Term,
+    Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, FileOrders, Incarnation, JobHistory, JobId,
+    JobKey, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit, Progress, Rank, SubmissionKey, Term,
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
@@ -113,7 +113,11 @@ pub struct Report {
     pub is_leaving: bool,
     /// The job for which the worker was started, if it is to serve no other.
     pub only_job: Option<JobId>,
+    /// Machines in one zone may fail together, so a checkpoint's fragments are spread over the zones.
+    pub zone: Option<String>,
     pub work: Option<Box<Work>>,
+    /// Only the leader is sent these, and other coordinators get `None`.
+    pub files: Option<Box<KeptFiles>>,
 }
 
 /// A worker's part in the latest attempt that it was given.
@@ -195,6 +199,7 @@ pub struct Directive {
     pub duty: Option<Duty>,
     /// The paused job that has lent this worker to the checkup of its duty. The worker keeps that job's executor meanwhile.
     pub lender: Option<JobKey>,
+    pub files: FileOrders,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

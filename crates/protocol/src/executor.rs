@@ -68,6 +68,8 @@ impl JobSetup {
 pub struct Resources {
     /// Its name, for log lines.
     pub worker: String,
+    /// Where the executor reaches its worker without leaving the machine, to put and get segments.
+    pub local_address: String,
     pub store_url: String,
     pub threads: u32,
     /// The limit for the worker and its executor together.

@@ -83,6 +83,7 @@ pub enum Event {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are directives")]
 pub enum Action {
     Send(ConnectionId, FromCoordinator),
     /// Close the connection after what was sent on it.

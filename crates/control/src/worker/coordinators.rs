@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, JobId, Report, Term, ToCoordinator, Work,
-    WorkerInfo,
+    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, KeptFiles, Report, Term, ToCoordinator,
+    Work, WorkerInfo,
 };
 use lockstep_store::Error;
 
@@ -57,8 +57,8 @@ pub(super) struct Coordinators {
     beat_check: Option<(CoordinatorId, Task<Option<bool>>)>,
     /// Whether the leader should have a report now.
     has_news: bool,
-    is_leaving: bool,
-    only_job: Option<JobId>,
+    /// The part of a report that all coordinators get alike.
+    common: Report,
     last_complaint: Option<String>,
 }
 
@@ -77,7 +77,7 @@ enum View {
 }
 
 impl Coordinators {
-    pub fn new(io: &Io, store_url: &str, info: WorkerInfo, only_job: Option<JobId>) -> Coordinators {
+    pub fn new(io: &Io, store_url: &str, info: WorkerInfo, common: Report) -> Coordinators {
         Coordinators {
             io: io.clone(),
             store_url: store_url.to_owned(),
@@ -95,8 +95,7 @@ impl Coordinators {
             view: View::Unknown,
             beat_check: None,
             has_news: false,
-            is_leaving: false,
-            only_job,
+            common,
             last_complaint: None,
         }
     }
@@ -133,7 +132,7 @@ impl Coordinators {
     }
 
     pub fn announce_leaving(&mut self) {
-        self.is_leaving = true;
+        self.common.is_leaving = true;
         self.report_soon();
     }
 
@@ -224,7 +223,8 @@ impl Coordinators {
         is_afresh
     }
 
-    pub fn step(&mut self, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
+    /// `details` makes the part of a report that only the leader gets.
+    pub fn step(&mut self, details: impl Fn() -> (Option<Work>, KeptFiles), outbox: &mut Outbox) {
         self.contacts.retain(|_, contact| {
             let is_dead = self.io.has_reached(contact.heard_at + 2 * self.failure_timeout);
             match is_dead {
@@ -239,7 +239,7 @@ impl Coordinators {
         let leader = self.lately_heard_leader();
         self.check_view(leader.map(|leader| leader.coordinator));
         self.search(!self.has_sure_leader(), outbox);
-        self.report(leader.and(self.lineage).map(|lineage| lineage.term), work, outbox);
+        self.report(leader.and(self.lineage).map(|lineage| lineage.term), details, outbox);
     }
 
     fn check_view(&mut self, leader: Option<CoordinatorId>) {
@@ -332,21 +332,26 @@ impl Coordinators {
         }
     }
 
-    fn report(&mut self, following: Option<Term>, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
+    fn report(
+        &mut self,
+        following: Option<Term>,
+        details: impl Fn() -> (Option<Work>, KeptFiles),
+        outbox: &mut Outbox,
+    ) {
         let interval = heartbeat_interval(self.failure_timeout, self.workers);
         let leader = following.and(self.leader).map(|leader| leader.coordinator);
-        let (has_news, mut work) = (std::mem::take(&mut self.has_news), Some(work));
+        let has_news = std::mem::take(&mut self.has_news);
         for contact in self.contacts.values_mut() {
             let Some(connection) = contact.connection else { continue };
             let leads = Some(contact.coordinator) == leader;
             let is_recent = |(at, claimed)| claimed == following && !self.io.has_reached(at + interval);
             if (leads && has_news) || !contact.reported.is_some_and(is_recent) {
                 contact.reported = Some((self.io.now(), following));
-                let work = work.take_if(|_| leads).and_then(|work| work()).map(Box::new);
+                let (work, files) = leads.then(&details).unzip();
+                let (work, files) = (work.flatten().map(Box::new), files.map(Box::new));
                 let hears_you =
                     contact.has_answered && self.io.now() - contact.heard_at < self.failure_timeout;
-                let (is_leaving, only_job) = (self.is_leaving, self.only_job.clone());
-                let report = Report { following, hears_you, is_leaving, only_job, work };
+                let report = Report { following, hears_you, work, files, ..self.common.clone() };
                 outbox.push_back(Action::Send(connection, ToCoordinator::Report(report)));
             }
         }

@@ -8,7 +8,7 @@
 //!
 //! A worker that is given notice starts no executor. The one that it has may still be named in another attempt, and hands
 //! over from there, even if it has been halted. The worker exits as soon as its job has let it go or can gain nothing from it,
-//! and within [`GRACE`] whatever happens.
+//! and within [`Config::notice`] whatever happens.
 
 mod contact;
 mod coordinators;
@@ -19,17 +19,18 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use lockstep_checkpoint::keeper::{self, Keeper};
 use lockstep_protocol::{
-    Build, Directive, FromCoordinator, Incarnation, JobId, JobKey, Progress, Resources, ToCoordinator,
-    ToExecutor, Trouble, WorkerInfo,
+    Build, Directive, FromCoordinator, Incarnation, JobId, JobKey, Progress, Report, Resources,
+    ToCoordinator, ToExecutor, Trouble, WorkerInfo,
 };
 
 use self::coordinators::Coordinators;
 use self::post::Post;
 use crate::io::{Io, Operation, OperationId, Outcome};
-use crate::{ConnectionId, GRACE, Machine, Tick};
+use crate::{ConnectionId, Machine, Tick};
 
-/// What is left of [`GRACE`] for stopping the executor and the process, on a machine that may be busy.
+/// What is left of the notice for stopping the executor and the process, on a machine that may be busy.
 const TIME_TO_EXIT: Duration = Duration::from_secs(2);
 
 /// A worker that has notice and loses its leader looks for another coordinator for this long.
@@ -41,11 +42,16 @@ pub struct Config {
     pub name: String,
     /// Where peers reach this worker.
     pub address: String,
+    /// See [`Resources::local_address`].
+    pub local_address: String,
     pub machine: String,
+    pub zone: Option<String>,
     pub threads: u32,
     pub memory_bytes: u64,
     pub scratch: PathBuf,
     pub build: Build,
+    /// The worker is gone within this time after it is given notice.
+    pub notice: Duration,
     /// See [`lockstep_protocol::Report::only_job`].
     pub only_job: Option<JobId>,
 }
@@ -67,6 +73,8 @@ pub enum Event {
     ExecutorExited(ExecutorId, String),
     /// No executor could be started, for this reason.
     ExecutorUnavailable(ExecutorId, String),
+    /// Something has happened to the files that the worker keeps.
+    Files(keeper::Event),
     /// The machine is about to be taken away, as SIGTERM says.
     Notice,
 }
@@ -81,6 +89,7 @@ pub enum Action {
     StartExecutor(ExecutorId),
     Instruct(ExecutorId, ToExecutor),
     KillExecutor(ExecutorId),
+    Files(keeper::Action),
     /// End the process, with success.
     Leave,
 }
@@ -91,11 +100,13 @@ pub struct Worker {
     io: Io,
     resources: Resources,
     coordinators: Coordinators,
+    keeper: Keeper,
     post: Option<Post>,
     parked: Option<Post>,
     directed_at: Tick,
     /// When it last had a leader, or a standby that may become one.
     in_touch_at: Tick,
+    notice: Duration,
     /// In real time.
     noticed_at: Option<Tick>,
     outbox: Outbox,
@@ -105,8 +116,20 @@ impl Worker {
     /// No two processes may be given the same seed.
     pub fn new(config: Config, seed: u64, now: Tick) -> Worker {
         let io = Io::new(now, seed);
-        let Config { store_url, name, address, machine, threads, memory_bytes, scratch, build, only_job } =
-            config;
+        let Config {
+            local_address,
+            notice,
+            store_url,
+            name,
+            address,
+            machine,
+            zone,
+            threads,
+            memory_bytes,
+            scratch,
+            build,
+            only_job,
+        } = config;
         let worker = name.clone();
         let info = WorkerInfo {
             incarnation: Incarnation(io.nonce()),
@@ -118,12 +141,19 @@ impl Worker {
             build,
         };
         Worker {
-            coordinators: Coordinators::new(&io, &store_url, info, only_job),
-            resources: Resources { worker, store_url, threads, memory_bytes, scratch, build },
+            coordinators: Coordinators::new(
+                &io,
+                &store_url,
+                info,
+                Report { only_job, zone, ..Report::default() },
+            ),
+            keeper: Keeper::default(),
+            resources: Resources { worker, local_address, store_url, threads, memory_bytes, scratch, build },
             post: None,
             parked: None,
             directed_at: io.now(),
             in_touch_at: io.now(),
+            notice,
             noticed_at: None,
             outbox: Outbox::new(),
             io,
@@ -149,8 +179,12 @@ impl Worker {
         self.post.as_ref().map(|post| post.work().progress)
     }
 
-    fn obey(&mut self, directive: Directive) {
+    fn obey(&mut self, mut directive: Directive) {
         self.directed_at = self.io.now();
+        if directive.in_doubt {
+            directive.files.release.clear();
+        }
+        self.keeper.obey(directive.files);
         let job = directive.duty.map(|duty| duty.job);
         let job_of = |post: &Option<Post>| post.as_ref().map(Post::job);
         if (job.is_some() && job_of(&self.parked) == job)
@@ -195,13 +229,18 @@ impl Worker {
                 self.coordinators.report_soon();
             }
         }
+        self.outbox.extend(self.keeper.step(self.io.now().0).into_iter().map(Action::Files));
+        if self.keeper.take_news() {
+            self.coordinators.report_soon();
+        }
         if self.coordinators.has_leader() || self.coordinators.has_standby() {
             self.in_touch_at = self.io.now();
         }
         if let Some(why) = self.reason_to_leave() {
             return self.leave(why);
         }
-        self.coordinators.step(|| self.post.as_ref().map(Post::work), &mut self.outbox);
+        self.coordinators
+            .step(|| (self.post.as_ref().map(Post::work), self.keeper.report()), &mut self.outbox);
     }
 
     /// Its own trouble after the notice is not reported: it is more likely the shutdown's doing than the
@@ -210,10 +249,12 @@ impl Worker {
         let since_notice = self.io.clock().real - self.noticed_at?;
         let is_alone = self.io.has_reached(self.in_touch_at + SEARCH_TIME);
         match &self.post {
+            _ if since_notice + TIME_TO_EXIT >= self.notice => Some("its time is up"),
+            _ if self.keeper.is_needed() && !is_alone => None,
             None => Some("no job needs it"),
             Some(post) if post.has_failed() => Some("its attempt is over"),
             Some(post) if is_alone && !post.is_donating() => Some("it has no coordinator to hand over to"),
-            Some(_) => (since_notice + TIME_TO_EXIT >= GRACE).then_some("its time is up"),
+            Some(_) => None,
         }
     }
 
@@ -259,6 +300,7 @@ impl Machine for Worker {
                 self.noticed_at.get_or_insert(self.io.clock().real);
                 self.coordinators.announce_leaving();
             }
+            (Event::Files(event), _) => self.keeper.handle(self.io.now().0, event),
             (Event::Closed(connection), _) => self.coordinators.closed(connection),
             (Event::Answered(id, outcome), _) => self.io.answer(id, outcome),
             (Event::Progress(executor, progress), Some(post)) => {

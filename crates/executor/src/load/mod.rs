@@ -336,6 +336,7 @@ mod tests {
         let partitions = Vec::from_iter(Alone::build(&ring, &cuts).into_iter().map(Arc::new));
         let meshes = Mesh::on_loopback(2, Exchange::Direct, Duration::from_secs(60)).unwrap();
         let resources = Resources {
+            local_address: String::new(),
             worker: String::new(),
             store_url: String::new(),
             threads: 1,

@@ -63,6 +63,9 @@ pub struct WorkerArgs {
     /// Workers with the same machine share a network link and fail together [default: the host's name and address]
     #[arg(long, value_name = "NAME")]
     pub machine: Option<String>,
+    /// The rack or availability zone of this machine; checkpoints then survive the loss of any one zone
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<String>,
     /// Serve no job but this one
     // This keeps a run's workers from the other jobs in its store, a gain that is no matter of speed. It is off because a
     // lasting worker serves any job. Only `run --store` turns it on. See

@@ -40,6 +40,7 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         http: args.http,
         name: args.name,
         machine: args.machine,
+        zone: args.zone,
         threads: args.resources.threads,
         memory_bytes: args.resources.memory_bytes,
         scratch: args.resources.scratch,

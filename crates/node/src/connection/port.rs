@@ -1,7 +1,7 @@
 //! The one port that a process listens on, and the address that others know it by.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 
 use lockstep_protocol::WorkerBuild;
 use lockstep_security::Connection;
@@ -18,6 +18,8 @@ const BACKLOG: i32 = 1 << 16;
 pub(crate) struct Port {
     listener: TcpListener,
     pub advertised: String,
+    /// Where a process of this machine reaches the port.
+    pub local_address: SocketAddr,
 }
 
 impl Port {
@@ -26,7 +28,8 @@ impl Port {
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
         let open = || -> io::Result<Port> {
             let listener = bind(listen)?;
-            Ok(Port { advertised: advertised(listener.local_addr()?, advertise), listener })
+            let bound = listener.local_addr()?;
+            Ok(Port { advertised: advertised(bound, advertise), local_address: local(bound), listener })
         };
         open().map_err(|error| {
             Error::Refused(format!("cannot listen on {listen}: {error}; try another --listen"))
@@ -62,6 +65,14 @@ pub(crate) fn bind(listen: &str) -> io::Result<TcpListener> {
     let listener = TcpListener::bind(listen)?;
     rustix::net::listen(&listener, BACKLOG)?;
     Ok(listener)
+}
+
+fn local(bound: SocketAddr) -> SocketAddr {
+    match bound.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => (Ipv4Addr::LOCALHOST, bound.port()).into(),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => (Ipv6Addr::LOCALHOST, bound.port()).into(),
+        _ => bound,
+    }
 }
 
 /// A host that is given without a port gets the one that was bound.

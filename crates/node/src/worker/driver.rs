@@ -159,6 +159,7 @@ impl Driver<Worker> for WorkerDriver {
             Action::StartExecutor(id) => self.start_executor(id),
             Action::Instruct(id, message) => self.instruct(id, message),
             Action::KillExecutor(id) => drop(self.executors.remove(&id)),
+            Action::Files(action) => tracing::warn!("{action:?} is ordered, but this worker keeps no files"),
             Action::Leave => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())

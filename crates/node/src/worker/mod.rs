@@ -38,6 +38,8 @@ pub struct WorkerOptions {
     pub name: Option<String>,
     /// By default the host's name and address.
     pub machine: Option<String>,
+    /// Machines in one zone may fail together.
+    pub zone: Option<String>,
     /// By default one for each core that this process may use.
     pub threads: Option<u32>,
     /// By default [`crate::default_memory_bytes`].
@@ -66,6 +68,9 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         name: options.name.unwrap_or_else(|| port.advertised.clone()),
         address: port.advertised.clone(),
         machine: options.machine.unwrap_or_else(default_machine),
+        local_address: port.local_address.to_string(),
+        notice: lockstep_control::GRACE,
+        zone: options.zone,
         threads: options.threads.unwrap_or_else(cores),
         memory_bytes: options.memory_bytes.unwrap_or_else(host::default_memory_bytes),
         scratch,

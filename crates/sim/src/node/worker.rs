@@ -41,8 +41,20 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
     let (scratch, build) = Default::default();
     let machine = format!("machine{machine}");
     let only_job = world.scenario.only_job_on(&machine).cloned();
-    let config =
-        Config { store_url, name, address, machine, threads: 1, memory_bytes, scratch, build, only_job };
+    let config = Config {
+        store_url,
+        name,
+        address,
+        machine,
+        zone: None,
+        local_address: String::new(),
+        notice: lockstep_control::GRACE,
+        threads: 1,
+        memory_bytes,
+        scratch,
+        build,
+        only_job,
+    };
     let mut driver = Driver {
         machine: Worker::new(config, world.dice.seed(), clock.now()),
         node: node.clone(),
@@ -119,6 +131,7 @@ impl Driver {
                     .world
                     .conclude(Err(format!("{} starts an executor after its notice", process.name))),
                 Action::StartExecutor(id) => self.start_executor(id),
+                Action::Files(action) => panic!("{action:?} is ordered, but this worker keeps no files"),
                 Action::Leave => {
                     let could_stay =
                         is_sound && self.machine.is_following() && !self.notice.is_running_out(&process);

@@ -83,6 +83,7 @@ impl Membership {
                 duty,
                 lender: lender_of(contact.worker.incarnation)
                     .filter(|&job| duty.is_some_and(|it| it.job != job)),
+                files: Default::default(),
             };
             outbox.push_back(Action::Send(connection, FromCoordinator::Directive(directive)));
         };

@@ -110,6 +110,9 @@ impl World {
             memory_bytes: 100 << 20,
             scratch: "/scratch".into(),
             build: Build::default(),
+            local_address: String::new(),
+            notice: lockstep_control::GRACE,
+            zone: None,
             only_job: None,
         };
         adjust(&mut config);
@@ -358,6 +361,7 @@ impl World {
                     self.executors.extend(self.parked.remove_entry(&index));
                 }
             }
+            worker::Action::Files(action) => panic!("{action:?} is ordered, but this worker keeps no files"),
             worker::Action::Leave => self.kill_worker(index),
         }
     }

@@ -1,0 +1,229 @@
+//! A worker's decisions about the files that it keeps, as a state machine without I/O.
+//!
+//! Invariant: a sound file is deleted only when a leader has released its checkpoint by name.
+//!
+//! Orders are level-triggered. At most one protection and one upload run at a time, and either is tried again with
+//! backoff for as long as it is ordered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lockstep_protocol::{
+    CheckpointName, FileName, FileOrders, Fragment, KeptCheckpoint, KeptFiles, Protect, Rank, SegmentName,
+    TransferFailure, Upload,
+};
+
+/// The first pause before an order is carried out again. After a success it gives the reports time to reach the leader.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+/// A worker that reports a refusal is sent no files. It stops reporting that after this time, so that it is tried again.
+const REFUSAL_TIME: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TransferId(pub u64);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// A file of a segment of this size is now kept. The scan has found it, or somebody has put it, or a transfer has fetched it.
+    Kept(FileName, u64),
+    /// A file has turned out to be damaged or unreadable, and is no longer kept.
+    Lost(FileName),
+    /// A file could not be kept, for this reason.
+    Refused(String),
+    /// The scan at start-up has told of all files.
+    Scanned,
+    /// A transfer has ended. An upload that has succeeded gives the segment's size.
+    Ended(TransferId, Result<u64, TransferFailure>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Delete(FileName),
+    /// Fetch the segment unless it is kept, and send the fragments. [`Event::Ended`] follows.
+    Protect(TransferId, Protect),
+    /// Fetch the segment unless it is kept, and upload it. [`Event::Ended`] follows.
+    Upload(TransferId, Upload),
+    /// Stop a transfer. Its end need not be told.
+    Cancel(TransferId),
+}
+
+#[derive(Default)]
+pub struct Keeper {
+    is_scanned: bool,
+    /// Each file, with the size of its segment.
+    files: BTreeMap<FileName, u64>,
+    uploaded: BTreeMap<SegmentName, u64>,
+    /// Why a file was last refused, and until when that is reported.
+    refusal: Option<(String, Duration)>,
+    orders: FileOrders,
+    protection: Option<(TransferId, Protect)>,
+    upload: Option<(TransferId, Upload)>,
+    protection_tries: BTreeMap<SegmentName, (Protect, Try)>,
+    upload_try: Option<(SegmentName, Try)>,
+    last_id: TransferId,
+    has_news: bool,
+}
+
+/// How the last try of an order ended.
+struct Try {
+    failure: Option<TransferFailure>,
+    pause: Duration,
+    repeat_at: Duration,
+}
+
+impl Try {
+    fn after(before: Option<&Try>, now: Duration, failure: Option<TransferFailure>) -> Try {
+        let pause = before.map_or(FIRST_PAUSE, |before| (2 * before.pause).min(LONGEST_PAUSE));
+        Try { failure, pause, repeat_at: now + pause }
+    }
+}
+
+impl Keeper {
+    pub fn handle(&mut self, now: Duration, event: Event) {
+        self.has_news = true;
+        match event {
+            Event::Kept(name, segment_bytes) => drop(self.files.insert(name, segment_bytes)),
+            Event::Lost(name) => drop(self.files.remove(&name)),
+            Event::Refused(why) => self.refusal = Some((why, now + REFUSAL_TIME)),
+            Event::Scanned => self.is_scanned = true,
+            Event::Ended(id, outcome) => {
+                if let Some((_, order)) = self.protection.take_if(|(running, _)| *running == id) {
+                    let before = self.protection_tries.get(&order.segment).map(|(_, before)| before);
+                    let last = Try::after(before, now, outcome.err());
+                    self.protection_tries.insert(order.segment, (order, last));
+                } else if let Some((_, order)) = self.upload.take_if(|(running, _)| *running == id) {
+                    self.uploaded.extend(outcome.iter().map(|&bytes| (order.segment, bytes)));
+                    let before = self.upload_try.as_ref().map(|(_, before)| before);
+                    self.upload_try = Some((order.segment, Try::after(before, now, outcome.err())));
+                }
+            }
+        }
+    }
+
+    pub fn obey(&mut self, orders: FileOrders) {
+        self.orders = orders;
+    }
+
+    /// Returns what is to be done now. Call it after events and orders, and several times a second.
+    pub fn step(&mut self, now: Duration) -> Vec<Action> {
+        let mut actions = Vec::new();
+        self.has_news |= self.refusal.take_if(|(_, until)| now >= *until).is_some();
+        for checkpoint in std::mem::take(&mut self.orders.release) {
+            self.release(checkpoint, &mut actions);
+        }
+        self.step_protection(now, &mut actions);
+        self.step_upload(now, &mut actions);
+        actions
+    }
+
+    fn release(&mut self, checkpoint: CheckpointName, actions: &mut Vec<Action>) {
+        let is_released = |segment: &SegmentName| segment.checkpoint == checkpoint;
+        let upload = self.upload.take_if(|(_, order)| is_released(&order.segment));
+        actions.extend(upload.map(|(id, _)| Action::Cancel(id)));
+        self.upload_try.take_if(|(segment, _)| is_released(segment));
+        let files = self.files.extract_if(.., |name, _| is_released(&name.segment));
+        actions.extend(files.map(|(name, _)| Action::Delete(name)));
+        let had_uploaded = self.uploaded.extract_if(.., |segment, _| is_released(segment)).count() > 0;
+        self.has_news |= had_uploaded || !actions.is_empty();
+    }
+
+    fn step_protection(&mut self, now: Duration, actions: &mut Vec<Action>) {
+        let orders = &self.orders.protect;
+        self.protection_tries.retain(|segment, _| orders.iter().any(|order| order.segment == *segment));
+        // The targets shrink as fragments arrive, so the rest of an order is still the same transfer.
+        let is_ordered = |running: &Protect| orders.iter().any(|order| continues(order, running));
+        let abandoned = self.protection.take_if(|(_, running)| !is_ordered(running));
+        actions.extend(abandoned.map(|(id, _)| Action::Cancel(id)));
+        let is_due = |order: &&Protect| {
+            let is_pausing = self.protection_tries.get(&order.segment).is_some_and(|(tried, last)| {
+                now < last.repeat_at
+                    && continues(order, tried)
+                    && order.targets.iter().all(|target| tried.targets.contains(target))
+            });
+            !is_pausing && (self.has(order.segment) || !order.sources.is_empty())
+        };
+        if self.protection.is_none()
+            && let Some(order) = orders.iter().find(is_due).cloned()
+        {
+            let id = self.next_id();
+            actions.push(Action::Protect(id, order.clone()));
+            self.protection = Some((id, order));
+        }
+    }
+
+    fn step_upload(&mut self, now: Duration, actions: &mut Vec<Action>) {
+        let ordered = self.orders.upload.as_ref();
+        self.upload_try.take_if(|(segment, _)| ordered.is_none_or(|order| order.segment != *segment));
+        let Some(order) = ordered.filter(|_| self.upload.is_none()) else { return };
+        let is_pausing = self.upload_try.as_ref().is_some_and(|(_, last)| now < last.repeat_at);
+        let has_source = self.has(order.segment) || !order.sources.is_empty();
+        if has_source && !is_pausing && !self.uploaded.contains_key(&order.segment) {
+            let (order, id) = (order.clone(), self.next_id());
+            actions.push(Action::Upload(id, order.clone()));
+            (self.upload, self.has_news) = (Some((id, order)), true);
+        }
+    }
+
+    fn has(&self, segment: SegmentName) -> bool {
+        self.files.contains_key(&segment.into())
+    }
+
+    fn next_id(&mut self) -> TransferId {
+        self.last_id.0 += 1;
+        self.last_id
+    }
+
+    /// Returns whether the report may have changed since this was last asked.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Returns whether the leader counts on this worker's files, so that it should stay even if it has notice.
+    pub fn is_needed(&self) -> bool {
+        self.orders.is_needed
+    }
+
+    pub fn report(&self) -> KeptFiles {
+        let segments = self.files.keys().map(|name| &name.segment).chain(self.uploaded.keys());
+        let names = BTreeSet::from_iter(segments.map(|segment| segment.checkpoint));
+        let protections = self.protection_tries.iter().map(|(segment, (_, last))| (segment, last));
+        let upload = self.upload_try.as_ref().map(|(segment, last)| (segment, last));
+        let tries = protections.chain(upload);
+        KeptFiles {
+            is_scanning: !self.is_scanned,
+            cannot_keep: self.refusal.as_ref().map(|(why, _)| why.clone()),
+            upload: self.upload.as_ref().map(|(_, order)| (order.segment, order.permit)),
+            failures: tries.filter_map(|(&segment, last)| Some((segment, last.failure.clone()?))).collect(),
+            checkpoints: names.iter().map(|&name| self.report_on(name)).collect(),
+        }
+    }
+
+    fn report_on(&self, name: CheckpointName) -> KeptCheckpoint {
+        let (mut segments, mut segment_bytes) = (Vec::new(), 0);
+        let mut fragments = BTreeMap::<Fragment, Vec<Rank>>::new();
+        for (file, bytes) in self.files.iter().filter(|(file, _)| file.segment.checkpoint == name) {
+            match file.fragment {
+                Some(fragment) => fragments.entry(fragment).or_default().push(file.segment.rank),
+                None => {
+                    segments.push(file.segment.rank);
+                    segment_bytes += bytes;
+                }
+            }
+        }
+        let uploaded = self.uploaded.iter().filter(|(segment, _)| segment.checkpoint == name);
+        KeptCheckpoint {
+            name,
+            segments: segments.into_iter().collect(),
+            segment_bytes,
+            fragments: fragments.into_iter().map(|(it, ranks)| (it, ranks.into_iter().collect())).collect(),
+            uploaded: uploaded.map(|(segment, &bytes)| (segment.rank, bytes)).collect(),
+        }
+    }
+}
+
+/// Returns whether two orders differ at most in their sources and targets.
+fn continues(order: &Protect, earlier: &Protect) -> bool {
+    (order.segment, order.code, order.bytes_per_second)
+        == (earlier.segment, earlier.code, earlier.bytes_per_second)
+}

@@ -1,0 +1,116 @@
+//! Which workers fail together, and how many such failures a checkpoint must survive.
+//!
+//! A *failure domain* is a machine, or a worker if the cluster has one machine. Domains form *groups*, and a segment
+//! has one fragment on each domain of one group. Codes must be wide to survive a wave of spot reclamation, so a cluster
+//! has as few groups as it can.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use lockstep_protocol::{ErasureCode, KeptFiles, Rank};
+
+const MOST_MACHINES_IN_A_GROUP: usize = 128;
+
+/// The workers of one machine share its disks, so a wide code among them would gain little for its many small files.
+const MOST_WORKERS_IN_A_GROUP: usize = 16;
+
+/// A live worker, as the leader knows it.
+#[derive(Clone, Copy, Debug)]
+pub struct Site<'a> {
+    pub address: &'a str,
+    pub machine: &'a str,
+    pub zone: Option<&'a str>,
+    /// A worker that has notice, or takes no files for another reason, is only read from. Its files count for no protection.
+    pub is_staying: bool,
+    pub files: &'a KeptFiles,
+}
+
+/// The failure domains of some live workers. It depends on their labels alone, and not on their order or their files.
+pub struct Placement<'a> {
+    pub(crate) sites: Vec<Site<'a>>,
+    /// The index of each site's domain, if the site is staying.
+    pub(crate) domain_of_site: Vec<Option<usize>>,
+    /// The domains of a group are consecutive.
+    pub(crate) domains: Vec<Domain<'a>>,
+    groups: Vec<Group>,
+}
+
+pub(crate) struct Domain<'a> {
+    pub zone: Option<&'a str>,
+    /// These are indices of sites, in the order of their addresses.
+    sites: Vec<usize>,
+}
+
+pub(crate) struct Group {
+    pub domains: Range<usize>,
+    /// A segment must survive the loss of any so many domains.
+    pub tolerance: usize,
+    /// Whether it must also survive the loss of any one zone.
+    pub has_zones: bool,
+    /// With one fragment on each domain, this code survives both.
+    pub code: ErasureCode,
+}
+
+impl<'a> Placement<'a> {
+    /// A [`crate::Census`] names workers by their positions in `sites`.
+    pub fn new(sites: Vec<Site<'a>>) -> Placement<'a> {
+        let mut staying = Vec::from_iter((0..sites.len()).filter(|&site| sites[site].is_staying));
+        staying.sort_by_key(|&site| sites[site].address);
+        let is_one_machine = staying.iter().all(|&site| sites[site].machine == sites[staying[0]].machine);
+        let mut by_name = BTreeMap::<&str, Domain>::new();
+        for index in staying {
+            let Site { address, machine, zone, .. } = sites[index];
+            let domain = by_name.entry(if is_one_machine { address } else { machine });
+            domain.or_insert(Domain { zone, sites: Vec::new() }).sites.push(index);
+        }
+        let mut by_zone = Vec::from_iter(by_name.into_values());
+        by_zone.sort_by_key(|domain| domain.zone);
+
+        // Assigning the domains round-robin spreads each zone evenly over the groups.
+        let widest = if is_one_machine { MOST_WORKERS_IN_A_GROUP } else { MOST_MACHINES_IN_A_GROUP };
+        let mut assigned = Vec::from_iter((0..by_zone.len().div_ceil(widest)).map(|_| Vec::new()));
+        for (nth, domain) in by_zone.into_iter().enumerate() {
+            let group = nth % assigned.len();
+            assigned[group].push(domain);
+        }
+        let (mut domains, mut groups) = (Vec::new(), Vec::new());
+        for group in assigned {
+            groups.push(Group::new(domains.len(), &group));
+            domains.extend(group);
+        }
+        let mut domain_of_site = vec![None; sites.len()];
+        for (index, domain) in domains.iter().enumerate() {
+            domain.sites.iter().for_each(|&site| domain_of_site[site] = Some(index));
+        }
+        Placement { sites, domain_of_site, domains, groups }
+    }
+
+    /// Returns how many machines may be lost at once, whichever they are. On one machine it counts workers.
+    pub fn tolerance(&self) -> usize {
+        self.groups.iter().map(|group| group.tolerance).min().unwrap_or(0)
+    }
+
+    pub(crate) fn group_for(&self, rank: Rank, ranks: u32) -> Option<&Group> {
+        self.groups.get(rank.index() * self.groups.len() / ranks as usize)
+    }
+
+    /// Returns the site that takes a domain's fragment of this rank. Each takes a run of ranks, which keeps its reports short.
+    pub(crate) fn site_for(&self, domain: usize, rank: Rank, ranks: u32) -> usize {
+        let sites = &self.domains[domain].sites;
+        sites[rank.index() * self.groups.len() * sites.len() / ranks as usize % sites.len()]
+    }
+}
+
+impl Group {
+    /// `domains` must be sorted by zone.
+    fn new(first: usize, domains: &[Domain]) -> Group {
+        let count = domains.len();
+        let tolerance = count.div_ceil(4).max(2).min(count - 1);
+        let zones =
+            domains.chunk_by(|one, other| one.zone == other.zone).filter(|zone| zone[0].zone.is_some());
+        let largest_zone = zones.map(<[_]>::len).max().filter(|&largest| largest < count);
+        let parity = tolerance.max(largest_zone.unwrap_or(0));
+        let code = ErasureCode { data: (count - parity) as u8, parity: parity as u8 };
+        Group { domains: first..first + count, tolerance, has_zones: largest_zone.is_some(), code }
+    }
+}

@@ -1,0 +1,224 @@
+//! The files that workers keep: their names, what a worker reports of them, and what the leader orders.
+//!
+//! A checkpoint is one immutable *segment* for each rank of the attempt that took it. A worker keeps whole segments and
+//! Reed-Solomon *fragments* of segments, whether or not it is a member of any job.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, CoordinatorId, JobKey, Permit, Rank};
+
+/// Names a checkpoint among those of all jobs and clusters. The job's key and the author are random, so a file of
+/// another store, or of an attempt that a log has lost, never has the name of a file that is wanted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CheckpointName {
+    pub job: JobKey,
+    pub attempt: Attempt,
+    /// See [`crate::AttemptPlan::author`].
+    pub author: CoordinatorId,
+    /// The checkpoint is the state at the start of this superstep.
+    pub superstep: u64,
+}
+
+impl CheckpointName {
+    pub fn segment(self, rank: Rank) -> SegmentName {
+        SegmentName { checkpoint: self, rank }
+    }
+}
+
+/// Names the state of one rank's partitions in one checkpoint. If a name is written twice, the first content stays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentName {
+    pub checkpoint: CheckpointName,
+    pub rank: Rank,
+}
+
+/// This text is also the label that the segment's bundle is sealed with.
+impl fmt::Display for SegmentName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let CheckpointName { job, attempt, author, superstep } = self.checkpoint;
+        write!(f, "{:016x}-{attempt}-{:016x}-{superstep}-{}", job.0, author.0, self.rank)
+    }
+}
+
+/// A systematic Reed-Solomon code. Any `data` of its `data + parity` fragments give the segment back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ErasureCode {
+    pub data: u8,
+    pub parity: u8,
+}
+
+impl ErasureCode {
+    pub fn fragments(self) -> usize {
+        usize::from(self.data) + usize::from(self.parity)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fragment {
+    pub code: ErasureCode,
+    /// The data fragments come first.
+    pub index: u8,
+}
+
+/// Names one file that a worker keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileName {
+    pub segment: SegmentName,
+    /// This is `None` for the whole segment.
+    pub fragment: Option<Fragment>,
+}
+
+impl From<SegmentName> for FileName {
+    fn from(segment: SegmentName) -> FileName {
+        FileName { segment, fragment: None }
+    }
+}
+
+/// A set of ranks, stored as ascending runs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RankSet(Vec<Range<u32>>);
+
+impl RankSet {
+    pub fn contains(&self, rank: Rank) -> bool {
+        self.0.iter().any(|run| run.contains(&rank.0))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Iterates over the ranks below `limit`. A few bytes can claim any number of ranks, so there is no unlimited form.
+    pub fn below(&self, limit: u32) -> impl Iterator<Item = Rank> {
+        self.0.iter().flat_map(move |run| run.start..run.end.min(limit)).map(Rank)
+    }
+}
+
+impl FromIterator<Rank> for RankSet {
+    fn from_iter<I: IntoIterator<Item = Rank>>(ranks: I) -> RankSet {
+        let mut runs = Vec::<Range<u32>>::new();
+        for Rank(rank) in BTreeSet::from_iter(ranks) {
+            match runs.last_mut() {
+                Some(run) if run.end == rank => run.end = rank.saturating_add(1),
+                _ => runs.push(rank..rank.saturating_add(1)),
+            }
+        }
+        RankSet(runs)
+    }
+}
+
+/// All that a worker keeps and does with files. It is part of every report to the leader.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptFiles {
+    /// A worker that has just started may have more files than it reports, until it has scanned its state directory.
+    pub is_scanning: bool,
+    /// Why the worker has lately had to refuse a file, such as a full disk.
+    pub cannot_keep: Option<String>,
+    /// These are in ascending order of their names.
+    pub checkpoints: Vec<KeptCheckpoint>,
+    /// The upload that is running, with its permit, which may be from an earlier leader.
+    pub upload: Option<(SegmentName, Permit)>,
+    /// Why the last try of each ordered transfer failed. The worker tries again for as long as the order stands.
+    pub failures: Vec<(SegmentName, TransferFailure)>,
+}
+
+impl KeptFiles {
+    pub fn of(&self, name: CheckpointName) -> Option<&KeptCheckpoint> {
+        self.checkpoints.iter().find(|checkpoint| checkpoint.name == name)
+    }
+}
+
+/// A worker's files of one checkpoint. A file is reported once it is synced to disk, or is in memory because the disk failed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptCheckpoint {
+    pub name: CheckpointName,
+    /// The ranks whose whole segments the worker has.
+    pub segments: RankSet,
+    /// The size of those whole segments together.
+    pub segment_bytes: u64,
+    /// The ranks of whose segments the worker has each fragment.
+    pub fragments: Vec<(Fragment, RankSet)>,
+    /// The segments that this process has uploaded to the store, with their sizes.
+    pub uploaded: Vec<(Rank, u64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TransferFailure {
+    /// The worker lacks the segment and could not get it from the order's sources, for this reason.
+    Unavailable(String),
+    /// The workers at these addresses could not be reached, or had no room for their fragments.
+    Undelivered(Vec<String>),
+    /// The store did not take the upload, for this reason.
+    Store(String),
+}
+
+/// Where a segment can be read. A reader tries the holders, then the fragments, and then the store.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sources {
+    /// The addresses of workers that have the whole segment.
+    pub holders: Vec<String>,
+    /// The addresses of workers that have fragments.
+    pub fragments: Vec<(Fragment, String)>,
+    /// The segment's path in the store.
+    pub stored: Option<String>,
+}
+
+impl Sources {
+    pub fn is_empty(&self) -> bool {
+        self.holders.is_empty() && self.fragments.is_empty() && self.stored.is_none()
+    }
+}
+
+/// What the leader now wants a worker to do with files. It is part of every directive.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FileOrders {
+    /// The worker deletes its files of these checkpoints, unless the leader is in doubt. Nothing else deletes a sound file,
+    /// so a leader that has yet to learn of a checkpoint cannot harm it.
+    pub release: Vec<CheckpointName>,
+    /// The worker begins these in the order given. It abandons one that is no longer listed.
+    pub protect: Vec<Protect>,
+    /// An upload that has begun runs until it ends or its checkpoint is released, even if it is no longer ordered.
+    pub upload: Option<Upload>,
+    /// While this is set, a worker that has notice stays to serve its files, until its time is up.
+    pub is_needed: bool,
+}
+
+/// An order to encode a segment and to put its fragments on other workers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Protect {
+    pub segment: SegmentName,
+    /// A worker that lacks the segment fetches it from these. If there are none, it waits until it has the segment.
+    pub sources: Sources,
+    pub code: ErasureCode,
+    /// The index of each fragment to send, and the address of the worker that is to keep it.
+    pub targets: Vec<(u8, String)>,
+    /// The limit on what the worker sends for this order. `None` is no limit.
+    pub bytes_per_second: Option<u64>,
+}
+
+/// An order to copy a segment to the store. The leader gives it together with the permit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upload {
+    pub segment: SegmentName,
+    /// See [`Protect::sources`].
+    pub sources: Sources,
+    pub path: String,
+    pub permit: Permit,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn consecutive_ranks_take_a_few_bytes_and_a_claim_of_billions_is_cut_short() {
+        let set = RankSet::from_iter((0..800).rev().filter(|&rank| rank != 70).map(Rank));
+        assert!(postcard::to_stdvec(&set).unwrap().len() < 8);
+        assert!(set.contains(Rank(69)) && !set.contains(Rank(70)) && !set.contains(Rank(800)));
+        assert_eq!(set.below(u32::MAX).count(), 799);
+        assert_eq!(RankSet(vec![0..2, 3..u32::MAX]).below(5).count(), 4);
+    }
+}
