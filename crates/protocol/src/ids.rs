@@ -36,6 +36,11 @@ identifier! {
     SubmissionKey(u64)
 }
 identifier! {
+    /// A random number that a store gets when it is founded. A copy of the store gets another when it is adopted.
+    #[derive(Copy)]
+    StoreId(u64)
+}
+identifier! {
     /// Starts at 1 and rises with each rollback. Nothing from one attempt is accepted in another.
     #[derive(Copy)]
     Attempt(u32)

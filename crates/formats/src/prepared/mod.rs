@@ -12,6 +12,7 @@
 //! Each file is a checksummed bundle, labelled with the graph's id and its own name, so one that is damaged,
 //! renamed or from another graph is an error. The folder as a whole may be copied or moved.
 
+mod earlier;
 mod edges;
 mod partitions;
 mod write;
@@ -27,7 +28,7 @@ use crate::listing::find::{self, FileSet};
 use crate::{Error, IdType, Result};
 
 /// Must rise with any change to what the bytes of a manifest, a survey, a partition or a chunk mean. The
-/// command's tests keep a graph in this format.
+/// module `earlier` must then read the format before, and the command's tests keep graphs from every release.
 const FORMAT: u32 = 5;
 const EXTENSION: &str = ".prepared";
 const MANIFEST: &str = "manifest.prepared";
@@ -86,6 +87,7 @@ enum Holds {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Folder {
     pub(crate) set: FileSet,
+    format: u32,
     manifest: Manifest,
 }
 
@@ -112,7 +114,7 @@ impl Folder {
             }
             found => found.map_err(|error| failure(url, error))?,
         };
-        let manifest = read_manifest(&store, &set)?;
+        let (format, manifest) = read_manifest(&store, &set)?;
         for file in &manifest.files {
             let found = object(&set, &file.name)?;
             if found.bytes != file.bytes {
@@ -126,7 +128,7 @@ impl Folder {
             let stray = set.url_of(stray);
             return refuse(format!("{stray} is no part of the prepared graph beside it; move it elsewhere"));
         }
-        Ok(Folder { set, manifest })
+        Ok(Folder { set, format, manifest })
     }
 
     pub(crate) fn graph(&self) -> PreparedGraph {
@@ -151,20 +153,23 @@ impl Folder {
     }
 }
 
-fn read_manifest(store: &Store, set: &FileSet) -> Result<Manifest> {
+/// Also returns the number of the format.
+fn read_manifest(store: &Store, set: &FileSet) -> Result<(u32, Manifest)> {
     let (url, mut bytes) = (&set.url, Vec::new());
     let bundle = BundleReader::open_labelled(store, object(set, MANIFEST)?.clone(), MANIFEST)
         .map_err(|error| failure(url, error))?;
     bundle.read_piece(FORMAT_KEY, &mut bytes).map_err(|error| failure(url, error))?;
     let format: u32 = postcard::from_bytes(&bytes).map_err(|_| malformed(url, "its format's number"))?;
-    if format != FORMAT {
+    if format != FORMAT && !earlier::FORMATS.contains(&format) {
         return Err(Error::BadInput(format!(
             "{url} was prepared in format {format}, and this version of Lockstep reads format {FORMAT}; \
              prepare the graph again from its edge files"
         )));
     }
     bundle.read_piece(BODY_KEY, &mut bytes).map_err(|error| failure(url, error))?;
-    postcard::from_bytes(&bytes).ok().filter(Manifest::is_sound).ok_or_else(|| malformed(url, "its manifest"))
+    let manifest =
+        if format == FORMAT { postcard::from_bytes(&bytes) } else { earlier::manifest(format, &bytes) };
+    Ok((format, manifest.ok().filter(Manifest::is_sound).ok_or_else(|| malformed(url, "its manifest"))?))
 }
 
 fn object<'a>(set: &'a FileSet, name: &str) -> Result<&'a Object> {

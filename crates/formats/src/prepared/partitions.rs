@@ -8,7 +8,7 @@ use lockstep_protocol::{InputWeights, PartitionId};
 use lockstep_store::Store;
 use lockstep_store::bundle::BundleReader;
 
-use super::{BODY_KEY, Folder, Holds};
+use super::{BODY_KEY, Folder, Holds, earlier};
 use crate::Result;
 use crate::listing::find;
 
@@ -52,7 +52,7 @@ impl<'a> PartitionReader<'a> {
         let file = folder.manifest.files.iter().find(|it| it.holds == Holds::Survey).ok_or_else(malformed)?;
         let bundle = folder.open(&self.store, file)?;
         bundle.read_piece(BODY_KEY, &mut bytes).map_err(|error| folder.failure(error))?;
-        decode(&bytes).ok_or_else(malformed)
+        earlier::survey(folder.format, bytes).and_then(|bytes| decode(&bytes)).ok_or_else(malformed)
     }
 
     /// What [`Self::read`] reads. Without weights, that is about what the partition takes in memory.

@@ -30,3 +30,4 @@ mod recovery;
 mod security;
 mod storage;
 mod support;
+mod upgrades;

@@ -69,19 +69,6 @@ fn a_renumbered_graph_serves_every_program_that_uses_no_id_as_an_address() {
     cluster.lockstep(&format!("wait {job}")).exited_with(1, &["not a vertex"]);
 }
 
-/// If this fails, saved graphs are misread: raise `FORMAT` in `lockstep_formats::prepared`, and fill the folder
-/// anew with `lockstep prepare --workers 1 --threads 1 --input 'generated:road?side=12&one-way=20'`.
-#[test]
-fn a_graph_that_an_earlier_build_prepared_in_this_format_is_still_read() {
-    let site = Site::new();
-    let kept = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/prepared/kept");
-    std::os::unix::fs::symlink(kept, site.path("prepared")).unwrap();
-    let cluster = Cluster::start(&site, 2);
-    for program in ["checksum", "sssp --source 78"] {
-        assert!(built_nothing(&cluster.check(&format!("{program} --input prepared"), "--workers 2")));
-    }
-}
-
 #[test]
 fn edges_without_weights_weigh_one_even_beside_others_that_have_them() {
     side_by_side([false, true], |has_some| {

@@ -1,0 +1,17 @@
+//! Whatever a release has stored opens whole in every later one.
+//!
+//! `tests/releases/` holds what real builds of each release wrote. `scripts/record-release` adds one.
+
+mod prepared;
+
+use std::path::Path;
+use std::process::Command;
+
+const RELEASES: [&str; 3] = ["cfb7f4f", "2fdcd74", "8565f6d"];
+
+/// Keeps the files' times, by which a job knows its input and output.
+fn unpack(release: &str, folder: &Path) {
+    let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    assert!(tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(folder).status().unwrap().success());
+}
