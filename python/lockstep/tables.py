@@ -69,7 +69,7 @@ def has_string_ids(edges: pa.Schema, columns: Columns) -> bool:
     is_string = [kind in (pa.string(), pa.large_string(), pa.string_view()) for kind in kinds]
     if columns:
         return is_string[0]
-    if sum(is_string) < 2 or sum(map(pa.types.is_integer, kinds)) < 2:
+    if sum(is_string) < 2 or sum(pa.types.is_integer(it) or pa.types.is_decimal(it) for it in kinds) < 2:
         return sum(is_string) >= 2
     sources = (nth for nth, name in enumerate(edges.names) if name.lower() in ("src", "source", "from"))
     return is_string[next(sources, 0)]

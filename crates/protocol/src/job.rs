@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Delimiter;
+
 use crate::{CheckupSpec, Ids, Layout};
 
 /// Two submissions are the same job when their specs are equal. URLs are absolute.
@@ -177,6 +179,8 @@ pub struct InputSpec {
     pub vertex_column: Option<String>,
     /// The columns of `initial` that hold the ids and the values.
     pub initial_columns: Vec<String>,
+    /// What separates the cells of text; `None` decides for each file by its first line.
+    pub delimiter: Option<Delimiter>,
     /// Whether text is quoted as in CSV; `None` decides for each file by its delimiter and its header.
     pub quotes: Option<bool>,
     /// Whether text files start with a header; `None` decides for each file by its first line.

@@ -8,11 +8,17 @@ use bytes::{Buf, Bytes};
 use parquet::basic::Encoding;
 use parquet::column::page::{Page, PageReader};
 use parquet::file::metadata::RowGroupMetaData;
+use parquet::schema::types::ColumnDescriptor;
 
 use super::encodings::{Runs, take};
 use super::window::Window;
 use super::{CheckedPages, guarded};
 use crate::reader::batch::BATCH_ROWS;
+
+/// Whether the column is neither in a list nor in a struct.
+pub(super) fn is_flat(column: &ColumnDescriptor) -> bool {
+    column.max_rep_level() == 0 && column.path().parts().len() == 1
+}
 
 pub(super) enum Fault {
     Damaged(String),
@@ -111,8 +117,8 @@ impl<V: Values> Column<V> {
         Ok(())
     }
 
-    /// Returns the next `rows`, which must not be more than a batch has.
-    pub(super) fn next(&mut self, rows: usize, nulls: Nulls) -> Result<&[u64], Fault> {
+    /// Returns the next `rows`, which must not be more than a batch has, and their decoder.
+    pub(super) fn next(&mut self, rows: usize, nulls: Nulls) -> Result<(&[u64], &V), Fault> {
         let mut done = 0;
         while done < rows {
             while self.left_in_page == 0 {
@@ -122,7 +128,7 @@ impl<V: Values> Column<V> {
             self.read_within_page(done..done + count, nulls).map_err(|fault| fault.after(done))?;
             done += count;
         }
-        Ok(&self.words[..rows])
+        Ok((&self.words[..rows], &self.values))
     }
 
     fn read_within_page(&mut self, rows: std::ops::Range<usize>, nulls: Nulls) -> Result<(), Fault> {

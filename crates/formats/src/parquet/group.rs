@@ -3,12 +3,11 @@
 use std::ops::{ControlFlow, Range};
 
 use parquet::file::metadata::RowGroupMetaData;
-use parquet::schema::types::ColumnDescriptor;
 
-use super::column::{Column, Fault, Nulls, Values};
-use super::numbers::{Number, Numbers, checked_weights};
-use super::schema::{Chosen, IdKind, Leaf};
-use super::strings::Strings;
+use super::cells::Cells;
+use super::column::{Fault, Nulls};
+use super::numbers::{Number, checked_weights};
+use super::schema::{Chosen, Leaf};
 use super::window::Window;
 use crate::initial::TakeInitial;
 use crate::reader::batch::{BATCH_ROWS, Batch, Sink};
@@ -22,57 +21,42 @@ pub(super) struct Group<'a> {
     pub(super) first_row: u64,
 }
 
-enum IdColumn<'a> {
-    Integers(Column<Numbers>),
-    Strings(Column<Strings<'a>>),
-}
-
-impl IdColumn<'_> {
-    fn next_ids(&mut self, rows: usize) -> Result<&[u64], Fault> {
-        match self {
-            IdColumn::Integers(column) => column.next(rows, Nulls::Refused("id")),
-            IdColumn::Strings(column) => column.next(rows, Nulls::Refused("id")),
-        }
-    }
-}
-
 impl Group<'_> {
-    pub(super) fn read<'a>(
+    pub(super) fn read(
         &self,
-        chosen: &Chosen<'a>,
+        chosen: &Chosen<'_>,
         rows: Range<u64>,
         request: &Request,
         sink: &mut Sink<'_>,
     ) -> Result<ControlFlow<()>> {
         self.window.guarded(|| self.window.prefetch(chosen.bytes_in(self.metadata)))?;
-        let open_ids =
-            |leaf: &Leaf<'a, IdKind<'a>>| self.open_ids(leaf, rows.start).map(|it| (leaf.name, it));
-        let open_weights = |leaf: &Leaf<'_, Number>| self.open(leaf, rows.start, Numbers::weights);
-        let (source, mut source_column) = open_ids(&chosen.source)?;
-        let mut target_column = chosen.target.as_ref().map(open_ids).transpose()?;
-        let mut weight_column =
-            chosen.weight.as_ref().map(|leaf| open_weights(leaf).map(|it| (leaf.name, it))).transpose()?;
-        let note = |leaf: Option<&Leaf<IdKind>>, ids: &[u64]| {
-            if let Some(&Leaf { kind: IdKind::Integer(integer), .. }) = leaf {
-                request.id_notes.note_column(self.window.url(), ids, integer.is_signed());
+        let open = |leaf| self.open(leaf, rows.start).map(|cells| (leaf.name, cells));
+        let (source, mut source_column) = open(&chosen.source)?;
+        let mut target_column = chosen.target.as_ref().map(open).transpose()?;
+        let mut weight_column = chosen.weight.as_ref().map(open).transpose()?;
+        let note = |ids: &[u64], number: Option<Number>| {
+            if let Some(number) = number {
+                request.id_notes.note_column(self.window.url(), ids, number == Number::Signed);
             }
         };
         for row in rows.clone().step_by(BATCH_ROWS) {
             let count = (rows.end - row).min(BATCH_ROWS as u64) as usize;
             let explain = |name| move |fault| self.explain(fault, name, row);
-            let sources = source_column.next_ids(count).map_err(explain(source))?;
-            note(Some(&chosen.source), sources);
+            let (sources, number) =
+                source_column.next(count, Nulls::Refused("id")).map_err(explain(source))?;
+            note(sources, number);
             let weights = match &mut weight_column {
                 Some((name, column)) => column
                     .next(count, Nulls::Become(1f64.to_bits()))
-                    .and_then(|words| checked_weights(words, request.weights))
+                    .and_then(|(words, _)| checked_weights(words, request.weights))
                     .map_err(explain(name))?,
                 None => &[],
             };
             let batch = match &mut target_column {
                 Some((name, column)) => {
-                    let targets = column.next_ids(count).map_err(explain(name))?;
-                    note(chosen.target.as_ref(), targets);
+                    let (targets, number) =
+                        column.next(count, Nulls::Refused("id")).map_err(explain(name))?;
+                    note(targets, number);
                     Batch::Edges { sources, targets, weights }
                 }
                 None => Batch::Vertices(sources),
@@ -87,24 +71,22 @@ impl Group<'_> {
     /// Reads the ids and the values of all its rows, which end before `end_row`.
     pub(super) fn read_initial(
         &self,
-        [id, value]: &[Leaf<'_, Number>; 2],
+        [id, value]: &[Leaf<'_>; 2],
         end_row: u64,
         take: TakeInitial,
     ) -> Result<ControlFlow<()>> {
-        let [ids, values] = [id, value].map(|leaf| self.open(leaf, self.first_row, Numbers::ids));
-        let (mut ids, mut values) = (ids?, values?);
+        let (mut ids, mut values) = (self.open(id, self.first_row)?, self.open(value, self.first_row)?);
         for row in (self.first_row..end_row).step_by(BATCH_ROWS) {
             let count = (end_row - row).min(BATCH_ROWS as u64) as usize;
             let explain = |name| move |fault| self.explain(fault, name, row);
-            let ids = ids.next(count, Nulls::Refused("id")).map_err(explain(id.name))?;
-            let values = values.next(count, Nulls::Refused("value")).map_err(explain(value.name))?;
-            for (&id_bits, &bits) in ids.iter().zip(values) {
-                let id =
-                    if id.kind == Number::Signed { id_bits.cast_signed().into() } else { id_bits.into() };
-                let value = match value.kind {
-                    Number::Signed => bits.cast_signed().into(),
-                    Number::Unsigned => bits.into(),
-                    Number::Float => f64::from_bits(bits).into(),
+            let (ids, id_kind) = ids.next(count, Nulls::Refused("id")).map_err(explain(id.name))?;
+            let (values, kind) = values.next(count, Nulls::Refused("value")).map_err(explain(value.name))?;
+            for (&id, &bits) in ids.iter().zip(values) {
+                let id = if id_kind == Some(Number::Signed) { id.cast_signed().into() } else { id.into() };
+                let value = match kind {
+                    Some(Number::Signed) => bits.cast_signed().into(),
+                    Some(Number::Float) => f64::from_bits(bits).into(),
+                    Some(Number::Unsigned) | None => bits.into(),
                 };
                 if take(id, value).is_break() {
                     return Ok(ControlFlow::Break(()));
@@ -114,34 +96,15 @@ impl Group<'_> {
         Ok(ControlFlow::Continue(()))
     }
 
-    fn open_ids<'a>(&self, leaf: &Leaf<'_, IdKind<'a>>, first_row: u64) -> Result<IdColumn<'a>> {
-        Ok(match leaf.kind {
-            IdKind::Integer(_) => IdColumn::Integers(self.open(leaf, first_row, Numbers::ids)?),
-            IdKind::String(number_of) => {
-                IdColumn::Strings(self.open(leaf, first_row, |_| Strings::new(number_of))?)
-            }
-        })
-    }
-
     /// The column's next row is `first_row`.
-    fn open<Kind, V: Values>(
-        &self,
-        leaf: &Leaf<'_, Kind>,
-        first_row: u64,
-        values: impl FnOnce(&ColumnDescriptor) -> V,
-    ) -> Result<Column<V>> {
-        let mut column = self.window.guarded(|| {
+    fn open<'a>(&self, leaf: &Leaf<'a>, first_row: u64) -> Result<Cells<'a>> {
+        let mut cells = self.window.guarded(|| {
             let file = self.window.ending_at(leaf.bytes_in(self.metadata).end);
-            Column::open(
-                file,
-                self.metadata,
-                leaf.index,
-                values(self.metadata.column(leaf.index).column_descr()),
-            )
+            Cells::open(file, self.metadata, leaf.index, leaf.kind)
         })?;
-        let skipped = column.skip((first_row - self.first_row) as usize);
+        let skipped = cells.skip((first_row - self.first_row) as usize);
         skipped.map_err(|fault| self.explain(fault, leaf.name, self.first_row))?;
-        Ok(column)
+        Ok(cells)
     }
 
     /// `fault` lies in the batch that starts at `batch_row`.

@@ -3,8 +3,11 @@
 //! The splits of a file take equal shares of its rows, wherever its row groups end. Only in a bucket,
 //! where sharing a group means fetching it twice, does a group of the usual size go to one split whole.
 
+mod byte_arrays;
+mod cells;
 mod codecs;
 mod column;
+mod decimals;
 mod encodings;
 mod group;
 mod guard;
@@ -18,17 +21,18 @@ mod window;
 use std::ops::Range;
 
 use bytes::Bytes;
-use parquet::basic::Type;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::reader::ChunkReader;
 use parquet::schema::types::ColumnDescriptor;
 
+use self::cells::Kind;
 use self::group::Group;
 pub(crate) use self::guard::guarded;
 pub(crate) use self::nesting::check_nesting;
-pub(crate) use self::numbers::{Number, integer_of};
+pub(crate) use self::numbers::Number;
+use self::numbers::integer_of;
 pub(crate) use self::pages::CheckedPages;
-use self::schema::{IdKind, Leaf, choose_columns, choose_fields, column_names, leaf};
+use self::schema::{Leaf, choose_columns, choose_fields, column_names, leaf};
 use self::window::Window;
 use crate::file::InputFile;
 use crate::initial::TakeInitial;
@@ -78,24 +82,30 @@ impl Footer {
         self.metadata.file_metadata().schema().get_fields().iter().map(|field| field.name())
     }
 
-    /// The columns of the id and of the initial value.
-    pub(crate) fn initial_columns(&self, url: &str, request: &Request) -> Result<[Leaf<'_, Number>; 2]> {
+    /// A writer that has no rows often knows no types for its columns, so such a file may have any columns.
+    fn has_no_rows(&self) -> bool {
+        self.metadata.file_metadata().num_rows() == 0
+            && self.metadata.row_groups().iter().all(|group| group.num_rows() == 0)
+    }
+
+    /// Gives the columns of the id and of the initial value, unless there are no rows.
+    pub(crate) fn initial_columns(&self, url: &str, request: &Request) -> Result<Option<[Leaf<'_>; 2]>> {
+        if self.has_no_rows() {
+            return Ok(None);
+        }
         let refuse = |why| Error::BadInput(format!("{url} cannot give initial values: {why}"));
         let schema = self.metadata.file_metadata().schema_descr();
         let names = column_names(schema);
         let columns = choose_fields(url, self.metadata.file_metadata(), request).map_err(refuse)?;
-        let numbers = |field: usize, kind_of: fn(&ColumnDescriptor) -> Option<Number>, what: &str| {
+        let numbers = |field: usize, kind_of: fn(&ColumnDescriptor) -> Option<Kind<'static>>, what: &str| {
             leaf(schema, field, kind_of)
                 .ok_or_else(|| refuse(format!("column {:?} does not hold {what}", names[field])))
         };
-        let integers = |column: &ColumnDescriptor| integer_of(column).and(Number::of(column));
-        let values =
-            |column: &ColumnDescriptor| Number::of(column).filter(|_| column.physical_type() != Type::FLOAT);
         let value = columns.target.expect("an initial value has a column");
-        Ok([
-            numbers(columns.source, integers, "integers")?,
-            numbers(value, values, "integers or 64-bit floats")?,
-        ])
+        Ok(Some([
+            numbers(columns.source, |it| Kind::Integers.suits(it).then_some(Kind::Integers), "integers")?,
+            numbers(value, Kind::of_initial_values, "integers, decimals or 64-bit floats")?,
+        ]))
     }
 
     /// The first row of each group, and then the number of rows.
@@ -154,7 +164,7 @@ pub(crate) fn read_initial(
     take: TakeInitial,
 ) -> Result<()> {
     let window = Window::new(file, footer.first_bytes.clone());
-    let columns = footer.initial_columns(window.url(), request)?;
+    let Some(columns) = footer.initial_columns(window.url(), request)? else { return Ok(()) };
     for (metadata, bounds) in footer.metadata.row_groups().iter().zip(footer.bounds(&window)?.windows(2)) {
         let group = Group { window: &window, metadata, first_row: bounds[0] };
         if bounds[0] < bounds[1] && group.read_initial(&columns, bounds[1], take)?.is_break() {
@@ -172,12 +182,15 @@ pub(crate) fn read(
     strings: Option<NumberOf<'_>>,
     sink: &mut Sink<'_>,
 ) -> Result<()> {
+    if footer.has_no_rows() {
+        return Ok(());
+    }
     let least_snap_rows = if file.store.is_local() { 0 } else { BUCKET_SNAP_ROWS };
     let window = Window::new(file, first_bytes.clone());
     let chosen = choose_columns(window.url(), metadata.file_metadata(), request, strings)
         .map_err(|problem| Error::BadInput(format!("{}: {problem}", window.url())))?;
     for leaf in chosen.target.iter().flat_map(|target| [&chosen.source, target]) {
-        if let IdKind::Integer(integer) = leaf.kind {
+        if let Some(integer) = integer_of(&metadata.file_metadata().schema_descr().column(leaf.index)) {
             request.id_notes.declare(integer);
         }
     }

@@ -6,7 +6,7 @@ use parquet::basic::{ConvertedType, Encoding, LogicalType, Type};
 use parquet::data_type::{DoubleType, FloatType};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::column::{Fault, Values};
+use super::column::{Fault, Values, is_flat};
 use super::encodings::{Alp, Deltas, Runs};
 use crate::Integer;
 use crate::reader::batch::{Weights, check_weight};
@@ -22,8 +22,7 @@ impl Number {
     /// `None` for lists and structs, and for dates, decimals and the like, which are only stored as integers.
     pub(crate) fn of(column: &ColumnDescriptor) -> Option<Number> {
         use ConvertedType::*;
-        let is_flat = column.max_rep_level() == 0 && column.path().parts().len() == 1;
-        if !is_flat || !matches!(column.logical_type_ref(), None | Some(LogicalType::Integer(_))) {
+        if !is_flat(column) || !matches!(column.logical_type_ref(), None | Some(LogicalType::Integer(_))) {
             return None;
         }
         match (column.physical_type(), column.converted_type()) {
@@ -51,12 +50,12 @@ pub(crate) fn integer_of(column: &ColumnDescriptor) -> Option<Integer> {
     })
 }
 
-/// Gives an id modulo 2^64, and a weight as the bits of an `f64`.
+/// Gives an integer modulo 2^64, or any number as the bits of an `f64`.
 pub(super) struct Numbers {
     number: Number,
     /// A stored value takes 4 or 8 bytes.
     value_bytes: usize,
-    are_weights: bool,
+    gives_floats: bool,
     /// The stored bits of each entry.
     dictionary: Vec<u64>,
     page: Encoded,
@@ -76,18 +75,19 @@ enum Encoded {
 }
 
 impl Numbers {
-    pub(super) fn ids(column: &ColumnDescriptor) -> Numbers {
+    pub(super) fn new(column: &ColumnDescriptor, number: Number, gives_floats: bool) -> Numbers {
         Numbers {
-            number: Number::of(column).expect("the column was chosen for its numbers"),
+            number,
             value_bytes: if matches!(column.physical_type(), Type::INT32 | Type::FLOAT) { 4 } else { 8 },
-            are_weights: false,
+            gives_floats,
             dictionary: Vec::new(),
             page: Encoded::Plain(Bytes::new()),
         }
     }
 
-    pub(super) fn weights(column: &ColumnDescriptor) -> Numbers {
-        Numbers { are_weights: true, ..Numbers::ids(column) }
+    /// Says how to understand the words that it gives.
+    pub(super) fn number(&self) -> Number {
+        if self.gives_floats { Number::Float } else { self.number }
     }
 
     /// Leaves the stored bits of each value in the low bytes of its word.
@@ -152,7 +152,7 @@ impl Values for Numbers {
             (4, Number::Float) => convert(into, |bits| f64::from(f32::from_bits(bits as u32)).to_bits()),
             _ => {}
         }
-        match (self.are_weights, self.number) {
+        match (self.gives_floats, self.number) {
             (true, Number::Signed) => convert(into, |bits| (bits.cast_signed() as f64).to_bits()),
             (true, Number::Unsigned) => convert(into, |bits| (bits as f64).to_bits()),
             _ => {}
@@ -165,7 +165,7 @@ impl Values for Numbers {
     }
 }
 
-/// Takes the words that [`Numbers::weights`] gave.
+/// Each of the `words` has the bits of an `f64`.
 pub(super) fn checked_weights(words: &[u64], allowed: Weights) -> Result<&[f64], Fault> {
     let weights: &[f64] = bytemuck::cast_slice(words);
     for (index, &weight) in weights.iter().enumerate() {

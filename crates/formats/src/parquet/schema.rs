@@ -5,33 +5,26 @@ use std::ops::Range;
 use parquet::file::metadata::{FileMetaData, RowGroupMetaData};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
+use super::cells::Kind;
 use super::strings::holds_strings;
-use super::{Number, integer_of};
-use crate::Integer;
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Columns, Request, Table};
 use crate::reader::names;
 
 /// A column that will be read.
-pub(crate) struct Leaf<'a, Kind> {
+pub(crate) struct Leaf<'a> {
     pub(super) index: usize,
     pub(super) name: &'a str,
-    pub(super) kind: Kind,
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum IdKind<'a> {
-    Integer(Integer),
-    String(NumberOf<'a>),
+    pub(super) kind: Kind<'a>,
 }
 
 pub(super) struct Chosen<'a> {
-    pub(super) source: Leaf<'a, IdKind<'a>>,
-    pub(super) target: Option<Leaf<'a, IdKind<'a>>>,
-    pub(super) weight: Option<Leaf<'a, Number>>,
+    pub(super) source: Leaf<'a>,
+    pub(super) target: Option<Leaf<'a>>,
+    pub(super) weight: Option<Leaf<'a>>,
 }
 
-impl<Kind> Leaf<'_, Kind> {
+impl Leaf<'_> {
     pub(super) fn bytes_in(&self, group: &RowGroupMetaData) -> Range<u64> {
         let (start, bytes) = group.column(self.index).byte_range();
         start..start.saturating_add(bytes)
@@ -59,21 +52,25 @@ pub(super) fn choose_columns<'a>(
         let (name, option) = (names[field], request.table.option());
         format!("column {name:?} does not hold {what}; {remedy}, or choose {option} from {names:?}")
     };
+    let of_kind = |field, kind: Kind<'a>| leaf(schema, field, |it| kind.suits(it).then_some(kind));
+    let holds = |field, is_wanted: fn(&ColumnDescriptor) -> bool| {
+        leaf(schema, field, |it| is_wanted(it).then_some(Kind::Integers)).is_some()
+    };
+    let ids_all_hold =
+        |is_wanted| [columns.source].iter().chain(&columns.target).all(|&it| holds(it, is_wanted));
     let id = |field| match strings {
-        None => leaf(schema, field, |it| integer_of(it).map(IdKind::Integer)).ok_or_else(|| {
-            let is_text = leaf(schema, field, |it| holds_strings(it).then_some(())).is_some();
-            refusal(
-                field,
-                "integers, as vertex ids must",
-                if is_text { "pass --ids string" } else { "cast it" },
-            )
+        None => of_kind(field, Kind::Integers).ok_or_else(|| {
+            let remedy = if ids_all_hold(holds_strings) { "pass --ids string" } else { "cast it" };
+            refusal(field, "integers, as vertex ids must", remedy)
         }),
-        Some(number_of) => leaf(schema, field, |it| holds_strings(it).then_some(IdKind::String(number_of)))
-            .ok_or_else(|| refusal(field, "strings, as it must with --ids string", "cast it")),
+        Some(number_of) => of_kind(field, Kind::Strings(number_of)).ok_or_else(|| {
+            let remedy =
+                if ids_all_hold(|it| Kind::Integers.suits(it)) { "leave that out" } else { "cast it" };
+            refusal(field, "strings, as it must with --ids string", remedy)
+        }),
     };
     let weight = |field| {
-        leaf(schema, field, Number::of)
-            .ok_or_else(|| refusal(field, "integers or floats, as weights must", "cast it"))
+        of_kind(field, Kind::Floats).ok_or_else(|| refusal(field, "numbers, as weights must", "cast it"))
     };
     Ok(Chosen {
         source: id(columns.source)?,
@@ -126,11 +123,11 @@ pub(super) fn column_names(schema: &SchemaDescriptor) -> Vec<&str> {
 }
 
 /// `None` unless the column of a top-level `field` is of some kind.
-pub(super) fn leaf<Kind>(
-    schema: &SchemaDescriptor,
+pub(super) fn leaf<'a>(
+    schema: &'a SchemaDescriptor,
     field: usize,
-    kind_of: impl Fn(&ColumnDescriptor) -> Option<Kind>,
-) -> Option<Leaf<'_, Kind>> {
+    kind_of: impl Fn(&ColumnDescriptor) -> Option<Kind<'a>>,
+) -> Option<Leaf<'a>> {
     let index = (0..schema.num_columns()).find(|&index| schema.get_column_root_idx(index) == field)?;
     let name = schema.root_schema().get_fields()[field].name();
     Some(Leaf { index, name, kind: kind_of(&schema.column(index))? })

@@ -1,204 +1,51 @@
-//! Columns of string ids, in any of Parquet's encodings.
-//!
-//! Finding a string's number costs more than decoding it. So it is asked for once for each entry of a
-//! dictionary, and once for each run of equal strings in the other encodings.
+//! Columns of string ids.
 
-use std::ops::Range;
-
-use bytes::{Buf, Bytes};
-use lockstep_graph::bytes::take_bytes;
+use bytes::Bytes;
 use parquet::basic::{ConvertedType, Encoding, LogicalType, Type};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::column::{Fault, Values};
-use super::encodings::{Deltas, Runs};
+use super::byte_arrays::ByteArrays;
+use super::column::{Fault, Values, is_flat};
 use crate::reader::batch::NumberOf;
 
 /// Some writers do not mark their strings as such, so bare bytes count too.
 pub(super) fn holds_strings(column: &ColumnDescriptor) -> bool {
-    (column.physical_type(), column.max_rep_level(), column.path().parts().len()) == (Type::BYTE_ARRAY, 0, 1)
+    is_flat(column)
+        && column.physical_type() == Type::BYTE_ARRAY
         && matches!(column.converted_type(), ConvertedType::NONE | ConvertedType::UTF8 | ConvertedType::ENUM)
         && matches!(column.logical_type_ref(), None | Some(LogicalType::String | LogicalType::Enum))
 }
 
+/// Gives each string's number.
 pub(super) struct Strings<'a> {
+    stored: ByteArrays,
     number_of: NumberOf<'a>,
-    dictionary_page: Bytes,
-    dictionary: Vec<Entry>,
-    page: Encoded,
-}
-
-struct Entry {
-    /// In the dictionary's page.
-    place: Range<u32>,
-    /// Set when a row first has the entry. One that only other splits' rows have must get no number.
-    number: Option<u64>,
-}
-
-enum Encoded {
-    /// Each string follows its length.
-    Plain(Bytes),
-    Indices(Runs),
-    /// `DELTA_LENGTH_BYTE_ARRAY`.
-    Joined {
-        lengths: Deltas,
-        strings: Bytes,
-    },
-    /// `DELTA_BYTE_ARRAY`.
-    FrontCoded(Box<FrontCoded>),
-}
-
-/// Each string is a prefix of the one before it, and then a suffix.
-struct FrontCoded {
-    prefix_lengths: Deltas,
-    suffix_lengths: Deltas,
-    suffixes: Bytes,
-    last: Vec<u8>,
-    batch_of_prefix_lengths: Vec<u64>,
 }
 
 impl<'a> Strings<'a> {
-    pub(super) fn new(number_of: NumberOf<'a>) -> Strings<'a> {
-        let page = Encoded::Plain(Bytes::new());
-        Strings { number_of, dictionary_page: Bytes::new(), dictionary: Vec::new(), page }
+    pub(super) fn new(column: &ColumnDescriptor, number_of: NumberOf<'a>) -> Strings<'a> {
+        Strings { stored: ByteArrays::new(column), number_of }
     }
 }
 
 impl Values for Strings<'_> {
     fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()> {
-        let mut rest = &page[..];
-        let entry = |_| {
-            let bytes = take_plain(&mut rest)?.len();
-            let end = page.len() - rest.len();
-            Some(Entry { place: (end - bytes) as u32..u32::try_from(end).ok()?, number: None })
-        };
-        self.dictionary = (0..entries).map(entry).collect::<Option<_>>()?;
-        self.dictionary_page = page;
-        Some(())
+        self.stored.set_dictionary(page, entries)
     }
 
     fn begin_page(&mut self, page: Bytes, encoding: Encoding, _rows: usize) -> Option<()> {
-        self.page = match encoding {
-            Encoding::PLAIN => Encoded::Plain(page),
-            Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY => {
-                Encoded::Indices(Runs::of_indices(page)?)
-            }
-            Encoding::DELTA_LENGTH_BYTE_ARRAY => {
-                let lengths = Deltas::new(page)?;
-                Encoded::Joined { strings: lengths.rest()?, lengths }
-            }
-            Encoding::DELTA_BYTE_ARRAY => {
-                let prefix_lengths = Deltas::new(page)?;
-                let suffix_lengths = Deltas::new(prefix_lengths.rest()?)?;
-                Encoded::FrontCoded(Box::new(FrontCoded {
-                    suffixes: suffix_lengths.rest()?,
-                    prefix_lengths,
-                    suffix_lengths,
-                    last: Vec::new(),
-                    batch_of_prefix_lengths: Vec::new(),
-                }))
-            }
-            _ => return None,
-        };
-        Some(())
+        self.stored.begin_page(page, encoding)
     }
 
     fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
-        let number_of = |index, string: &[u8]| match str::from_utf8(string) {
-            Ok("") => {
-                Err(Fault::Value { index, problem: "the id is empty; correct or remove the row".to_owned() })
-            }
+        self.stored.read(into, |string| match str::from_utf8(string) {
+            Ok("") => Err("the id is empty; correct or remove the row".to_owned()),
             Ok(string) => Ok((self.number_of)(string)),
-            Err(_) => Err(Fault::Value { index, problem: "the id is not UTF-8; re-encode it".to_owned() }),
-        };
-        self.page.read(into, number_of, |index, entry| {
-            let Entry { place, number } = self.dictionary.get_mut(entry).ok_or_else(Fault::undecodable)?;
-            if let Some(number) = number {
-                return Ok(*number);
-            }
-            let string = &self.dictionary_page[place.start as usize..place.end as usize];
-            Ok(*number.insert(number_of(index, string)?))
+            Err(_) => Err("the id is not UTF-8; re-encode it".to_owned()),
         })
     }
 
     fn skip(&mut self, scratch: &mut [u64]) -> Option<()> {
-        self.page.read(scratch, |_, _| Ok(0), |_, _| Ok(0)).ok()
+        self.stored.skip(scratch)
     }
-}
-
-impl Encoded {
-    /// Both functions are given the index in `into`, and then the string, or its place in the dictionary.
-    fn read(
-        &mut self,
-        into: &mut [u64],
-        of_string: impl Fn(usize, &[u8]) -> Result<u64, Fault>,
-        mut of_entry: impl FnMut(usize, usize) -> Result<u64, Fault>,
-    ) -> Result<(), Fault> {
-        match self {
-            Encoded::Plain(strings) => read_whole(strings, into, |rest, _| take_plain(rest), of_string),
-            Encoded::Joined { lengths, strings } => {
-                lengths.read(into).ok_or_else(Fault::undecodable)?;
-                read_whole(strings, into, |rest, length| take_bytes(rest, length as u32 as usize), of_string)
-            }
-            Encoded::FrontCoded(strings) => strings.read(into, of_string),
-            Encoded::Indices(indices) => {
-                indices.read(into).ok_or_else(Fault::undecodable)?;
-                for (index, word) in into.iter_mut().enumerate() {
-                    *word = of_entry(index, *word as usize)?;
-                }
-                Ok(())
-            }
-        }
-    }
-}
-
-impl FrontCoded {
-    fn read(
-        &mut self,
-        into: &mut [u64],
-        of_string: impl Fn(usize, &[u8]) -> Result<u64, Fault>,
-    ) -> Result<(), Fault> {
-        let prefix_lengths = &mut self.batch_of_prefix_lengths;
-        prefix_lengths.resize(into.len(), 0);
-        self.prefix_lengths.read(prefix_lengths).ok_or_else(Fault::undecodable)?;
-        self.suffix_lengths.read(into).ok_or_else(Fault::undecodable)?;
-        let (mut rest, mut number) = (&self.suffixes[..], 0);
-        for (index, (word, &prefix)) in into.iter_mut().zip(&*prefix_lengths).enumerate() {
-            let prefix = prefix as u32 as usize;
-            let suffix = take_bytes(&mut rest, *word as u32 as usize).filter(|_| prefix <= self.last.len());
-            let suffix = suffix.ok_or_else(Fault::undecodable)?;
-            if index == 0 || prefix < self.last.len() || !suffix.is_empty() {
-                self.last.truncate(prefix);
-                self.last.extend_from_slice(suffix);
-                number = of_string(index, &self.last)?;
-            }
-            *word = number;
-        }
-        self.suffixes.advance(self.suffixes.len() - rest.len());
-        Ok(())
-    }
-}
-
-/// Reads strings that lie whole in `input`. `take` is also given what the string's word in `into` held before.
-fn read_whole(
-    input: &mut Bytes,
-    into: &mut [u64],
-    take: impl for<'s> Fn(&mut &'s [u8], u64) -> Option<&'s [u8]>,
-    of_string: impl Fn(usize, &[u8]) -> Result<u64, Fault>,
-) -> Result<(), Fault> {
-    let (mut rest, mut last, mut number) = (&input[..], None, 0);
-    for (index, word) in into.iter_mut().enumerate() {
-        let string = take(&mut rest, *word).ok_or_else(Fault::undecodable)?;
-        if last.replace(string) != Some(string) {
-            number = of_string(index, string)?;
-        }
-        *word = number;
-    }
-    input.advance(input.len() - rest.len());
-    Ok(())
-}
-
-fn take_plain<'s>(input: &mut &'s [u8]) -> Option<&'s [u8]> {
-    let length = input.try_get_u32_le().ok()?;
-    take_bytes(input, length as usize)
 }

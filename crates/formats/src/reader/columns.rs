@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use lockstep_protocol::{ChosenColumn, ColumnRole, Ids, InputSpec};
+use lockstep_protocol::{ChosenColumn, ColumnRole, Delimiter, Ids, InputSpec};
 use serde::{Deserialize, Serialize};
 
 use super::batch::Weights;
@@ -36,6 +36,11 @@ impl Table {
     /// How many columns each row must have.
     pub(crate) fn needed_columns(self) -> usize {
         self.roles().len().min(2)
+    }
+
+    /// How many of its first roles are ids.
+    pub(crate) fn id_columns(self) -> usize {
+        if self == Table::Edges { 2 } else { 1 }
     }
 
     pub(crate) fn option(self) -> &'static str {
@@ -78,6 +83,7 @@ pub(crate) struct Request {
     /// The names or positions that the user gave, if any.
     pub(crate) names: Vec<String>,
     pub(crate) header: Option<bool>,
+    pub(crate) delimiter: Option<Delimiter>,
     pub(crate) quotes: Option<bool>,
     pub(crate) is_undirected: bool,
     /// The choice for the input's first file, which the listing makes and all other files must agree with.
@@ -128,6 +134,7 @@ impl Request {
             ids: input.ids,
             names,
             header,
+            delimiter: input.delimiter,
             quotes: input.quotes,
             is_undirected: input.undirected,
             first_choice,

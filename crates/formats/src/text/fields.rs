@@ -9,11 +9,11 @@ use super::grammar::{Problem, excerpt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Dialect {
-    /// This is a tab, a comma or a semicolon, or else a space, which stands for any run of spaces.
+    /// A space stands for any run of spaces.
     pub(super) delimiter: u8,
     /// Whether a field that starts with a quote is quoted as in RFC 4180. If that is not known, it is an error.
     pub(super) quotes: Option<bool>,
-    /// Whether spaces around a field are dropped. They are part of a string id.
+    /// Whether spaces around a field are dropped, as they always are around a number.
     pub(super) trims: bool,
 }
 
@@ -22,6 +22,12 @@ pub(super) struct Field<'a> {
     /// This lacks the quotes around the field, but any inside it are still doubled.
     pub(super) text: &'a [u8],
     pub(super) is_quoted: bool,
+}
+
+impl Field<'_> {
+    pub(super) fn is_padded(self) -> bool {
+        !self.is_quoted && (self.text.starts_with(b" ") || self.text.ends_with(b" "))
+    }
 }
 
 impl Dialect {
@@ -74,6 +80,23 @@ impl Dialect {
         rest.first().is_none_or(|&byte| byte == self.delimiter).then_some((field, rest))
     }
 
+    /// Whether the line has nothing but empty cells, as a spreadsheet writes for a row that was cleared.
+    pub(super) fn is_blank(self, line: &[u8]) -> bool {
+        let is_empty = |cell: &[u8]| match cell.trim_ascii() {
+            // Alone on a line, this is how pandas writes a missing id.
+            b"\"\"" => self.quotes == Some(true) && line.contains(&self.delimiter),
+            cell => cell.is_empty(),
+        };
+        line.split(|&byte| byte == self.delimiter).all(is_empty)
+    }
+
+    /// Whether a space stands beside a delimiter, outside quotes.
+    pub(super) fn has_padding(self, line: &[u8]) -> bool {
+        let mut is_padded = false;
+        let split = Dialect { trims: false, ..self }.split(line, |_, field| is_padded |= field.is_padded());
+        is_padded || split.is_err() && Dialect { trims: true, ..self }.split(line, |_, _| ()).is_ok()
+    }
+
     /// The fields of a line that may be a header.
     pub(super) fn names(self, line: &[u8]) -> Result<Vec<String>, Problem> {
         let mut names = Vec::new();
@@ -101,9 +124,23 @@ pub(super) fn could_be_header(line: &[u8]) -> bool {
     let resembles_number = |word: &str| {
         word.trim_start_matches(['-', '+', '.']).starts_with(|first: char| first.is_ascii_digit())
             || word.parse::<f64>().is_ok()
-            || ["NA", "<NA>", "#N/A", "NULL", "null", "None", "\\N"].contains(&word)
+            || is_null(word)
     };
     as_text(line).is_some_and(|line| !line.split([' ', '\t', ',', ';', '"', '\'']).any(resembles_number))
+}
+
+/// Whether a database, a data frame or a spreadsheet writes this word for a missing value.
+pub(super) fn is_null(word: &str) -> bool {
+    ["NA", "N/A", "n/a", "<NA>", "#N/A", "NULL", "null", "None", "\\N"].contains(&word)
+}
+
+/// Whether a cell has several values in it, as `2,3,4` and `[b, c]` do in an adjacency list. A URL is one value.
+pub(super) fn is_list(cell: &str) -> bool {
+    let items = || cell.split([',', ';', '|', ' ', '\t']).filter(|item| !item.is_empty());
+    let has_commas = cell.contains([',', ';', '|']) && cell.matches("://").count() != 1;
+    cell.starts_with(['[', '{', '('])
+        || cell.ends_with([':', ',', ';'])
+        || items().count() > 1 && (has_commas || items().all(|item| item.parse::<f64>().is_ok()))
 }
 
 /// `None` for bytes that no text file would hold.

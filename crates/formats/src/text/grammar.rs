@@ -2,10 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use lockstep_protocol::Ids;
+use lockstep_protocol::{Delimiter, Ids};
 
 use super::comments::{check_no_mark, reorders_columns};
-use super::fields::{Dialect, Field, as_text};
+use super::fields::{Dialect, Field, as_text, is_list, is_null};
 use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
 
@@ -15,14 +15,17 @@ const MAX_EXCERPT_BYTES: usize = 60;
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(super) enum Problem {
     #[error(
-        "{0:?} is not a vertex id; ids are whole numbers separated by tabs, commas or spaces. \
-         If this line is a header, make it the first and only one, and pass --header; if it is a comment, start it with #; \
-         if the file is DIMACS, end its name in .gr; if the ids are strings, pass --ids string"
+        "{0:?} is not a vertex id, which is a whole number; if this line is a header or a comment, start it with #"
     )]
     NotAnId(String),
+    #[error("{0:?} is not a vertex id, but stands for a missing one; correct or remove the line")]
+    NullId(String),
     #[error(
-        "an id is out of range: {0:?}; ids run from -2^63 to 2^64 - 1, so renumber the vertices or pass --ids string"
+        "{0:?} is not a vertex id, but several values; Lockstep does not read an adjacency list, so write one edge \
+         on each line"
     )]
+    List(String),
+    #[error("an id is out of range: {0:?}; ids run from -2^63 to 2^64 - 1, so renumber the vertices")]
     IdOutOfRange(String),
     #[error("{0:?} is not a vertex id; write ids as whole numbers, without a plus, a point or an exponent")]
     FractionalId(String),
@@ -43,10 +46,10 @@ pub(super) enum Problem {
     #[error("{0}")]
     Columns(String),
     #[error(
-        "{0}. If this line is a row of string ids, pass --ids string; if it is a comment, start it with #; \
-         if the file is DIMACS, end its name in .gr"
+        "{0:?} has a space beside an id; pass --delimiter '{1}' if it is padding, and if it is part of the id, quote \
+         the id or pass --quotes or --no-quotes"
     )]
-    UnknownHeader(String),
+    Padding(String, Delimiter),
     #[error(
         "the line is longer than {MAX_LINE_BYTES} bytes; check that this is a list with one row on each line"
     )]
@@ -67,9 +70,7 @@ pub(super) enum Problem {
          --no-quotes if the quote is part of the text"
     )]
     UnclearQuote(String),
-    #[error(
-        "{0:?} could be split at several delimiters; add a header, quote the ids, or separate them by tabs"
-    )]
+    #[error("{0:?} could be split at several delimiters; name the right one with --delimiter")]
     UnclearDelimiter(String),
     #[error(
         "{0:?} repeats the header; remove the line, or keep the files that were joined in a folder instead"
@@ -146,6 +147,9 @@ pub(super) struct Grammar {
     pub(super) refuses_late_headers: bool,
     /// Whether a tab in an unquoted string id is an error, as nothing has shown that it is not the delimiter.
     pub(super) refuses_tabs: bool,
+    /// Whether an unquoted string id that starts or ends with a space is an error, as that may be padding.
+    pub(super) refuses_padding: bool,
+    has_given_delimiter: bool,
     is_undirected: bool,
     /// Whether text after the ids is an error, as it is most likely the rest of an id that holds the delimiter.
     refuses_further_text: bool,
@@ -193,6 +197,8 @@ impl Grammar {
             has_given_positions: request.positions().is_some(),
             refuses_late_headers: request.positions().is_none() && request.header != Some(false),
             refuses_tabs: !is_named && first_width == 1,
+            refuses_padding: request.quotes.is_none(),
+            has_given_delimiter: request.delimiter.is_some_and(|it| it.byte == dialect.delimiter),
             is_undirected: request.is_undirected,
             refuses_further_text,
         }
@@ -204,6 +210,13 @@ impl Grammar {
         let id = |field: Option<Field>| field.map_or(Ok(0), |field| parse_id(field.text));
         rows.push_numbers(id(source)?, id(target)?, self.weight(weight)?);
         Ok(())
+    }
+
+    /// Gives the cells of a row that hold its ids.
+    pub(super) fn ids_in(&self, line: &[u8]) -> Result<Vec<String>, Problem> {
+        let ids =
+            self.wanted_fields(checked_line(line)?)?.into_iter().take(self.table.id_columns()).flatten();
+        Ok(ids.map(|id| String::from_utf8_lossy(id.text).into_owned()).collect())
     }
 
     /// Whether a comment above the first row would be read as a row further down.
@@ -226,7 +239,7 @@ impl Grammar {
         if starts_with_id && is_comment(line) {
             return self.check_late_comment(line).map(|()| None);
         }
-        (!line.trim_ascii().is_empty()).then(|| self.wanted_fields(line)).transpose()
+        (!self.dialect.is_blank(line)).then(|| self.wanted_fields(line)).transpose()
     }
 
     /// Fails if a comment says that the rows below it are not like those above.
@@ -244,10 +257,12 @@ impl Grammar {
     #[inline]
     pub(super) fn wanted_fields<'a>(&self, line: &'a [u8]) -> Result<WantedFields<'a>, Problem> {
         let (mut dialect, is_named) = (self.dialect, self.header.is_some());
-        if dialect.delimiter == b' ' || dialect.delimiter == b'\t' && dialect.trims && !is_named {
+        let may_mix =
+            dialect.delimiter == b' ' || dialect.delimiter == b'\t' && !self.has_strings && !is_named;
+        if may_mix && !self.has_given_delimiter {
             // Lists of numbers mix lines that have tabs with lines that have spaces.
             dialect.delimiter = if line.contains(&b'\t') { b'\t' } else { b' ' };
-            if dialect != self.dialect && !dialect.trims {
+            if dialect != self.dialect && self.has_strings {
                 return Err(Problem::UnclearDelimiter(excerpt(line)));
             }
         }
@@ -375,7 +390,15 @@ pub(super) fn with_sign(has_minus: bool, magnitude: u64) -> Option<i128> {
 #[cold]
 fn why_not_an_id(field: &[u8]) -> Problem {
     let Some(text) = as_text(field) else { return Problem::NotText };
-    if text.parse::<f64>().is_err() {
+    if is_null(text)
+        || text.is_empty()
+        || text.eq_ignore_ascii_case("nan")
+        || starts_with_an_error_value(field)
+    {
+        Problem::NullId(excerpt(field))
+    } else if is_list(text) {
+        Problem::List(excerpt(field))
+    } else if text.parse::<f64>().is_err() {
         Problem::NotAnId(excerpt(field))
     } else if text.trim_start_matches('-').bytes().all(|byte| byte.is_ascii_digit()) {
         Problem::IdOutOfRange(excerpt(field))

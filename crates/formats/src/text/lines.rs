@@ -42,6 +42,11 @@ impl<'a> Lines<'a> {
         Lines { stream, buffer, buffer_offset, consumed: 0, complete }
     }
 
+    /// `text` is all that there is.
+    pub(super) fn of(text: &[u8]) -> Lines<'static> {
+        Lines::new(Stream::Ended, 0, text.to_vec())
+    }
+
     /// Where in the file the next line starts.
     pub(super) fn offset(&self) -> u64 {
         self.buffer_offset + self.consumed as u64

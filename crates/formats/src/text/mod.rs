@@ -3,6 +3,7 @@
 //! A line belongs to the split that holds its first byte. Every split looks at the top of the file for
 //! a header, so all agree on where the rows begin and what their columns are.
 
+mod advice;
 mod comments;
 pub(crate) mod declared;
 mod fastest;
@@ -21,7 +22,7 @@ use std::ops::{ControlFlow, Range};
 use lockstep_program::Number;
 
 use self::grammar::{BadLine, Problem, excerpt, parse_each_line, parse_id};
-use self::lines::{Lines, Stop};
+use self::lines::{Lines, Stop, starting_by};
 use self::stream::Stream;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
@@ -31,6 +32,9 @@ use crate::reader::columns::{Request, Table};
 use crate::{Error, Result};
 
 pub(crate) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// Options are tried on this much of a refused file before they are advised.
+const TRIAL_BYTES: usize = 64 << 10;
 
 /// Reads the lines that start in `range`. `first_bytes` is a prefix of the file.
 pub(crate) fn read_plain(
@@ -50,7 +54,7 @@ pub(crate) fn read_plain(
         skip_to(&mut lines, file, &range)?;
         read_rows(&mut lines, range.end, content_of(request), parse, sink).map(drop)
     };
-    read().map_err(|stop| explain(stop, file, Encoding::Plain))
+    read().map_err(|stop| advise(stop, file, Encoding::Plain, request))
 }
 
 pub(crate) fn read_compressed(
@@ -66,7 +70,7 @@ pub(crate) fn read_compressed(
         let Some(parse) = parser(&mut lines, u64::MAX, file, request, strings)? else { return Ok(()) };
         read_rows(&mut lines, u64::MAX, content_of(request), parse, sink).map(drop)
     };
-    read().map_err(|stop| explain(stop, file, encoding))
+    read().map_err(|stop| advise(stop, file, encoding, request))
 }
 
 /// As [`read_rows`] takes it. It is called once for thousands of lines.
@@ -103,7 +107,7 @@ fn content_of(request: &Request) -> Content {
 /// Reads only as far as it takes for `request` to choose the file's columns.
 pub(crate) fn read_top(file: &InputFile, first_bytes: Vec<u8>, request: &Request) -> Result<()> {
     let top = top::read(&mut lines_from_top(file, first_bytes, &(0..0)), u64::MAX, &file.url, request);
-    top.map(drop).map_err(|stop| explain(stop, file, Encoding::Plain))
+    top.map(drop).map_err(|stop| advise(stop, file, Encoding::Plain, request))
 }
 
 /// Reads the initial values whose lines start in `range`. `first_bytes` is a prefix of the file.
@@ -133,7 +137,7 @@ pub(crate) fn read_initial(
         }
         Ok(())
     };
-    read().map_err(|stop| explain(stop, file, Encoding::Plain))
+    read().map_err(|stop| advise(stop, file, Encoding::Plain, request))
 }
 
 fn parse_value(field: &[u8]) -> Result<Number, Problem> {
@@ -179,6 +183,20 @@ fn read_rows(
         if rows.is_full() && rows.flush(content, sink).is_break() {
             return Ok(ControlFlow::Break(()));
         }
+    }
+}
+
+/// As [`explain`], with the options under which the file could be read, if there are any.
+fn advise(stop: Stop, file: &InputFile, encoding: Encoding, request: &Request) -> Error {
+    let try_options = |problem| {
+        let mut lines = Lines::new(Stream::whole(file, encoding, Vec::new()).ok()?, 0, Vec::new());
+        let top = starting_by(lines.peek_ahead(TRIAL_BYTES as u64).ok()?, TRIAL_BYTES);
+        Some(advice::advice(problem, top, &file.url, request))
+    };
+    let advice = if let Stop::Line { problem, .. } = &stop { try_options(problem) } else { None };
+    match explain(stop, file, encoding) {
+        Error::BadInput(message) => Error::BadInput(message + &advice.unwrap_or_default()),
+        error => error,
     }
 }
 

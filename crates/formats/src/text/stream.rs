@@ -15,6 +15,7 @@ use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
 pub(super) enum Stream<'a> {
     Plain(Stored<'a>),
     Compressed { decoder: Box<dyn Read + 'a>, url: &'a str, encoding: Encoding },
+    Ended,
 }
 
 impl<'a> Stream<'a> {
@@ -43,6 +44,7 @@ impl<'a> Stream<'a> {
     pub(super) fn append_to(&mut self, buffer: &mut Vec<u8>) -> Result<u64> {
         match self {
             Stream::Plain(stored) => stored.append_to(buffer),
+            Stream::Ended => Ok(0),
             Stream::Compressed { decoder, url, encoding } => {
                 match decoder.take(FOLDER_READ_BYTES).read_to_end(buffer) {
                     Ok(bytes) => Ok(bytes as u64),

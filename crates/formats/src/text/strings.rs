@@ -1,7 +1,9 @@
 //! Rows whose ids are strings.
 //!
-//! Nearly any byte may be part of an id, so nothing is trimmed and comments can only come before the first
-//! row: ` a` and `#a` are two ids, and neither is `a`.
+//! Nearly any byte may be part of an id, so comments can only come before the first row, and `#a` is an id.
+//! A space around an id is dropped or kept only if the header or an option says which is meant.
+
+use lockstep_protocol::Delimiter;
 
 use super::BYTE_ORDER_MARK;
 use super::fields::Field;
@@ -18,7 +20,7 @@ impl Grammar {
         rows: &mut Rows,
     ) -> Result<(), Problem> {
         let line = checked_line(line)?;
-        if line.is_empty() {
+        if self.dialect.is_blank(line) {
             return Ok(());
         }
         if line.starts_with(BYTE_ORDER_MARK) {
@@ -38,19 +40,24 @@ impl Grammar {
         {
             return Err(Problem::LateHeader(excerpt(line)));
         }
-        let id = |Field { text, is_quoted }| match str::from_utf8(text).map_err(|_| Problem::NotText)? {
-            "" => Err(Problem::EmptyId(excerpt(line))),
-            // MySQL, PostgreSQL and Hive write a null in this way.
-            "\\N" if !is_quoted => Err(Problem::EmptyId(excerpt(line))),
-            "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
-                Err(Problem::LateComment(excerpt(line)))
-            }
-            id if self.refuses_tabs && !is_quoted && id.contains('\t') => {
-                Err(Problem::UnclearDelimiter(excerpt(line)))
-            }
-            id if is_quoted && id.contains('"') => Ok(number_of(&id.replace("\"\"", "\""))),
-            id => Ok(number_of(id)),
-        };
+        let id =
+            |field @ Field { text, is_quoted }| match str::from_utf8(text).map_err(|_| Problem::NotText)? {
+                "" => Err(Problem::EmptyId(excerpt(line))),
+                // MySQL, PostgreSQL and Hive write a null in this way.
+                "\\N" if !is_quoted => Err(Problem::EmptyId(excerpt(line))),
+                "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
+                    Err(Problem::LateComment(excerpt(line)))
+                }
+                _ if self.refuses_padding && field.is_padded() => Err(Problem::Padding(
+                    excerpt(line),
+                    Delimiter { byte: self.dialect.delimiter, is_padded: true },
+                )),
+                id if self.refuses_tabs && !is_quoted && id.contains('\t') => {
+                    Err(Problem::UnclearDelimiter(excerpt(line)))
+                }
+                id if is_quoted && id.contains('"') => Ok(number_of(&id.replace("\"\"", "\""))),
+                id => Ok(number_of(id)),
+            };
         rows.push(source.map_or(Ok(0), id)?, target.map_or(Ok(0), id)?, self.weight(weight)?);
         Ok(())
     }

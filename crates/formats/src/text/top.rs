@@ -1,6 +1,6 @@
 //! What the top of a text file says about its rows: their delimiter, whether there is a header, and the columns.
 
-use lockstep_protocol::Ids;
+use lockstep_protocol::{Delimiter, Ids};
 
 use super::BYTE_ORDER_MARK;
 use super::comments::{Comments, check_no_mark};
@@ -49,7 +49,7 @@ pub(super) fn read(
             check_no_mark(line, request.is_undirected).map_err(stop)?;
             let text = FirstLine { line: &line.trim_ascii_start()[1..], below: b"", url, request };
             comments.add(line, text.names_in_comment());
-        } else if !line.trim_ascii().is_empty() {
+        } else if !(FirstLine { line, below: b"", url, request }).is_blank() {
             let (line, text) = (&line.to_vec(), lines.peek_ahead(LEAST_BYTES_AHEAD)?);
             let below = text.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
             let (grammar, is_header) =
@@ -75,31 +75,37 @@ pub(super) struct FirstLine<'a> {
 impl FirstLine<'_> {
     /// Also tells whether the line is a header. `comments` are those above it.
     pub(super) fn grammar(&self, comments: &Comments) -> Result<(Grammar, bool), Problem> {
+        let (mut grammar, is_header) = self.choose_grammar(comments)?;
+        // Lockstep pads nothing that it writes.
+        grammar.refuses_padding &= !names::is_named_as_a_part(self.url);
+        Ok((grammar, is_header))
+    }
+
+    fn choose_grammar(&self, comments: &Comments) -> Result<(Grammar, bool), Problem> {
         let FirstLine { line, url, request, .. } = *self;
         let has_strings = request.ids == Ids::String;
         let mut dialect = self.dialect_of(line);
-        // A quoted header shows that the file's writer quotes.
-        let as_header = Dialect { quotes: dialect.quotes.or(Some(true)), ..dialect };
+        // A quoted header shows that the file's writer quotes, and a padded one that it pads.
+        let mut as_header = Dialect { quotes: dialect.quotes.or(Some(true)), ..dialect };
+        as_header.trims |= as_header.has_padding(line);
         let header = as_header.names(line).unwrap_or_default();
         let in_comment = comments.header(header.len());
         let below = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
-        let below = below.filter(|line| !line.trim_ascii().is_empty() && (has_strings || !is_comment(line)));
+        let below = below.filter(|line| !as_header.is_blank(line) && (has_strings || !is_comment(line)));
         let below = Vec::from_iter(below.filter_map(|line| as_header.names(checked_line(line).ok()?).ok()));
         if self.is_header(&borrowed(&header), &below, comments)? {
             self.check_no_index_is_hidden(header.len())?;
-            let columns = request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
-                let is_a_guess =
-                    !has_strings && request.header.is_none() && !request.is_named_by(&borrowed(&header));
-                if is_a_guess { Problem::UnknownHeader(why) } else { Problem::Columns(why) }
-            })?;
+            let columns =
+                request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(Problem::Columns)?;
             if first_row::has_an_index_of_its_own(&borrowed(&header), &below) {
                 request.check_beside_an_index(&header[columns.source]).map_err(Problem::Columns)?;
             }
+            dialect.trims = as_header.trims;
             dialect = if dialect.names(line).is_ok() { dialect } else { as_header };
             return Ok((Grammar::new(request, dialect, columns, header.len(), Some(header)), true));
         }
 
-        if has_strings {
+        if has_strings && self.given_delimiter(line).is_none() {
             dialect.delimiter = self.delimiter_of_string_row(dialect.delimiter)?;
             dialect.quotes = self.quotes(dialect.delimiter);
         }
@@ -126,6 +132,16 @@ impl FirstLine<'_> {
         }
         comments.check_none_is_a_row(&grammar)?;
         Ok((grammar, false))
+    }
+
+    fn is_blank(&self) -> bool {
+        let Dialect { delimiter, .. } = self.dialect_of(self.line);
+        // Punctuation can be a string id, so it is a delimiter here only if nothing else could be.
+        let may_be_ids = self.request.ids == Ids::String
+            && !self.is_named_csv()
+            && (self.request.table == Table::Vertices || self.line.contains(&b' '));
+        self.line.trim_ascii().is_empty()
+            || !may_be_ids && Dialect { delimiter, quotes: Some(true), trims: true }.is_blank(self.line)
     }
 
     /// Gives the first whole lines below this one that are neither blank nor comments, without their newlines.
@@ -180,7 +196,16 @@ impl FirstLine<'_> {
         extension.is_some_and(|(_, extension)| extension.eq_ignore_ascii_case("csv"))
     }
 
+    /// The other tables of a job are often an earlier job's output, so the option counts for them only if it fits.
+    fn given_delimiter(&self, line: &[u8]) -> Option<Delimiter> {
+        self.request.delimiter.filter(|it| self.request.table == Table::Edges || line.contains(&it.byte))
+    }
+
     fn dialect_of(&self, line: &[u8]) -> Dialect {
+        let trims = self.request.ids != Ids::String || self.request.delimiter.is_some_and(|it| it.is_padded);
+        if let Some(Delimiter { byte, .. }) = self.given_delimiter(line) {
+            return Dialect { delimiter: byte, quotes: self.quotes(byte), trims };
+        }
         let found = possible_delimiters(line);
         let punctuation = found.iter().copied().find(|byte| b",;".contains(byte));
         let is_before_tabs = found.iter().copied().find(|&byte| byte != b' ') == punctuation;
@@ -192,7 +217,7 @@ impl FirstLine<'_> {
             None if self.request.table == Table::Vertices && self.request.ids == Ids::String => b'\t',
             None => b' ',
         };
-        Dialect { delimiter, quotes: self.quotes(delimiter), trims: self.request.ids != Ids::String }
+        Dialect { delimiter, quotes: self.quotes(delimiter), trims }
     }
 
     /// Some writers of tabs and spaces quote as in CSV, and others write every string as it is.
@@ -236,13 +261,13 @@ impl FirstLine<'_> {
     }
 
     fn has_commas(&self) -> bool {
-        b",;".contains(&self.dialect_of(self.line).delimiter)
+        !b"\t ".contains(&self.dialect_of(self.line).delimiter)
     }
 
     /// The columns that would hold ids if the line were a row.
     fn id_columns(&self) -> Vec<usize> {
         let mut columns = self.request.positions().unwrap_or(vec![0, 1]);
-        columns.truncate(if self.request.table == Table::Edges { 2 } else { 1 });
+        columns.truncate(self.request.table.id_columns());
         columns
     }
 
@@ -307,7 +332,8 @@ impl FirstLine<'_> {
         if !has_strings {
             return match could_be_a_row && has_a_word() {
                 true => doubt(request.table.header_advice()),
-                false => Ok(could_be_header(self.line)),
+                false if fields.is_empty() => Ok(could_be_header(self.line)),
+                false => Ok(fields.iter().all(|it| could_be_header(it.as_bytes()))),
             };
         }
         if !request.names.is_empty() && (request.table == Table::Vertices || request.positions().is_none()) {
@@ -315,6 +341,9 @@ impl FirstLine<'_> {
         }
         if fields.is_empty() || first_row::is_row(fields, &self.id_columns(), below) && !has_a_word() {
             return Ok(false);
+        }
+        if self.given_delimiter(self.line).is_none() {
+            self.delimiter_of_string_row(self.dialect_of(self.line).delimiter)?;
         }
         doubt(match request.table {
             Table::Edges => {
@@ -414,7 +443,8 @@ impl FirstLine<'_> {
         }
         let mut others = possible_delimiters(self.line.trim_ascii());
         others.retain(|&byte| byte != likeliest && !(self.is_named_csv() && b" \t".contains(&byte)));
-        if likeliest == b'\t' || others.is_empty() {
+        let may_have_bars = likeliest == b' ' && self.line.contains(&b'|');
+        if likeliest == b'\t' || others.is_empty() && !may_have_bars {
             return Ok(likeliest);
         }
         Err(Problem::UnclearDelimiter(excerpt(self.line)))

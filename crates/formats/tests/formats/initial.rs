@@ -79,3 +79,17 @@ fn what_is_not_a_whole_set_of_ids_and_numbers_is_refused() {
     folder.write("out/_SUCCESS", "");
     assert_eq!(read(&folder, "out"), Ok(vec![(1, U64(2))]));
 }
+
+#[test]
+fn parquet_may_have_decimals_and_parts_without_rows() {
+    let folder = Folder::new();
+    folder.python(
+        "import decimal, os
+os.mkdir('ranks')
+column = lambda *texts: pa.array(map(decimal.Decimal, texts))
+pq.write_table(pa.table({'id': pa.nulls(0)}), 'ranks/a.parquet')
+pq.write_table(pa.table({'id': column('1', '2'), 'value': column('0.1', '3')}), 'ranks/b.parquet')
+pq.write_table(pa.table({'id': column('3'), 'value': column('-4')}), 'ranks/c.parquet')",
+    );
+    assert_eq!(read(&folder, "ranks"), Ok(vec![(1, F64(0.1)), (2, F64(3.0)), (3, I64(-4))]));
+}

@@ -1,5 +1,6 @@
 //! The crate through its public interface, on real files.
 
+mod as_saved;
 mod bvgraph;
 mod columns;
 mod compressed;

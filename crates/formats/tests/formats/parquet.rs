@@ -171,7 +171,8 @@ def write(name, good, bad, column):
 write('null', 1, None, 'dst')
 write('nan', 1.0, float('nan'), 'weight')
 write('downhill', 1, -1, 'weight')
-not_ids = dict(float=1.0, text='1', list=[1], date=datetime.date(2020, 1, 1), decimal=decimal.Decimal('1.5'))
+not_ids = dict(float=1.0, text='1', list=[1], date=datetime.date(2020, 1, 1))
+write('decimal', decimal.Decimal('1.0'), decimal.Decimal('1.5'), 'src')
 for name, value in not_ids.items():
     write(name, value, value, 'src')
 pq.write_table(pa.table({'a': [1]}), 'one-column')",
@@ -179,11 +180,12 @@ pq.write_table(pa.table({'a': [1]}), 'one-column')",
     let refuses = |name, phrases: &[&str]| {
         assert_bad_input(read(&folder.input(name), Weights::NonNegative, 2), phrases)
     };
+    refuses("decimal", &["decimal, row 20001, column \"src\"", "1.5 is not a whole number"]);
     refuses("null", &["null, row 20001, column \"dst\"", "is null"]);
     refuses("nan", &["row 20001, column \"weight\"", "not a number"]);
     refuses("downhill", &["row 20001, column \"weight\"", "is negative"]);
     refuses("one-column", &["a source and a target", "[\"a\"]"]);
-    for name in ["float", "text", "list", "date", "decimal"] {
+    for name in ["float", "text", "list", "date"] {
         refuses(name, &[name, "\"src\" does not hold integers", "[\"src\", \"dst\"]"]);
     }
 }

@@ -34,7 +34,7 @@ fn a_bad_line_is_named_with_its_file_its_number_and_a_remedy() {
     let folder = Folder::new();
     for (line, phrase) in [
         ("1 x", "\"x\" is not a vertex id"),
-        ("src dst", "pass --header"),
+        ("src dst", "if this line is a header or a comment"),
         ("1;2", "the delimiter of the file's first line"),
         ("7", "needs a source and a target"),
         ("1\t\t2", "\"\" is not a vertex id"),

@@ -1,7 +1,7 @@
 //! Options that say what a job reads.
 
 use clap::Args;
-use lockstep_protocol::{Ids, InputSpec, ProgramSpec};
+use lockstep_protocol::{Delimiter, Ids, InputSpec, ProgramSpec};
 
 use super::{UsageError, values};
 
@@ -42,6 +42,10 @@ pub struct InputArgs {
     /// The columns of --initial that hold the ids and the values, by name or by position from 1
     #[arg(long, value_name = "ID,VALUE", value_parser = initial_column_names)]
     initial_columns: Option<ColumnNames>,
+    /// What separates the cells of text, such as '|' or '\t'. With a space, as in ', ', the spaces around string
+    /// ids are dropped [default: a tab, comma, semicolon or space, judged by the first line]
+    #[arg(long, value_name = "CHAR")]
+    delimiter: Option<Delimiter>,
     /// The first line of each text file of edges is a header [default: judged by that line]
     // This and the next three settle how text is read, and have no measured gain. They are off because
     // ordinary files are read without them, and a file with two readings is refused with the option to give.
@@ -87,6 +91,7 @@ impl InputArgs {
             columns: self.columns.clone().unwrap_or_default(),
             vertex_column: self.vertex_column.clone(),
             initial_columns: self.initial_columns.clone().unwrap_or_default(),
+            delimiter: self.delimiter,
             quotes: (self.quotes || self.no_quotes).then_some(self.quotes),
             header: (self.header || self.no_header).then_some(self.header),
             ids: self.ids,

@@ -1,0 +1,123 @@
+//! Which delimiter and kind of ids would let a refused file be read.
+//!
+//! Invariant: options are advised only after the file's first rows have been read with them, and have given ids that
+//! are single values. So the advice leads neither to another refusal of those rows nor to a graph of lists.
+
+use std::sync::OnceLock;
+
+use lockstep_protocol::{Delimiter, Ids};
+
+use super::fields::is_list;
+use super::grammar::{Problem, excerpt, parse_id};
+use super::lines::Lines;
+use super::top;
+use crate::reader::batch::Rows;
+use crate::reader::columns::{Request, Table};
+
+/// These are tried in this order. The last is Hive's default.
+const DELIMITERS: &[u8] = b"\t|;,^~: \x01";
+
+/// What a trial assumes about the first line.
+#[derive(Clone, Copy, PartialEq)]
+enum FirstLine {
+    AsRequested,
+    Row,
+    Header,
+}
+
+/// Gives a sentence to follow the `problem`, or nothing. `top` holds the file's first lines.
+pub(super) fn advice(problem: &Problem, top: &[u8], url: &str, request: &Request) -> String {
+    use Problem::*;
+    let may_have_strings = match problem {
+        NotAnId(_) | IdOutOfRange(_) | Columns(_) | TooFewColumns(..) | Ragged { .. } | List(_) => true,
+        UnclearDelimiter(_) | TooManyColumns(..) | FractionalId(_) | NotText => false,
+        _ => return String::new(),
+    };
+    let others = DELIMITERS.iter().filter(|byte| request.delimiter.is_none() && top.contains(byte));
+    let is_padded = |byte| byte != b' ' && top.windows(2).any(|pair| pair == [byte, b' ']);
+    let others = others.map(|&byte| Some(Delimiter { byte, is_padded: is_padded(byte) }));
+    let delimiters = Vec::from_iter([request.delimiter].into_iter().chain(others));
+    for ids in [request.ids].into_iter().chain(may_have_strings.then_some(Ids::String)) {
+        for &delimiter in &delimiters {
+            let changed = Request { ids, delimiter, ..request.clone() };
+            let is_changed = (ids, delimiter) != (request.ids, request.delimiter);
+            let reads = |first_line| first_ids(top, url, &changed, first_line).map(|ids| (first_line, ids));
+            let mut readings = match reads(FirstLine::AsRequested) {
+                // The trouble lies further down, where only another kind of ids could help.
+                Some(_) if !is_changed && matches!(problem, IdOutOfRange(_)) => break,
+                Some(_) if !is_changed => return String::new(),
+                Some(reading) => vec![reading],
+                None => [FirstLine::Row, FirstLine::Header].into_iter().filter_map(reads).collect(),
+            };
+            // Among numbers, a word is far likelier to be a stray header or total than a vertex.
+            let may_be_numbers = ids == request.ids || matches!(problem, IdOutOfRange(_));
+            readings
+                .retain(|(_, ids)| may_be_numbers || ids.iter().any(|id| parse_id(id.as_bytes()).is_err()));
+            match problem {
+                _ if readings.is_empty() => {}
+                _ if is_changed => return describe(request, &changed, &readings),
+                NotAnId(_) => return describe(request, &changed, &readings),
+                // The problem's own message says how to settle the header or the columns.
+                Columns(_) => return String::new(),
+                _ => {}
+            }
+        }
+    }
+    String::new()
+}
+
+/// Gives the ids of the first row, if all rows in `top` can be read.
+fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLine) -> Option<Vec<String>> {
+    let mut request = Request { first_choice: OnceLock::new(), ..request.clone() };
+    if first_line != FirstLine::AsRequested {
+        if request.table != Table::Edges || request.header.is_some() || !request.names.is_empty() {
+            return None;
+        }
+        request.header = Some(first_line == FirstLine::Header);
+    }
+    if first_line == FirstLine::Header {
+        request.names = vec!["position:1".to_owned(), "position:2".to_owned()];
+    }
+    let mut lines = Lines::of(top);
+    let grammar = top::read(&mut lines, u64::MAX, url, &request).ok()??;
+    let is_data = |name: &String| is_list(name) || parse_id(name.as_bytes()).is_ok();
+    if first_line == FirstLine::Header && grammar.header.iter().flatten().any(is_data) {
+        return None;
+    }
+    let (mut rows, mut first) = (Rows::new(), None);
+    for line in top[lines.offset() as usize..].split(|&byte| byte == b'\n') {
+        let count = rows.count;
+        match request.ids {
+            _ if rows.is_full() => break,
+            Ids::Number => grammar.parse_line(line, &mut rows).ok()?,
+            Ids::String => grammar.parse_string_line(line, &|_| 0, &mut rows).ok()?,
+        }
+        if rows.count > count {
+            let ids = grammar.ids_in(line).ok().filter(|ids| !ids.iter().any(|id| is_list(id)))?;
+            first.get_or_insert(ids);
+        }
+    }
+    first
+}
+
+fn describe(request: &Request, changed: &Request, readings: &[(FirstLine, Vec<String>)]) -> String {
+    let mut options = Vec::new();
+    options.extend((changed.ids != request.ids).then(|| "--ids string".to_owned()));
+    options.extend(changed.delimiter.filter(|_| request.delimiter.is_none()).map(|it| match it.byte {
+        1 => r"--delimiter $'\x01'".to_owned(),
+        _ => format!("--delimiter '{it}'"),
+    }));
+    let sentence = |(first_line, ids): &(FirstLine, Vec<String>)| {
+        let (condition, more) = match first_line {
+            FirstLine::AsRequested => ("If", None),
+            FirstLine::Row => ("If there is no header and", Some("--no-header".to_owned())),
+            FirstLine::Header => {
+                ("If there is a header and", Some(format!("--header {}", Table::Edges.option())))
+            }
+        };
+        let options = Vec::from_iter(options.iter().cloned().chain(more)).join(" ");
+        let ids = Vec::from_iter(ids.iter().map(|id| format!("{:?}", excerpt(id.as_bytes())))).join(" and ");
+        format!(". {condition} the first row has {ids}, pass {options}")
+    };
+    readings.iter().map(sentence).collect()
+}
