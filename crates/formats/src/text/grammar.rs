@@ -45,6 +45,8 @@ pub(super) enum Problem {
     Weight(String, &'static str),
     #[error("{0}")]
     Columns(String),
+    #[error("{0:?} stands above what looks like the header; remove it, or start it with # and a space")]
+    AboveHeader(String),
     #[error(
         "{0:?} has a space beside an id; pass --delimiter '{1}' if it is padding, and if it is part of the id, quote \
          the id or pass --quotes or --no-quotes"

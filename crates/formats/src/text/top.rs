@@ -96,7 +96,14 @@ impl FirstLine<'_> {
         if self.is_header(&borrowed(&header), &below, comments)? {
             self.check_no_index_is_hidden(header.len())?;
             let columns =
-                request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(Problem::Columns)?;
+                request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
+                    match below.iter().find(|row| request.is_named_by(&borrowed(row))) {
+                        Some(_) if !request.is_named_by(&borrowed(&header)) => {
+                            Problem::AboveHeader(excerpt(line))
+                        }
+                        _ => Problem::Columns(why),
+                    }
+                })?;
             if first_row::has_an_index_of_its_own(&borrowed(&header), &below) {
                 request.check_beside_an_index(&header[columns.source]).map_err(Problem::Columns)?;
             }
@@ -344,6 +351,10 @@ impl FirstLine<'_> {
         }
         if self.given_delimiter(self.line).is_none() {
             self.delimiter_of_string_row(self.dialect_of(self.line).delimiter)?;
+        }
+        if self.id_columns().iter().any(|&at| fields.get(at).is_none_or(|id| id.is_empty())) {
+            // No row lacks an id.
+            return Ok(true);
         }
         doubt(match request.table {
             Table::Edges => {

@@ -76,6 +76,16 @@ fn rows_of_empty_cells_are_blank_wherever_they_are() {
 }
 
 #[test]
+fn a_title_above_the_header_is_named_as_such() {
+    let folder = Folder::new();
+    for ids in [Ids::Number, Ids::String] {
+        let input =
+            InputSpec { ids, ..folder.write("edges.csv", "Monthly report,\n,\nsource,target\n1,2\n") };
+        assert_bad_input(as_text(&input), &["line 1", "above what looks like the header"]);
+    }
+}
+
+#[test]
 fn a_given_delimiter_is_the_only_one() {
     let folder = Folder::new();
     let many = String::from_iter((0..5000).map(|row| format!("{row}|{}|13 May, 2010\n", row + 1)));
