@@ -71,7 +71,7 @@ fn strings_in_every_format_give_the_answers_of_their_numbers() {
         (
             &by_number,
             by_string,
-            "edges.csv --vertices listed.txt --vertex-column 1",
+            "edges.csv --quotes --vertices listed.txt --vertex-column 1",
             "--output-format tsv --exchange relayed",
         ),
         ("wcc", "wcc", "polars.parquet --vertices listed.parquet", ""),
