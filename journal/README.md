@@ -70,6 +70,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [handover](handover.md): When SIGTERM takes more workers than a job can spare, it orders a checkpoint, and the job waits for it no longer than a rollback would cost.
 - [log-and-leadership](log-and-leadership.md): Safety rests on a create-only log alone, with no lease; beacons only decide when to take over.
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
+- [pinned-input](pinned-input.md): The submitter lists the input once, and one check without memory refuses a path whose listed disk is missing.
 - [earlier-jobs](earlier-jobs.md): The coordinator compares a finished job's files with fingerprints in the log before any command reports success.
 - [output-commit](output-commit.md): The output is published only by create-only copies from staging, which is deleted before the job ends.
 - [finishing](finishing.md): On S3 a part is published by completing its upload, except the first, and the final checkpoint stays.

@@ -6,7 +6,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A job reads an old copy of its input under a missing mount that no coordinator has seen](unsighted-mount-uncovers-an-old-input.md)
 - [Leavers that have the only copies can wait too long to be donors](leavers-wait-too-long-to-be-donors.md)
 - [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
@@ -17,7 +16,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 - [Members that get SIGTERM during a long write can take the last checkpoint with them, if the store is slow too](notice-while-writing-loses-the-last-checkpoint.md)
 - [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
-- [A line of `/etc/fstab` guards nothing if it names its point through a link on an unrelated network mount](fstab-link-on-another-mount-is-overlooked.md)
 - [One machine's misread can still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
 - [A short remount of the input's disk can fail a job that lists its input or reads a prepared graph](short-remount-still-fails-some-jobs.md)
 - [A publication fails after 15 minutes behind a locked bare mount point that has folders in it](publication-gives-up-behind-a-locked-point.md)
@@ -31,6 +29,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Lost data
 
+- [A line of `/etc/fstab` guards nothing if it names its point through a link on an unrelated network mount](fstab-link-on-another-mount-is-overlooked.md)
 - [A line of `/etc/fstab` guarded nothing if it named its mount point through a link, or had no options](fstab-line-through-a-link-is-overlooked.md)
 - [An unmount while a coordinator started had it found a new store in the bare mount point](unmount-during-a-start-founds-a-store.md)
 - [A remount while a job claimed its output could have the job done in the bare mount point](start-names-the-bare-point.md)
@@ -89,6 +88,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Wrong answers
 
+- [A job reads an old copy of its input under a missing mount that no coordinator has seen](unsighted-mount-uncovers-an-old-input.md)
 - [A job read what a missing mount uncovered, if the mount lay above its whole input or behind a link deep within it](missing-mount-uncovers-an-old-input.md)
 - [A job answered for a part of its graph if one of its input's disks was not mounted](input-on-a-missing-disk-is-left-out.md)
 - [The header that `csv.reader` gives became an edge](header-row-of-a-list-becomes-an-edge.md)

@@ -46,6 +46,8 @@ class LoadOptions(TypedDict, total=False):
     """
     # Outside a terminal or a notebook this is off; no reason is recorded, and there is no measured gain. Turn
     # it on to follow a script's job in its log. journal/python-package.md says how progress is drawn.
+    ignore_fstab: bool
+    """Accept a path on a disk that `/etc/fstab` lists, although it is not mounted."""
     progress: bool
     """Whether to show progress. By default, in a terminal or a notebook."""
 
@@ -124,6 +126,7 @@ def run(
         }
         flags = flag_words(
             undirected=graph.undirected,
+            ignore_fstab=options.get("ignore_fstab"),
             strict=options.get("strict"),
             repeatable=options.get("repeatable"),
             header=header,

@@ -16,15 +16,6 @@ pub fn is_on() -> bool {
     env::var_os("LOCKSTEP_DRIVEN").is_some_and(|value| value == "1")
 }
 
-/// A lasting cluster lets a job wait for its disks. But a driver waits for the job, perhaps without showing why, and
-/// then reads the output on this machine.
-pub fn check_disks(spec: &lockstep_protocol::JobSpec) -> anyhow::Result<()> {
-    if is_on() {
-        lockstep_node::check_job_mounted(spec)?;
-    }
-    Ok(())
-}
-
 /// Only the commands that follow a job listen: the processes of a local cluster inherit the variable too.
 pub fn watch(command: &Command) -> io::Result<()> {
     if is_on() && matches!(command, Command::Run(_) | Command::Prepare(_) | Command::Wait(_)) {

@@ -10,7 +10,7 @@
 //! | `event_loop` | The loop between a machine and its driver |
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
-//! | `mounts`, `hung_calls` | Telling a missing mount from a new store, and naming and giving up one that does not answer |
+//! | `mounts`, `fstab`, `hung_calls` | What is mounted, refusing a path whose listed disk is missing, and giving up on a mount that does not answer |
 //! | `inspector` | The child process that looks at a job's input for a coordinator |
 //! | `own_program` | Starting children that run the same code as their parent |
 
@@ -19,6 +19,7 @@ mod connection;
 mod coordinator;
 mod error;
 mod event_loop;
+mod fstab;
 mod host;
 mod http;
 mod hung_calls;
@@ -32,11 +33,11 @@ mod worker;
 pub use client::{Client, PageLink, RUN_ANEW, Submission, Submitted, workers_of_open_job};
 pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
+pub use fstab::check_store_mounted;
 pub use host::default_memory_bytes;
 pub use http::read_token;
 pub use hung_calls::watch_hung_calls;
 pub use inspector::inspect;
 pub use lockstep_control::describe;
-pub use mounts::{check_job_mounted, check_mounted};
 pub use notice::expect_notice;
 pub use worker::{WorkerOptions, serve_worker};

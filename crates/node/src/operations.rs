@@ -15,8 +15,7 @@ use lockstep_store::{Error, Pace, Store, calls, cluster, outputs, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
-use crate::mounts::{self, Mounts, check_mounted};
-use crate::{connection, host};
+use crate::{check_store_mounted, connection, host, mounts};
 
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -35,10 +34,10 @@ pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, E
 }
 
 /// Makes a cluster's store and its secret if they do not exist, and refuses them if a stranger may have done so.
-/// It waits for a mount that is known to be missing, unless the store is meant to be a new one that does not last.
+/// It waits for a disk that `/etc/fstab` lists and the machine lacks.
 /// With the secret it gives the store [for use](cluster::in_use).
-pub(crate) fn set_up_store(store: &Store, is_ephemeral: bool) -> Result<(Secret, Store), Error> {
-    await_store(|| try_to_set_up(store, || if is_ephemeral { Ok(()) } else { check_mounted(store) }))
+pub(crate) fn set_up_store(store: &Store, ignore_fstab: bool) -> Result<(Secret, Store), Error> {
+    await_store(|| try_to_set_up(store, || check_store_mounted(store.url(), ignore_fstab)))
 }
 
 /// The mount may vanish at any step. So each look that may anchor the store lies between two checks of the mount.
@@ -112,18 +111,15 @@ impl Operations {
     fn perform(&self, operation: Operation) -> Outcome {
         match operation {
             Operation::Store { url, path, call } => call_store(&self.store(&url)?, &path, call),
-            Operation::ListInput(input) => {
-                mounts::list_input(&input, || inspector::ask(Question::List(input.clone())))
-            }
+            Operation::ListInput(input) => inspector::ask(Question::List(input)),
             Operation::FindInput(input) => inspector::ask(Question::Find(input)),
             Operation::CheckInput(listing) => inspector::ask(Question::Check(listing.into())),
             Operation::CheckOutputFolder(url) => {
-                Mounts::of_this_machine().check_output(&url)?;
                 outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
             }
-            Operation::IdentifyFolder { url, holding } => Mounts::of_this_machine()
-                .identify_on_its_disk(&self.store(&url)?, holding.as_deref())
-                .map(Answer::Identity),
+            Operation::IdentifyFolder { url, holding } => {
+                outputs::identify(&self.store(&url)?, holding.as_deref()).map(Answer::Identity)
+            }
             Operation::FindMount(url) => Ok(Answer::Names(Vec::from_iter(mounts::point_above(&url)))),
             Operation::ProbeFolder { url, identity } if identity == Landmark::ANY_MOUNT => {
                 Ok(Answer::Gone(!mounts::is_mounted(&self.store(&url)?)))

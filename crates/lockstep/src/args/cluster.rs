@@ -17,9 +17,20 @@ pub struct StoreArg {
 }
 
 #[derive(Args)]
+pub struct FstabArg {
+    /// Accept a path on a disk that /etc/fstab lists, although it is not mounted
+    // This lets a machine with a stale line in that table use the folder under it. It is off because a missing disk may
+    // uncover an old input, or later hide an output. See journal/pinned-input.md.
+    #[arg(long = "ignore-fstab")]
+    pub is_ignored: bool,
+}
+
+#[derive(Args)]
 pub struct ClusterArgs {
     #[command(flatten)]
     pub store: StoreArg,
+    #[command(flatten)]
+    pub fstab: FstabArg,
     /// How many workers to start
     #[arg(long, value_name = "N", value_parser = values::count)]
     pub workers: u32,
@@ -33,6 +44,8 @@ pub struct ClusterArgs {
 pub struct CoordinatorArgs {
     #[command(flatten)]
     pub store: StoreArg,
+    #[command(flatten)]
+    pub fstab: FstabArg,
     #[command(flatten)]
     pub address: AddressArgs,
     /// The store will not outlive this coordinator's parent
@@ -49,6 +62,8 @@ pub struct CoordinatorArgs {
 pub struct WorkerArgs {
     #[command(flatten)]
     pub store: StoreArg,
+    #[command(flatten)]
+    pub fstab: FstabArg,
     #[command(flatten)]
     pub address: AddressArgs,
     /// Where to serve /healthz and /metrics [default: nowhere]

@@ -5,12 +5,14 @@ use std::time::Duration;
 use clap::Args;
 use lockstep_protocol::Exchange;
 
-use super::{StoreArg, values};
+use super::{FstabArg, StoreArg, values};
 
 #[derive(Args)]
 pub struct DoctorArgs {
     #[command(flatten)]
     pub store: StoreArg,
+    #[command(flatten)]
+    pub fstab: FstabArg,
     /// How many workers take part [default: all of the cluster's]
     #[arg(long, value_name = "N", value_parser = values::count)]
     pub workers: Option<u32>,

@@ -7,7 +7,7 @@ use clap::Args;
 use lockstep_node::Submission;
 use lockstep_protocol::{Compress, Exchange, JobId, JobSpec, OutputFormat, check_worker_counts};
 
-use super::{Choice, InputArgs, PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
+use super::{Choice, FstabArg, InputArgs, PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
 use crate::choice::ChosenProgram;
 
 #[derive(Args)]
@@ -156,6 +156,8 @@ pub struct JobArgs<P: Choice> {
     #[arg(long = "job-id", value_name = "NAME", value_parser = values::job_id)]
     pub id: Option<JobId>,
     #[command(flatten)]
+    fstab: FstabArg,
+    #[command(flatten)]
     input: InputArgs,
     #[command(flatten)]
     program: P,
@@ -183,6 +185,6 @@ impl<P: Choice> JobArgs<P> {
             checkup: None,
             prepare: None,
         };
-        Ok(Submission { id: self.id.clone(), spec, code })
+        Ok(Submission { id: self.id.clone(), spec, code, ignore_fstab: self.fstab.is_ignored })
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::Args;
 use lockstep_protocol::{Ids, JobId, JobSpec, ProgramSpec, check_worker_counts};
 
-use super::{InputArgs, PolicyArgs, ResourceArgs, UsageError, values};
+use super::{FstabArg, InputArgs, PolicyArgs, ResourceArgs, UsageError, values};
 use crate::choice::builtin;
 
 #[derive(Args)]
@@ -41,6 +41,8 @@ pub struct PrepareArgs {
     // See `RunArgs::report` for this switch.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    #[command(flatten)]
+    pub fstab: FstabArg,
     #[command(flatten)]
     input: InputArgs,
     #[command(flatten)]

@@ -24,6 +24,7 @@ pub fn demo() -> Result<()> {
         resources: ResourceArgs::default(),
         coordinator_options: Vec::new(),
         only_job: None,
+        ignore_fstab: false,
         quiet: true,
     })?;
     let input = InputSpec { edges: runner.cluster.temporary_url("links"), ..InputSpec::default() };
@@ -41,7 +42,7 @@ pub fn demo() -> Result<()> {
     };
     let links = lockstep_formats::export(&Recipe::new(Base::Generated(CRAWL), 1)?, &spec.input.edges, files)?;
     display::note(format_args!("Ranking a made-up web of {} links on {WORKERS} workers.", HumanCount(links)));
-    job::conclude(&runner.run(Submission { id: None, spec: spec.clone(), code: None }), None)?;
+    job::conclude(&runner.run(Submission::new(None, spec.clone())), None)?;
     lockstep_reference::verify(&spec.program, &spec.input, &spec.output, None)?;
     display::note("Every rank matches a single-machine reference run. The top pages:\n");
 

@@ -15,7 +15,6 @@ use serde::de::IgnoredAny;
 
 use crate::args::{CancelArgs, Choice, StatusArgs, StoreArg, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
-use crate::driven;
 
 /// These tell a report of any version from other JSON.
 const FIELDS_OF_EVERY_REPORT: [&str; 5] = ["job", "program", "state", "attempt", "superstep"];
@@ -23,7 +22,6 @@ const LONGEST_REPORT_BYTES: u64 = 64 << 20;
 
 pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
-    driven::check_disks(&submission.spec)?;
     let mut client = Client::connect(&args.store.url)?;
     let submitted = client.submit(submission)?;
     if let Some(link) = client.link(Some(&submitted.id)) {

@@ -8,12 +8,12 @@ use crate::commands::{job, run};
 use crate::{display, driven};
 
 pub fn prepare(args: PrepareArgs) -> Result<()> {
-    let submission = Submission { spec: args.to_spec()?, id: args.id, code: None };
+    let submission =
+        Submission { spec: args.to_spec()?, id: args.id, code: None, ignore_fstab: args.fstab.is_ignored };
     run::check_apart(&submission.spec.output, args.report.as_deref(), &args.resources)?;
     let status = match &args.store {
         None => run::run_locally(submission, None, args.resources, &args.policy)?,
         Some(url) => {
-            driven::check_disks(&submission.spec)?;
             let mut client = Client::connect(url)?;
             let Submitted { id, earlier } = job::submit_to_follow(&mut client, submission)?;
             // A driver may cancel the job once it knows that the id was not refused.

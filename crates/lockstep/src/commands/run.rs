@@ -65,7 +65,15 @@ pub fn run_locally(
     // A lasting store may have other jobs, and another leader.
     let only_job = store_url.is_some().then(|| submission.id.clone().unwrap_or_else(Submission::new_id));
     let coordinator_options = policy.to_words();
-    let plan = ClusterPlan { store_url, workers, resources, coordinator_options, only_job, quiet: true };
+    let plan = ClusterPlan {
+        store_url,
+        workers,
+        resources,
+        coordinator_options,
+        only_job,
+        ignore_fstab: submission.ignore_fstab,
+        quiet: true,
+    };
     Ok(Runner { is_sized_by_machine, ..Runner::start(plan)? }.run(submission))
 }
 
@@ -149,8 +157,6 @@ impl Runner {
         };
         let sender = self.sender.clone();
         self.in_background(move |client| {
-            // A lasting cluster lets a job wait for its disks, but here somebody waits for the command.
-            lockstep_node::check_job_mounted(&submission.spec)?;
             let job = submit(client, submission)?.id;
             let last = client.wait(&job, |status, link| {
                 let mut events =

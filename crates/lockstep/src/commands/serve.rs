@@ -25,6 +25,7 @@ pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
         store_bytes_per_second: args.policy.store_bytes_per_second,
         retention: args.policy.retention,
         ephemeral: args.ephemeral,
+        ignore_fstab: args.fstab.is_ignored,
     })?)
 }
 
@@ -46,16 +47,19 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         scratch: args.resources.scratch,
         tls: args.resources.tls.unwrap_or_default(),
         only_job: args.only_job,
+        ignore_fstab: args.fstab.is_ignored,
     })?)
 }
 
 pub fn cluster(args: ClusterArgs) -> Result<()> {
+    lockstep_node::check_store_mounted(&args.store.url, args.fstab.is_ignored)?;
     let plan = ClusterPlan {
         store_url: Some(args.store.url),
         workers: args.workers,
         resources: args.resources,
         coordinator_options: args.policy.to_words(),
         only_job: None,
+        ignore_fstab: args.fstab.is_ignored,
         quiet: false,
     };
     let (sender, alarms) = mpsc::channel();

@@ -33,6 +33,7 @@ pub struct ClusterPlan {
     pub coordinator_options: Vec<OsString>,
     /// The one job that the workers serve, if not any.
     pub only_job: Option<JobId>,
+    pub ignore_fstab: bool,
     /// Whether the processes log only what goes wrong.
     pub quiet: bool,
 }
@@ -75,6 +76,9 @@ impl LocalCluster {
         });
         let mut worker_options = share_machine(plan.resources, plan.workers).to_words();
         worker_options.extend(plan.only_job.map(|id| format!("--only-job={id}").into()));
+        for options in [&mut coordinator_options, &mut worker_options] {
+            options.extend(plan.ignore_fstab.then(|| "--ignore-fstab".into()));
+        }
         let lineup = Lineup {
             store_url: store_url.clone(),
             workers: plan.workers,

@@ -22,6 +22,7 @@ use self::finder::Finder;
 use self::log_check::LogCheck;
 pub use self::log_check::workers_of_open_job;
 use crate::event_loop::spawn;
+use crate::fstab::Fstab;
 use crate::{Error, connection, host, http};
 
 /// Long enough for a standby to take over, at the default failure timeout.
@@ -52,9 +53,16 @@ pub struct Submission {
     pub spec: JobSpec,
     /// What the spec names by [`code::hash`], if anything. It is in the store before the job is in the log.
     pub code: Option<Bytes>,
+    /// Whether to accept paths on a disk that `/etc/fstab` lists and this machine lacks.
+    pub ignore_fstab: bool,
 }
 
 impl Submission {
+    /// Returns a submission of a built-in program.
+    pub fn new(id: Option<JobId>, spec: JobSpec) -> Submission {
+        Submission { id, spec, code: None, ignore_fstab: false }
+    }
+
     /// Draws an id for a job that its user has not named.
     pub fn new_id() -> JobId {
         JobId(format!("job-{:012x}", host::random() >> 16))
@@ -95,11 +103,17 @@ impl Client {
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
-        let Submission { id, mut spec, code } = submission;
+        let Submission { id, mut spec, code, ignore_fstab } = submission;
         let id = id.unwrap_or_else(Submission::new_id);
         id.check().map_err(Error::Refused)?;
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
-        spec.output = announcing(what, || places::resolve_output(self.finder.store().url(), &spec))?;
+        spec.output = announcing(what, || {
+            let store_url = self.finder.store().url();
+            if !ignore_fstab {
+                Fstab::of_this_machine().check_job(store_url, &spec).map_err(Error::Refused)?;
+            }
+            places::resolve_output(store_url, &spec)
+        })?;
         let request = Request::Submit(id.clone(), Box::new(spec), SubmissionKey(host::random()));
         let upload = |store: &Store| code.iter().try_for_each(|code| upload_code(store, &id, code));
         match self.call_after(upload, request, Some(CHANGE_PATIENCE)) {

@@ -19,7 +19,6 @@ use self::driver::CoordinatorDriver;
 use crate::connection::Keyring;
 use crate::connection::port::Port;
 use crate::http::HttpPort;
-use crate::mounts::Mounts;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store, set_up_store};
 use crate::{Error, event_loop, host};
@@ -50,6 +49,8 @@ pub struct CoordinatorOptions {
     pub retention: Duration,
     /// The cluster ends with this process's parent, so its claims on outputs are void once that is gone.
     pub ephemeral: bool,
+    /// Whether to use the store although `/etc/fstab` lists a disk above it that is not mounted.
+    pub ignore_fstab: bool,
 }
 
 /// Runs a coordinator, as leader or standby, until SIGTERM or for as long as its store is usable.
@@ -63,13 +64,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         }
         _ => Ok(()),
     })?;
-    let (secret, in_use) = set_up_store(&store, options.ephemeral)?;
-    if !options.ephemeral {
-        // The home may lie on a mount that hangs.
-        let store = in_use.clone();
-        let _goes_without = event_loop::spawn("note", move || _ = Mounts::of_this_machine().note(&store));
-    }
-    let _goes_without = event_loop::spawn("note", || Mounts::of_this_machine().sight_listed("/".as_ref()));
+    let (secret, in_use) = set_up_store(&store, options.ignore_fstab)?;
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
     let port = Port::open(&options.listen, options.advertise)?;

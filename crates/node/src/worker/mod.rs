@@ -49,12 +49,15 @@ pub struct WorkerOptions {
     pub tls: Tls,
     /// The one job to serve, if not any.
     pub only_job: Option<JobId>,
+    /// Whether to use the store although `/etc/fstab` lists a disk above it that is not mounted.
+    pub ignore_fstab: bool,
 }
 
 /// Runs a worker until SIGTERM, with or without a coordinator. For each job it starts `<this program> execute`.
 pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let store = Store::open(&options.store_url)?;
+    await_store(|| crate::check_store_mounted(store.url(), options.ignore_fstab))?;
     // The keyring makes this check too, but only once a coordinator has appeared.
     if store.is_local() && Secret::read(&store).is_ok() {
         await_store(|| cluster::check_trusted(&store))?;
@@ -88,7 +91,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let (inputs, inbox) = mpsc::channel();
     if let Some(listen) = &options.http {
         let (http_port, probes) = (HttpPort::open(listen, &port.advertised)?, inputs.clone());
-        let (secret, _) = set_up_store(&store, false)?;
+        let (secret, _) = set_up_store(&store, options.ignore_fstab)?;
         let probe = move |answer| drop(probes.send(Input::Probe(answer)));
         http_port.serve(&secret, |listener, token| lockstep_http::serve_worker(listener, token, probe))?;
     }

@@ -45,7 +45,12 @@ pub(super) fn check(
         return Ok(());
     }
     shared.lock().report.job = Some(id.clone());
-    let submission = Submission { id: Some(id.clone()), spec: spec(args, &id, time_left()), code: None };
+    let submission = Submission {
+        id: Some(id.clone()),
+        spec: spec(args, &id, time_left()),
+        code: None,
+        ignore_fstab: args.fstab.is_ignored,
+    };
     client.submit(submission).inspect_err(|error| {
         if matches!(error, lockstep_node::Error::Refused(_)) {
             shared.lock().report.job = None;

@@ -119,7 +119,7 @@ pub fn doctor(args: DoctorArgs) -> Result<()> {
 /// An error is one more problem.
 fn examine(args: &DoctorArgs, time_left: impl Fn() -> Duration, shared: &Mutex<Examination>) -> Result<()> {
     let id = JobId(format!("doctor-{:012x}", RandomState::new().hash_one(()) >> 16));
-    let store = try_store(&args.store.url, &id)?;
+    let store = try_store(&args.store.url, args.fstab.is_ignored, &id)?;
     shared.lock().report.store = Some(store);
     cluster::check(args, id, time_left, shared)
 }
@@ -167,10 +167,10 @@ fn catch_signals() -> Result<Arc<AtomicBool>> {
     Ok(interrupted)
 }
 
-fn try_store(url: &str, id: &JobId) -> Result<StoreReport> {
+fn try_store(url: &str, ignore_fstab: bool, id: &JobId) -> Result<StoreReport> {
     let (store, path) = (Store::open(url)?, format!(".{id}"));
     let trial = move || {
-        lockstep_node::check_mounted(&store)?;
+        lockstep_node::check_store_mounted(store.url(), ignore_fstab)?;
         store.make_private("")?;
         store.check_atomic_create()?;
         let samples = store.time_small_requests(&path, LATENCY_REQUESTS);

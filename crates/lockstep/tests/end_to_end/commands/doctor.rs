@@ -416,18 +416,3 @@ fn a_store_whose_create_is_not_atomic_is_refused() {
     let doctor = site.spawn(&format!("{BRIEF} --store {}", server.new_bucket_url()));
     assert!(ailing(doctor, &[(&[], "not atomic")]).store.is_none());
 }
-
-#[test]
-fn the_doctor_names_a_missing_mount_and_makes_nothing_in_its_place() {
-    let site = Site::new();
-    std::fs::create_dir(site.path("disk")).unwrap();
-    let point = site.path("disk").canonicalize().unwrap();
-    let url = point.join("store").display().to_string();
-    // This is the note that a coordinator would have left while the disk was mounted.
-    let note = format!("state/lockstep/mounts/{:032x}", lockstep_store::code::hash(url.as_bytes()));
-    site.write(&note, format!("{}\n{url}", point.display()));
-    let mut doctor = site.command(&format!("{BRIEF} --store {url}"));
-    doctor.env("XDG_STATE_HOME", site.path("state"));
-    assert!(ailing(Process::spawn(doctor), &[(&[], "nothing is mounted there")]).store.is_none());
-    assert_eq!(site.names_in("disk"), [""; 0]);
-}

@@ -161,7 +161,7 @@ fn code_that_is_missing_damaged_or_foreign_fails_its_job_at_once() {
                 .put(&format!("jobs/{job}/code/lockstep-{:032x}", code::hash(named)), stored.clone().into())
                 .unwrap();
         }
-        let submission = Submission { id: Some(job.clone()), spec: job_of(&site, named), code: None };
+        let submission = Submission::new(Some(job.clone()), job_of(&site, named));
         Client::of(store.clone()).submit(submission).unwrap();
         cluster.lockstep(&format!("wait {job}")).exited_with(1, &[phrase]);
         assert_eq!(cluster.status(&job.0).attempt, Attempt(1));

@@ -1,4 +1,4 @@
-//! A mount of the store that vanishes on one machine, and leaves an empty folder there.
+//! Mounts that vanish, or that only some machines have.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -53,48 +53,61 @@ fn a_worker_whose_mount_has_vanished_saves_nothing_there_and_is_left_out() {
     });
 }
 
+/// Runs a script in a mount namespace of its own, where `$0` is the command and `/etc/fstab` has only `line`.
+fn with_fstab(site: &Site, line: &str, script: &str) -> Process {
+    let script = format!("mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/{line} > /etc/fstab && {script}");
+    let mut unshare = site.program("unshare");
+    unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
+    Process::spawn(unshare)
+}
+
 #[test]
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
 fn a_run_keeps_its_temporary_store_in_a_mount_point_whose_disk_is_missing() {
-    let site = Site::new();
-    let script = "mkdir disk && mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/disk auto nofail 0 2 > /etc/fstab && \
-                  TMPDIR=$PWD/disk exec $0 run wcc --input generated:web?scale=8 --output out --workers 1";
-    let mut unshare = site.program("unshare");
-    unshare.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_lockstep")]);
-    Process::spawn(unshare).finish().succeeded();
+    let script = "mkdir disk && TMPDIR=$PWD/disk exec $0 run wcc --input generated:web?scale=8 --output out --workers 1";
+    with_fstab(&Site::new(), "disk auto nofail", script).finish().succeeded();
 }
 
 #[test]
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
-fn a_run_refuses_an_output_in_a_mount_point_whose_disk_is_missing() {
+fn every_command_refuses_a_path_whose_listed_disk_is_missing_unless_it_is_told_to_ignore_that() {
     let site = Site::new();
-    let script = "mkdir disk && mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/disk auto nofail 0 2 > /etc/fstab && \
-                  exec $0 run wcc --input generated:web?scale=8 --output disk/out --workers 1";
-    let mut unshare = site.program("unshare");
-    unshare.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_lockstep")]);
-    Process::spawn(unshare).finish().exited_with(1, &["nothing is mounted there", "/etc/fstab"]);
+    site.write("in/edges.tsv", "1\t2\n");
+    site.write("in/disk/old.tsv", "2\t3\n");
+    let cluster = Cluster::start(&site, 1);
+    let lockstep =
+        |words: &str| with_fstab(&site, "in/disk auto nofail", &format!("exec $0 {words}")).finish();
+    let phrases = ["line 1 of /etc/fstab", "in/disk, and nothing is mounted there", "--ignore-fstab"];
+    let places = [
+        "--input in --output out",
+        "--input in/disk/old.tsv --output out",
+        "--input in/edges.tsv --output in/disk/out",
+    ];
+    for command in ["run wcc --workers 1", "submit wcc --store store", "prepare --store store"] {
+        for places in places {
+            lockstep(&format!("{command} {places}")).exited_with(1, &phrases);
+        }
+    }
+    assert!(cluster.lockstep("status --json").json::<ClusterStatus>().jobs.is_empty());
+    let run = "run wcc --workers 1 --input in/edges.tsv --output out";
+    for command in [run, "cluster --workers 1"] {
+        lockstep(&format!("{command} --store in/disk/store")).exited_with(1, &phrases);
+    }
+    assert!(lockstep("doctor --store in/disk/store").exited_with(1, &[]).stdout.contains("/etc/fstab"));
+    with_fstab(&site, "in/disk auto", "exec $0 coordinator --store in/disk/store").await_log(phrases[1]);
+    assert_eq!(site.names_in("in/disk"), ["old.tsv"]);
+
+    lockstep(&format!("{run} --store in/disk/store --ignore-fstab")).succeeded();
+    lockstep("prepare --store store --input in/disk/old.tsv --output in/disk/out --ignore-fstab").succeeded();
 }
 
 #[test]
 #[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
-fn a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it() {
+fn a_job_runs_in_the_folder_that_cloud_init_lists_for_a_disk_that_the_machine_lacks() {
     let site = Site::new();
-    site.write("in/first/edges.tsv", "1\t2\n");
-    let without_disk = |command: &str| {
-        let script = format!(
-            "mkdir -p in/second && mount -t tmpfs tmpfs /etc && \
-             echo /dev/none $PWD/in/second auto nofail 0 2 > /etc/fstab && exec $0 {command}"
-        );
-        let mut unshare = site.program("unshare");
-        unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
-        Process::spawn(unshare)
-    };
-    let phrase = "in/second, and nothing is mounted there";
-    without_disk("run wcc --input in --output out --workers 1").finish().exited_with(1, &[phrase]);
-    let _leader = without_disk("coordinator --store store");
-    let cluster = Cluster::new(&site, "store");
-    let job = cluster.submit("wcc --input in --output out");
-    cluster.await_status(&job, |status| status.reason.as_ref().is_some_and(|it| it.contains(phrase)));
+    site.write("mnt/edges.tsv", "1\t2\n");
+    let script = "exec $0 run wcc --input mnt/edges.tsv --output mnt/out --store mnt/store --workers 1";
+    with_fstab(&site, "mnt auto defaults,nofail,comment=cloudconfig 0 2", script).finish().succeeded();
 }
 
 #[test]
@@ -102,51 +115,8 @@ fn a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it() {
 fn an_input_with_an_empty_disk_is_listed_although_other_mounts_keep_changing() {
     let site = Site::new();
     (0..3000).for_each(|it| site.write(&format!("in/first/{it}.tsv"), "1\t2\n"));
-    let script = "mkdir in/empty other && mount -t tmpfs tmpfs in/empty && mount -t tmpfs tmpfs /etc && \
-                  echo tmpfs $PWD/in/empty tmpfs defaults 0 0 > /etc/fstab && \
+    let script = "mkdir in/empty other && mount -t tmpfs tmpfs in/empty && \
                   { while kill -0 $$ && mount -t tmpfs tmpfs other; do umount other; done >/dev/null 2>&1 & } && \
                   exec $0 run wcc --input in --output out --workers 1";
-    let mut unshare = site.program("unshare");
-    unshare.args(["--map-root-user", "--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_lockstep")]);
-    Process::spawn(unshare).finish().succeeded();
-}
-
-#[test]
-#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
-fn a_run_refuses_the_old_copy_of_its_input_under_a_disk_that_an_earlier_run_has_seen() {
-    let site = Site::new();
-    site.write("disk/edges.tsv", "1\t2\n");
-    site.write("new/edges.tsv", "1\t2\n2\t3\n");
-    let run = |setup: &str, output: &str| {
-        let script = format!(
-            "mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/disk auto nofail 0 2 > /etc/fstab && {setup} && \
-             XDG_STATE_HOME=$PWD/state exec $0 run wcc --input disk/edges.tsv --output {output} --workers 1"
-        );
-        let mut unshare = site.program("unshare");
-        unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
-        Process::spawn(unshare).finish()
-    };
-    run("true", "under-a-stale-line").succeeded();
-    run("mount --bind new disk", "on-the-disk").succeeded();
-    run("true", "without-it")
-        .exited_with(1, &["disk, and nothing is mounted there", "state/lockstep/sightings"]);
-}
-
-#[test]
-#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
-fn a_python_job_refuses_an_output_in_a_mount_point_whose_disk_is_missing() {
-    let site = Site::new();
-    let cluster = Cluster::start(&site, 1);
-    // These are the commands that the package runs on a lasting cluster. Their standard input must stay open.
-    for command in ["submit wcc", "prepare"] {
-        let script = format!(
-            "mkdir -p disk && mount -t tmpfs tmpfs /etc && echo /dev/none $PWD/disk auto nofail 0 2 > /etc/fstab && \
-             mkfifo /etc/input && \
-             LOCKSTEP_DRIVEN=1 exec $0 {command} --store store --input generated:web?scale=8 --output disk/out <>/etc/input"
-        );
-        let mut unshare = site.program("unshare");
-        unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
-        Process::spawn(unshare).finish().exited_with(1, &["nothing is mounted there", "/etc/fstab"]);
-    }
-    assert!(cluster.lockstep("status --json").json::<ClusterStatus>().jobs.is_empty());
+    with_fstab(&site, "in/empty tmpfs defaults", script).finish().succeeded();
 }
