@@ -172,7 +172,7 @@ pub struct Orders {
     /// The [hash](SavedFile::path_hash) of a graph file that this member reports and the store no longer has. The member saves
     /// those partitions again.
     pub lost_graph_file: Option<u64>,
-    /// Whether the store has the whole graph, or the job saves none. Snapshots are uploaded only from then on.
+    /// Whether the store has the whole graph, or the job saves none.
     pub is_graph_saved: bool,
     /// A snapshot is taken at the first barrier where this holds for every member. That is besides
     /// those at the job's own interval and after the last superstep, which need no order. For a job with

@@ -161,6 +161,11 @@ impl<D: Data> Member<D> {
         self.course_of(attempt).is_some_and(Course::is_overtaken)
     }
 
+    /// Whether the file of the graph that is being written should end before its next partition, because a checkpoint is waiting.
+    pub fn ends_graph_file(&self, now: Duration, attempt: Attempt) -> bool {
+        self.course_of(attempt).is_some_and(|course| course.ends_graph_file(now, &self.orders_for(attempt)))
+    }
+
     pub fn handle(&mut self, now: Duration, attempt: Attempt, mut event: Event<D>) {
         let (orders, is_current) = (self.orders_for(attempt), self.is_current(attempt));
         self.kept.take_in(attempt, &mut event);

@@ -3,7 +3,7 @@
 //! Members vote at each barrier, and all take a snapshot if all say yes, so a checkpoint's parts are
 //! always of one superstep although the coordinator's orders reach members at different times.
 //! A member wants none for the store while its last is incomplete there: a slow store makes those checkpoints rarer,
-//! and never the computation slower. But one that still waits for the graph, or for a store that is down, gives way to the next.
+//! and never the computation slower. But one that waits for a store that is down gives way to the next.
 //!
 //! A new attempt usually drops the upload that it interrupts. If that keeps happening, uploads become *resumable*, so that
 //! the store still gets checkpoints: later attempts carry them on, and every two further interruptions halve their files.

@@ -136,7 +136,8 @@ pub enum Source<D: Data> {
 
 /// Work for the uploading thread, which runs behind the computation.
 pub enum Upload<D: Data> {
-    /// Ends with [`Event::GraphSaved`].
+    /// Ends with [`Event::GraphSaved`]. The file has the first partition, and the others unless it
+    /// [ends early](crate::Member::ends_graph_file).
     Graph { path: String, partitions: Vec<(PartitionId, D::Partition)> },
     /// Ends with [`Event::SnapshotSaved`], unless it is dropped because it [is overtaken](crate::Member::is_overtaken).
     Snapshot { path: String, id: CheckpointId, states: Vec<(PartitionId, State<D>)> },

@@ -298,15 +298,16 @@ fn the_last_upload_waits_for_the_output_unless_it_is_hurried() {
 }
 
 #[test]
-fn a_checkpoint_that_waits_for_the_graph_gives_way_to_the_newest() {
+fn a_checkpoint_goes_to_the_store_before_the_rest_of_the_graph() {
     let mut team = Team::start(true);
-    team.run(3);
-    team.save_graph();
-    team.run(2);
-    assert_eq!(team.uploaded_checkpoint(0), None);
-    team.order(|orders| orders.is_graph_saved = true);
-    team.run(2);
-    assert_eq!([0, 1].map(|rank| team.uploaded_checkpoint(rank).map(|id| id.superstep)), [Some(5); 2]);
+    assert!(matches!(team.next_upload(0), Some(Upload::Graph { .. })));
+    let ends_file = |team: &Team, seconds| {
+        team.members[0].ends_graph_file(team.now + Duration::from_secs(seconds), team.plan.attempt)
+    };
+    assert!(!ends_file(&team, 100));
+    team.run(1);
+    assert!(ends_file(&team, 1));
+    assert!([0, 1].iter().all(|&rank| matches!(team.next_upload(rank), Some(Upload::Snapshot { .. }))));
 }
 
 #[test]

@@ -494,6 +494,10 @@ impl Job {
         }
         if let Some(over) = &self.attempt {
             self.vacancies.end_attempt(over);
+            let is_unheard = over.is_inherited() && (over.furthest().is_none() || over.is_halted());
+            if let Some(supersteps) = self.historian.supersteps_of(over.shown()).filter(|_| is_unheard) {
+                self.meter.catch_up(supersteps);
+            }
         }
         let with_executors = self.attempt.as_ref().map(LiveAttempt::members_with_executors);
         self.reserves = Reserves::of(logged);

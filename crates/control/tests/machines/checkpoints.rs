@@ -1,7 +1,7 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{JobSpec, JobState, Phase, Rank, Reply, Request, Trouble};
+use lockstep_protocol::{Engine, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span, Trouble};
 use lockstep_store::Object;
 
 use crate::world::*;
@@ -11,16 +11,16 @@ fn restored_superstep(world: &World) -> Option<u64> {
 }
 
 #[test]
-fn a_checkpoint_needs_every_part_of_one_superstep_and_the_whole_graph() {
+fn a_checkpoint_needs_every_part_of_one_superstep() {
     let mut world = World::running(2, spec("out", 2));
     let after = |world: &mut World| {
         world.run(MOMENT);
         world.status().checkpoint_superstep
     };
     world.save_graph(0);
-    (0..2).for_each(|worker| world.save_snapshot(worker, 3));
+    world.save_snapshot(0, 3);
     assert_eq!(after(&mut world), None);
-    world.save_graph(1);
+    world.save_snapshot(1, 3);
     assert_eq!(after(&mut world), Some(3));
     world.save_snapshot(0, 6);
     assert_eq!(after(&mut world), Some(3));
@@ -333,13 +333,43 @@ fn a_rebuild_does_not_fail_the_job_while_the_member_that_caused_it_is_unheard() 
 }
 
 #[test]
-fn the_first_checkpoint_is_due_once_the_graph_is_saved_and_the_next_when_it_is_affordable() {
-    let mut world = World::running(1, spec("out", 1));
-    assert!(!world.executor(0).orders.checkpoint_due && !world.executor(0).orders.is_graph_saved);
-    world.save_graph(0);
+fn a_job_resumes_from_a_checkpoint_in_the_store_although_no_graph_is_saved() {
+    let mut world = World::running(3, spec("out", 2));
+    (0..2).for_each(|worker| world.save_snapshot(worker, 7));
+    world.advance_to(9);
+    world.kill_worker(1);
     world.run(MOMENT);
-    assert!(world.executor(0).orders.checkpoint_due && world.executor(0).orders.is_graph_saved);
+    let plan = world.plan();
+    assert_eq!(
+        (plan.attempt.0, plan.restore.map(|it| it.id.superstep), plan.graph),
+        (2, Some(7), Vec::new())
+    );
+}
+
+#[test]
+fn supersteps_count_as_redone_although_every_process_has_restarted_since_they_ran() {
+    let mut world = World::running(2, spec("out", 2));
+    world.checkpoint(10);
+    let spans = vec![Span { count: 300, ..Span::default() }];
+    world.executor(0).progress.series =
+        Some(Box::new(Series { engine: Engine::Strict, aggregator_names: Vec::new(), spans }));
+    world.advance_to(300);
+    world.run(3 * SECOND);
+    world.kill_coordinator(0);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.add_coordinator();
+    (0..2).for_each(|_| world.add_worker());
+    world.run(4 * TIMEOUT);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.supersteps_redone), (2, 290));
+}
+
+#[test]
+fn the_first_checkpoint_is_due_before_the_graph_is_saved_and_the_next_when_it_is_affordable() {
+    let mut world = World::running(1, spec("out", 1));
+    assert!(world.executor(0).orders.checkpoint_due && !world.executor(0).orders.is_graph_saved);
     world.checkpoint(1);
+    assert!(world.executor(0).orders.is_graph_saved);
     // 90 ms are 3% of 3 s.
     world.run(2 * SECOND);
     assert!(!world.executor(0).orders.checkpoint_due);
@@ -472,7 +502,7 @@ fn a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped() {
     world.run(2 * SECOND);
     world.save_snapshot(0, 3);
     world.run(SECOND);
-    assert_eq!(world.status().checkpoint_superstep, None);
+    assert_eq!(world.status().saving.graph_bytes, 0);
 
     let executor = world.executor(0);
     assert_eq!(executor.orders.lost_graph_file, Some(executor.progress.graph[0].path_hash()));
@@ -484,6 +514,7 @@ fn a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped() {
         (world.status().checkpoint_superstep, world.executor(0).orders.lost_graph_file),
         (Some(3), None)
     );
+    assert_eq!(world.status().saving.graph_bytes, 5);
 }
 
 #[test]

@@ -136,6 +136,10 @@ impl Assignment {
         self.line.state.lock().member.vote(self.line.now(), self.plan.attempt)
     }
 
+    pub fn ends_graph_file(&self) -> bool {
+        self.line.state.lock().member.ends_graph_file(self.line.now(), self.plan.attempt)
+    }
+
     pub fn is_overtaken(&self) -> bool {
         self.line.state.lock().member.is_overtaken(self.plan.attempt)
     }

@@ -79,8 +79,8 @@ impl Salvage<'_> {
         let survey = survey.ok_or_else(|| Error::Unavailable("its loading has yet to stop".into()))?;
         let (store, headers) = (open_store(self.resources)?, snapshot_headers(&states[0].1, &survey)?);
         let partitions = Vec::from_iter(states.iter().map(|&(id, _)| id));
-        let check = || match self.line.state.lock().member.progress().attempt == self.attempt {
-            true => Ok(()),
+        let goes_on = |_| match self.line.state.lock().member.progress().attempt == self.attempt {
+            true => Ok(true),
             false => Err(Error::Interrupted),
         };
         let mut written = 0;
@@ -89,12 +89,11 @@ impl Salvage<'_> {
             self.line.drive(|member, now| member.handle_headway(now, self.attempt, retry, written));
         };
         note_headway(0);
-        let bytes = write_bundle(&store, path, pace, &headers, &partitions, check, |nth, append| {
+        write_bundle(&store, path, pace, &headers, &partitions, goes_on, |nth, append| {
             replicas::read_state(&states[nth].1, states[nth].0, &mut |piece: &[u8]| {
                 append(piece).map(|()| note_headway(piece.len()))
             })
-        })?;
-        Ok(SavedFile { path: path.clone(), partitions, bytes })
+        })
     }
 
     fn with_permit(&self, transfer: impl FnOnce(Pace) -> Result<SavedFile>) -> Result<SavedFile> {

@@ -61,7 +61,7 @@ impl Uploads {
             path,
             &[(HEADER_KEY, self.survey.to_bytes())],
             ids,
-            || Ok(()),
+            |nth| Ok(nth == 0 || !self.assignment.ends_graph_file()),
             |nth, append| {
                 bytes.clear();
                 partitions[nth].upgrade().ok_or(Error::Interrupted)?.put(&mut bytes);
@@ -77,13 +77,13 @@ impl Uploads {
             (states.iter().map(|&(id, _)| id).collect(), snapshot_headers(&states[0].1, &self.survey)?);
         let work_time = || thread_cpu_time() + self.store.background_time();
         let began = work_time();
-        let check = || if self.assignment.is_overtaken() { Err(Error::Interrupted) } else { Ok(()) };
+        let goes_on = |_| if self.assignment.is_overtaken() { Err(Error::Interrupted) } else { Ok(true) };
         let show = |written: Option<usize>| {
             let fraction = written.map(|it| it as f64 / states.len() as f64);
             self.assignment.report(|progress| progress.uploaded_fraction = fraction)
         };
         show(Some(0));
-        let uploaded = self.upload(path, &headers, partitions, check, |nth, append| {
+        let uploaded = self.upload(path, &headers, partitions, goes_on, |nth, append| {
             show(Some(nth));
             replicas::read_state(&states[nth].1, states[nth].0, append)
         });
@@ -99,22 +99,20 @@ impl Uploads {
         Ok(())
     }
 
-    /// `check` fails once the file is no longer wanted.
     fn upload(
         &self,
         path: String,
         headers: &[(u64, Vec<u8>)],
         partitions: Vec<PartitionId>,
-        check: impl Fn() -> Result<()>,
+        goes_on: impl Fn(usize) -> Result<bool>,
         mut pieces: impl FnMut(usize, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>,
     ) -> Result<SavedFile> {
         let mut write = |pace| {
-            write_bundle(&self.store, &path, pace, headers, &partitions, &check, |nth, append| {
+            write_bundle(&self.store, &path, pace, headers, &partitions, &goes_on, |nth, append| {
                 pieces(nth, &mut |piece| self.assignment.check().and_then(|()| append(piece)))
             })
         };
-        let bytes = self.assignment.retry(Need::Background, || self.assignment.with_permit(&mut write))?;
-        Ok(SavedFile { path, partitions, bytes })
+        self.assignment.retry(Need::Background, || self.assignment.with_permit(&mut write))
     }
 }
 
@@ -123,27 +121,33 @@ pub(super) fn snapshot_headers(any: &State, survey: &Survey) -> Result<[(u64, Ve
     Ok([(HEADER_KEY, replicas::header(any)?), (GROUPING_KEY, grouping)])
 }
 
-/// `pieces` hands the pieces of the nth of `partitions` to the function given. Returns the file's size.
+/// `pieces` hands the pieces of the nth of `partitions` to the function given. `goes_on` says whether the file is
+/// to have the nth, and fails once the file is no longer wanted.
 pub(super) fn write_bundle(
     store: &Store,
     path: &str,
     pace: Pace,
     headers: &[(u64, Vec<u8>)],
     partitions: &[PartitionId],
-    check: impl Fn() -> Result<()>,
+    goes_on: impl Fn(usize) -> Result<bool>,
     mut pieces: impl FnMut(usize, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>,
-) -> Result<u64> {
+) -> Result<SavedFile> {
     // A store that is down may refuse even to begin a file.
-    check()?;
+    goes_on(0)?;
     let mut bundle = BundleWriter::create(store, path, pace).map_err(failure::of_upload)?;
     for (key, header) in headers {
         bundle.append(*key, header).map_err(failure::of_upload)?;
     }
-    for (nth, partition) in partitions.iter().enumerate() {
-        check()?;
+    let mut written = Vec::new();
+    for (nth, &partition) in partitions.iter().enumerate() {
+        if !goes_on(nth)? {
+            break;
+        }
         pieces(nth, &mut |piece| bundle.append(partition.0.into(), piece).map_err(failure::of_upload))?;
+        written.push(partition);
     }
-    bundle.finish().map_err(failure::of_upload)
+    let bytes = bundle.finish().map_err(failure::of_upload)?;
+    Ok(SavedFile { path: path.to_owned(), partitions: written, bytes })
 }
 
 fn thread_cpu_time() -> Duration {

@@ -17,6 +17,9 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 /// A last checkpoint that is on the peers leaves the store to the output, unless writing takes this many times as long.
 const LAST_UPLOAD_DELAY: u32 = 20;
 
+/// A file of the graph gives way to a checkpoint only after this long, so that a fast store does not get many small files.
+const GRAPH_TURN: Duration = Duration::from_secs(1);
+
 impl<D: Data> Course<D> {
     /// Without spare memory a member has two snapshots in memory at most, with the one that is to come. An upload holds on
     /// to its snapshot, and the complete checkpoint on the peers must be kept too. Returns the latter, if these are two.
@@ -34,15 +37,14 @@ impl<D: Data> Course<D> {
         }
     }
 
-    /// A checkpoint that still waits for the graph gives way to the next, so that the store gets the newest. So does one of
-    /// which the store has refused all. Every member must vote for that, so no part that is saved is given up.
+    /// A checkpoint of which the store has refused all gives way to the next, so that the store gets the newest. Every
+    /// member must vote for that, so no part that is saved is given up.
     pub(super) fn vote_for_store(&self, superstep: u64, orders: &Orders, kept: &Kept<D>) -> bool {
-        let awaits_graph = self.queued.is_some() && !orders.is_graph_saved;
         let is_stuck =
             self.queued.is_some() && kept.progress.cannot_save.is_some() && kept.snapshots.files.is_empty();
         let is_due = kept.snapshots.is_due_by_interval(superstep);
         kept.snapshots.vote(superstep, orders)
-            || ((awaits_graph || is_stuck) && is_due == Some(true))
+            || (is_stuck && is_due == Some(true))
             // This takes no snapshot of its own, but only one that the peers get anyway.
             || (is_stuck && is_due.is_none() && matches!(self.stage, Stage::OfferToStore(_)))
     }
@@ -183,7 +185,7 @@ impl<D: Data> Course<D> {
         }
     }
 
-    /// The graph goes first, since no checkpoint that the attempt uploads is complete without it.
+    /// State goes first, since the graph can be built again from the input.
     pub fn poll_upload(&mut self, now: Duration, orders: &Orders, kept: &mut Kept<D>) -> Next<Upload<D>> {
         if !kept.snapshots.saves_anything() {
             return Next::Over;
@@ -191,21 +193,30 @@ impl<D: Data> Course<D> {
         if self.position.is_none() {
             return Next::Wait(None);
         }
+        kept.partitions.time_saving(now, false);
+        if let Some(upload) = self.due_upload(now, orders).and_then(|taken| self.upload_states(taken, kept)) {
+            return Next::Run(upload);
+        }
         let is_prepared = kept.progress.uses_prepared_partitions;
         let partitions =
             if is_prepared { Vec::new() } else { kept.partitions.next_to_save(self.plan.attempt) };
-        kept.partitions.time_saving(now, !partitions.is_empty());
-        let folder = &self.job.folder;
-        if let Some((first, _)) = partitions.first() {
-            let path = self.mark(&format!("{folder}/graph/{}-{first}", self.plan.attempt), kept.lost_files);
-            return Next::Run(Upload::Graph { path, partitions });
-        }
-        match self.queued.filter(|_| is_prepared || orders.is_graph_saved) {
-            Some((taken, upload_at)) if upload_at <= now || orders.hurries_upload => {
-                self.upload_states(taken, kept)
-            }
-            queued => Next::Wait(queued.map(|(_, upload_at)| upload_at)),
-        }
+        let Some((first, _)) = partitions.first() else {
+            return Next::Wait(self.queued.map(|(_, upload_at)| upload_at));
+        };
+        kept.partitions.time_saving(now, true);
+        self.graph_file_began = now;
+        let path = format!("{}/graph/{}-{first}", self.job.folder, self.plan.attempt);
+        Next::Run(Upload::Graph { path: self.mark(&path, kept.lost_files), partitions })
+    }
+
+    fn due_upload(&self, now: Duration, orders: &Orders) -> Option<Taken> {
+        self.queued
+            .filter(|&(_, upload_at)| upload_at <= now || orders.hurries_upload)
+            .map(|(taken, _)| taken)
+    }
+
+    pub fn ends_graph_file(&self, now: Duration, orders: &Orders) -> bool {
+        now >= self.graph_file_began + GRAPH_TURN && self.due_upload(now, orders).is_some()
     }
 
     /// Makes a path this writer's alone. A log that has lost its tail gives out an attempt's number again, but never under
@@ -231,7 +242,7 @@ impl<D: Data> Course<D> {
     }
 
     /// Returns the next file of a checkpoint, or reports this member's part if all of it is in the store.
-    fn upload_states(&mut self, Taken { id, cost }: Taken, kept: &mut Kept<D>) -> Next<Upload<D>> {
+    fn upload_states(&mut self, Taken { id, cost }: Taken, kept: &mut Kept<D>) -> Option<Upload<D>> {
         let files = &kept.snapshots.files;
         let is_unsaved = |it: &PartitionId| !files.iter().any(|file| file.partitions.contains(it));
         let mut unsaved = Vec::from_iter(self.own.iter().copied().filter(is_unsaved));
@@ -240,7 +251,7 @@ impl<D: Data> Course<D> {
             let part =
                 CheckpointPart { id, files, cost: cost + self.upload_cost, upload_cost: self.upload_cost };
             (kept.announce().checkpoint, self.queued) = (Some(part), None);
-            return Next::Wait(None);
+            return None;
         };
         let mut name = self.rank.to_string();
         if kept.snapshots.is_resumable() {
@@ -250,7 +261,7 @@ impl<D: Data> Course<D> {
         let state = |it| (it, kept.state(id, it).expect("a checkpoint is kept while it is uploaded"));
         self.uploading = Some(id);
         let path = self.mark(&format!("{}/{name}", id.folder(&self.job.folder)), 0);
-        Next::Run(Upload::Snapshot { path, id, states: unsaved.into_iter().map(state).collect() })
+        Some(Upload::Snapshot { path, id, states: unsaved.into_iter().map(state).collect() })
     }
 
     /// In these stages the task that runs has all that it needs, and no later one counts on an earlier checkpoint.

@@ -66,6 +66,8 @@ pub struct Course<D: Data> {
     uploading: Option<CheckpointId>,
     /// The processor time that the upload of the queued checkpoint has taken so far.
     upload_cost: Duration,
+    /// When the uploader was given its latest file of the graph.
+    graph_file_began: Duration,
     data: PhantomData<D>,
 }
 
@@ -165,6 +167,7 @@ impl<D: Data> Course<D> {
             queued: None,
             uploading: None,
             upload_cost: Duration::ZERO,
+            graph_file_began: Duration::ZERO,
             data: PhantomData,
         }
     }

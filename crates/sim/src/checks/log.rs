@@ -138,11 +138,8 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
         JobEvent::MoveFailed { resumed_superstep } => moves::check_failure(world, job, resumed_superstep)?,
         JobEvent::GraphSaved(files) => {
             ensure!(!uses_prepared(world, job), "a prepared graph is saved again");
+            files.iter().try_for_each(|file| check_file(world, job, file, 0))?;
             job.graph.extend(files);
-            let saved = BTreeSet::from_iter(job.graph.iter().flat_map(|file| &file.partitions));
-            if let Some(attempt) = job.attempts.last().filter(|it| it.roster.owners.len() == saved.len()) {
-                job.store_ready_at.get_or_insert((job.attempts.len(), attempt.furthest));
-            }
         }
         JobEvent::CheckpointComplete(checkpoint) => {
             check_checkpoint(world, job, &checkpoint)?;
@@ -347,7 +344,7 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
     }
     check_files(world, job, &checkpoint.files, id.superstep)
         .map_err(|it| format!("checkpoint {id:?} {it}"))?;
-    // The names of salvaged files are numbered beyond the partitions. The graph may lack what a lost member had not saved.
+    // The names of salvaged files are numbered beyond the partitions.
     let is_salvaged = |file: &SavedFile| {
         let name = file.path.rsplit('/').next().and_then(|name| name.split_once('-')?.1.split_once('.'));
         name.and_then(|(number, _)| number.parse::<usize>().ok()) >= Some(job.reference[0].len())
@@ -358,9 +355,6 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
         world.see(Seen::Salvaged);
     } else if uses_prepared(world, job) {
         world.see(Seen::CheckpointOfPreparedGraph);
-    } else {
-        check_files(world, job, &job.graph, 0)
-            .map_err(|it| format!("at checkpoint {id:?}, the graph {it}"))?;
     }
     if world.scenario.theme == Theme::Calm {
         for (old, _) in job.superseded.iter().filter(|(_, since)| world.now() > *since + SWEEP_TIME) {
@@ -370,7 +364,7 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
     Ok(())
 }
 
-/// However long the graph or the last checkpoint has taken, the one that follows is the newest that the job's interval allows.
+/// However long the last checkpoint has taken, the one that follows is the newest that the job's interval allows.
 /// So the store lags by two uploads at most.
 fn check_recency(world: &World, job: &JobFacts, Checkpoint { id, .. }: &Checkpoint) -> Verdict {
     let Some((_, reached)) = job.store_ready_at.filter(|(attempt, _)| *attempt == id.attempt.0 as usize)
@@ -382,7 +376,7 @@ fn check_recency(world: &World, job: &JobFacts, Checkpoint { id, .. }: &Checkpoi
         // A member that has no room for another snapshot goes without it.
         Some(_) if !plan.has_spare_memory && world.times_seen(Seen::ScratchFull) > 0 => 0,
         Some(every) => reached.saturating_sub(1) / every * every,
-        // A member that is leaving cannot wait for the graph.
+        // A member that is leaving cannot wait for the store.
         None if world.times_seen(Seen::WorkerGivenNotice) > 0 => 0,
         None => reached,
     };
@@ -395,18 +389,22 @@ fn check_recency(world: &World, job: &JobFacts, Checkpoint { id, .. }: &Checkpoi
 
 /// Together the files must be durable, and hold every vertex as it is at the start of `superstep`.
 fn check_files(world: &World, job: &JobFacts, files: &[SavedFile], superstep: u64) -> Verdict {
-    let expected = &job.reference[superstep as usize];
-    let mut is_held = vec![false; expected.len()];
+    let mut is_held = vec![false; job.reference[0].len()];
     for file in files {
-        let path = job.path_of(file);
-        if !world.checks.damaged.borrow().contains(&path) {
-            let content = world.storage.get(&path).and_then(|bytes| File::decode(&bytes));
-            let vertices = content.ok_or_else(|| format!("names {path}, which is not durable"))?.vertices;
-            let right = file.partitions.iter().map(|id| expected[id.index()]);
-            ensure!(vertices.into_iter().eq(right), "has wrong values in {path}");
-        }
+        check_file(world, job, file, superstep)?;
         file.partitions.iter().for_each(|id| is_held[id.index()] = true);
     }
     let missing = (0..).map(PartitionId).zip(is_held).find(|(_, is_held)| !is_held);
     missing.map_or(Ok(()), |(id, _)| Err(format!("lacks partition {id}")))
+}
+
+fn check_file(world: &World, job: &JobFacts, file: &SavedFile, superstep: u64) -> Verdict {
+    let path = job.path_of(file);
+    if !world.checks.damaged.borrow().contains(&path) {
+        let content = world.storage.get(&path).and_then(|bytes| File::decode(&bytes));
+        let vertices = content.ok_or_else(|| format!("names {path}, which is not durable"))?.vertices;
+        let right = file.partitions.iter().map(|id| job.reference[superstep as usize][id.index()]);
+        ensure!(vertices.into_iter().eq(right), "has wrong values in {path}");
+    }
+    Ok(())
 }

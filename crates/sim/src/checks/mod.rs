@@ -105,7 +105,7 @@ struct JobFacts {
     reference: Vec<Vec<Vertex>>,
     attempts: Vec<AttemptFacts>,
     graph: Vec<SavedFile>,
-    /// The attempt in which the log got its last checkpoint, or else the whole graph, and how many supersteps were behind it then.
+    /// The attempt in which the log got its last checkpoint, and how many supersteps were behind it then.
     store_ready_at: Option<(usize, u64)>,
     /// The last two.
     checkpoints: Vec<Checkpoint>,

@@ -4,14 +4,12 @@
 //! so the mean time between failures is the job's age so far, over three or over the failures that it has
 //! had, whichever is more. Any job whose attempts keep dying before their first checkpoint is hurried.
 //!
-//! The first is due once the graph is saved, since a snapshot that waited behind the graph would be old when it arrived.
-//! For the same reason an interval counts from the last order, and not from that checkpoint's completion.
+//! The first is due at once. A slow upload makes a snapshot old, so an interval counts from the last order, and not from that checkpoint's completion.
 
 use std::time::Duration;
 
 use lockstep_protocol::{CheckpointId, CheckpointPart, Phase};
 
-use super::is_graph_saved;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::LiveAttempt;
@@ -85,7 +83,7 @@ impl Pacer {
         let interval = match record.spec.checkpoint_every {
             Some(0) => None,
             Some(_) => hurried,
-            None if self.newest.is_none() => is_graph_saved(record, attempt).then_some(Duration::ZERO),
+            None if self.newest.is_none() => Some(Duration::ZERO),
             None => {
                 // The store's checkpoints are only for the rare losses that the members' own do not survive.
                 let failures =

@@ -3,9 +3,7 @@
 //! pauses a job for that before evictions would lose it.
 //!
 //! Invariant: a checkpoint is logged only when the files of one snapshot, which one attempt took at one barrier, hold every
-//! partition's state, and the log, with that entry, names a saved graph file for every partition,
-//! unless the partitions are those of a prepared input, or the checkpoint is salvaged. What a lost member had not saved of
-//! the graph is then built from the input again.
+//! partition's state. It needs no saved graph, since what the store lacks of that is built from the input again.
 
 mod interval;
 mod rescue;
@@ -48,7 +46,6 @@ pub(super) fn news(
     } else if let Some(checkpoint) = unlogged_checkpoint(record, attempt)
         && hold_all(partitions, &checkpoint.files)
         && !checkpoint.files.iter().any(|file| attempt.has_lost(file))
-        && graph_is_saved()
     {
         events.push(JobEvent::CheckpointComplete(checkpoint));
     }
@@ -69,7 +66,7 @@ pub(super) fn files_of(event: &JobEvent) -> &[SavedFile] {
     }
 }
 
-/// Whether the log has all of the graph that a checkpoint needs.
+/// Whether the log has all of the graph that the job is to save.
 pub(super) fn is_graph_saved(record: &JobRecord, attempt: &LiveAttempt) -> bool {
     complete_the_graph(attempt, &record.graph)
 }

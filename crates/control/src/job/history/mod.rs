@@ -8,6 +8,7 @@ pub(super) mod barrier;
 mod events;
 mod members;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use lockstep_protocol::{
@@ -93,6 +94,12 @@ impl Historian {
             history.barrier = barrier::status(attempt, self.io.now());
         }
         history
+    }
+
+    /// Returns the supersteps that an attempt is on record as having run. `shown` is the number by which users know it.
+    pub(super) fn supersteps_of(&self, shown: Attempt) -> Option<Range<u64>> {
+        let spans = || self.history.supersteps.iter().filter(|span| span.attempt == shown);
+        Some(spans().next()?.first..spans().next_back()?.end())
     }
 
     /// Keeps what an attempt's members have reported so far.

@@ -3,6 +3,7 @@
 //! Each moment of the job's age goes to exactly one of load, compute, recovery and write. When an attempt fails, the
 //! time since its last barrier is moved to recovery, because that is how long the failure may have gone unnoticed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use lockstep_protocol::{
@@ -143,6 +144,12 @@ impl Meter {
     pub fn failed_move(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<u64> {
         let reached = record.moved_at()?.max(self.superstep_at_move);
         attempt.resumed_superstep().filter(|&resumed| resumed < reached)
+    }
+
+    /// Takes in the supersteps that an attempt ran under earlier leaders, before it is rolled back. The log does not have them.
+    pub fn catch_up(&mut self, supersteps: Range<u64>) {
+        self.count_rollback(supersteps.start);
+        self.tally.status.superstep = self.tally.status.superstep.max(supersteps.end);
     }
 
     fn count_rollback(&mut self, resumed_superstep: u64) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{JobState, JobStatus};
 use lockstep_testkit::Direction;
 
 use crate::support::storage_rig::*;
@@ -15,6 +15,17 @@ fn await_held(tap: &Tap, fragment: &str, count: usize) {
     eventually(|| {
         (tap.struck(fragment).len() >= count).then_some(()).ok_or(format!("few {fragment} are held"))
     });
+}
+
+fn has_saved_graph_and_state(status: &JobStatus) -> bool {
+    status.checkpoint_superstep.is_some() && status.saving.graph_bytes > 0
+}
+
+/// Returns the job and the rank that a request for `JOB/graph/ATTEMPT-PARTITION.*` is from. Each rank has 16 partitions.
+fn reader_of_graph_file(request: &str) -> (String, u32) {
+    let (folder, name) = request.split_once("/graph/").unwrap();
+    let first_partition: u32 = name.split(['-', '.']).nth(1).unwrap().parse().unwrap();
+    (folder.rsplit('/').next().unwrap().to_owned(), first_partition / 16)
 }
 
 #[test]
@@ -37,13 +48,15 @@ fn no_more_workers_than_the_bound_save_or_restore_at_once_in_all_jobs_together()
             assert_eq!(rig.worker_tap.struck(saved).len(), 2);
         }
         rig.worker_tap.heal();
-        jobs.iter().for_each(|job| _ = job.until_checkpoint());
+        jobs.iter().for_each(|job| _ = job.statuses.until(has_saved_graph_and_state));
 
         rig.kill_everything();
         rig.worker_tap.hold_reads(GRAPH);
         rig.start(policy, 4);
-        let restoring =
-            || rig.worker_tap.struck(GRAPH).iter().filter(|line| !line.starts_with("PUT")).count();
+        let restoring = || {
+            let reads = rig.worker_tap.struck(GRAPH).into_iter().filter(|line| !line.starts_with("PUT"));
+            BTreeSet::from_iter(reads.map(|line| reader_of_graph_file(&line))).len()
+        };
         jobs.iter().for_each(|job| _ = job.statuses.until(|status| status.attempt.0 > 1));
         eventually(|| (restoring() >= 2).then_some(()).ok_or("few restores are held".into()));
         // Long enough for the others to link up, and ask.
@@ -83,7 +96,7 @@ fn saving_and_restoring_keep_to_the_bound_on_bytes_a_second() {
         rig.worker_tap.await_struck(INPUT);
         let (before, began) = (meter(rig, Direction::ToTarget), Instant::now());
         rig.worker_tap.heal();
-        let saved = job.until_checkpoint();
+        let saved = job.statuses.until(has_saved_graph_and_state);
         assert_bounded(meter(rig, Direction::ToTarget) - before, began);
 
         rig.kill_everything();
