@@ -51,6 +51,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [shipping-programs](shipping-programs.md): The executor joins the attempt first, then fetches a user's binary from the store and becomes it.
 - [python-programs](python-programs.md): A Python function is compiled, with numba's types and our own checked operations, not run in batches.
 - [python-package](python-package.md): The package is plain Python that drives the command, not an extension module.
+- [wheel](wheel.md): Zig links the wheel against an old glibc, and its LLD links Python programs, so users need no compiler.
 - [python-inputs](python-inputs.md): A Python object is read only if it has one meaning, and compiled and uncompiled runs share one order of messages and edges.
 
 ## Failures and control

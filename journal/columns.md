@@ -55,3 +55,13 @@ The one real loss is a wide file whose weights are ignored, because its fields m
 
 Two or three columns without names are taken as source, target and weight. A pandas index without a header, or a column of
 timestamps, looks the same. The first edge that each job prints is the only defence.
+
+## Spaces beside string ids, and advice
+
+`ann, bo` made ` bo` a vertex of its own. Always trimming was the plainest rule, but pandas and Polars write the id ` a` without quotes, so it would
+have merged two vertices in silence. Always refusing would have turned away a file whose header shows that it pads. So a padded header or `--delimiter ', '`
+trims, quotes or an option on quoting keep the spaces, and anything else is refused. A new `--trim` would have taken a name from users' programs.
+
+Refusals advised `--ids string` for any cell that was no number, which read an adjacency list, an `NA` and a repeated header as vertices. Wording the
+advice more carefully for each case would have been one more guess. Now `text/advice.rs` reads the first 64 KiB again under each delimiter and kind of id,
+and names only options that work, with the first row that they give. Its first version advised strings for a stray header among numbers, so a first row of numbers rules that out.

@@ -4,19 +4,13 @@ The same source gives the same bytes in any process and folder, as a job is reco
 """
 
 import os
-import subprocess
-import tempfile
-from pathlib import Path
 
 from llvmlite import binding
 from numba.core.compiler_lock import global_compiler_lock
 
 from ..definition import Program
-from ..errors import UsageError
 from .entry_points import EntryPoints
-
-LINK = "cc -shared -s -static-libgcc -Wl,-z,defs"
-"""A symbol that the C library lacks is an error here, and not on a worker."""
+from .link import link
 
 
 def write_library(program: Program, library: str | os.PathLike[str]) -> None:
@@ -26,15 +20,7 @@ def write_library(program: Program, library: str | os.PathLike[str]) -> None:
         if numpy_floats := first.compiler.numpy_floats:
             assembly = EntryPoints(program, numpy_floats[0]).finish()
         code = object_code(assembly)
-    with tempfile.TemporaryDirectory() as folder:
-        (file := Path(folder, "program.o")).write_bytes(code)
-        command = [*LINK.split(), "-o", os.fspath(library), str(file), "-lm"]
-        try:
-            subprocess.run(command, check=True, capture_output=True, text=True)
-        except FileNotFoundError:
-            raise UsageError("linking a program needs `cc`; install a C compiler such as gcc") from None
-        except subprocess.CalledProcessError as error:
-            raise UsageError(f"cc could not link {program.name}: {error.stderr.strip()}") from None
+    link(code, library)
 
 
 def object_code(assembly: str) -> bytes:
