@@ -155,6 +155,10 @@ impl Keeper {
     fn step_upload(&mut self, now: Duration, actions: &mut Vec<Action>) {
         let ordered = self.orders.upload.as_ref();
         self.upload_try.take_if(|(segment, _)| ordered.is_none_or(|order| order.segment != *segment));
+        let is_replaced = |running: &Upload| ordered.is_some_and(|order| order.segment != running.segment);
+        actions.extend(
+            self.upload.take_if(|(_, running)| is_replaced(running)).map(|(id, _)| Action::Cancel(id)),
+        );
         let Some(order) = ordered.filter(|_| self.upload.is_none()) else { return };
         let is_pausing = self.upload_try.as_ref().is_some_and(|(_, last)| now < last.repeat_at);
         let has_source = self.has(order.segment) || !order.sources.is_empty();

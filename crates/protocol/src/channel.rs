@@ -28,11 +28,15 @@ pub fn send(mut stream: impl Write, message: &impl Serialize) -> io::Result<()> 
     stream.flush()
 }
 
-pub fn receive<T: DeserializeOwned>(mut stream: impl Read) -> io::Result<T> {
+pub fn receive<T: DeserializeOwned>(stream: impl Read) -> io::Result<T> {
+    receive_at_most(stream, MAX_MESSAGE_BYTES)
+}
+
+pub fn receive_at_most<T: DeserializeOwned>(mut stream: impl Read, most_bytes: u32) -> io::Result<T> {
     let mut length = [0; 4];
     stream.read_exact(&mut length)?;
     let length = u32::from_le_bytes(length);
-    if length > MAX_MESSAGE_BYTES {
+    if length > most_bytes {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "message too long"));
     }
     // The buffer grows with what arrives, not with what a stranger announces.

@@ -175,12 +175,12 @@ impl Sources {
 /// What the leader now wants a worker to do with files. It is part of every directive.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FileOrders {
-    /// The worker deletes its files of these checkpoints, unless the leader is in doubt. Nothing else deletes a sound file,
+    /// The worker deletes its files of these checkpoints. Nothing else deletes a sound file,
     /// so a leader that has yet to learn of a checkpoint cannot harm it.
     pub release: Vec<CheckpointName>,
     /// The worker begins these in the order given. It abandons one that is no longer listed.
     pub protect: Vec<Protect>,
-    /// An upload that has begun runs until it ends or its checkpoint is released, even if it is no longer ordered.
+    /// An upload that has begun runs on while this is `None`. It stops if another is ordered, or its checkpoint is released.
     pub upload: Option<Upload>,
     /// While this is set, a worker that has notice stays to serve its files, until its time is up.
     pub is_needed: bool,

@@ -25,6 +25,17 @@ enum Step {
     Answer(PeerHello),
     /// The caller has read all of the second session, so clear bytes may follow.
     GoingClear,
+    /// The caller, which gives its worker's name, wants the files that the worker keeps.
+    AskingForFiles(String),
+    ServingFiles,
+}
+
+/// What a caller wants of a worker.
+pub enum Caller {
+    /// It wants a link to the executor, which needs these in order to answer.
+    Executor(Call, TcpStream),
+    /// The worker of this name, or its executor, wants to put or get files on this stream.
+    Files(String, Stream),
 }
 
 impl Connection {
@@ -49,11 +60,39 @@ impl Connection {
         Ok(second.into_link())
     }
 
-    /// At the worker: gives what its executor needs in order to answer.
-    pub fn take_call(self, patience: Duration) -> io::Result<(Call, TcpStream)> {
+    /// At a caller that wants files: gives the stream on which the worker serves them.
+    pub fn ask_for_files(self, own_name: &str, patience: Duration) -> io::Result<Stream> {
         self.stream.socket().set_read_timeout(Some(patience))?;
-        let Step::Greeting(hello) = channel::receive(&self.stream)? else { return Err(astray()) };
-        Ok((Call { hello, needs_session: self.needs_second_session() }, self.stream.into_socket()))
+        channel::send(&self.stream, &Step::AskingForFiles(own_name.to_owned()))?;
+        self.await_step(Step::ServingFiles)?;
+        Ok(self.into_file_stream())
+    }
+
+    /// At the worker: finds out what the caller wants.
+    pub fn take_caller(self, patience: Duration) -> io::Result<Caller> {
+        self.stream.socket().set_read_timeout(Some(patience))?;
+        match channel::receive(&self.stream)? {
+            Step::Greeting(hello) => {
+                let call = Call { hello, needs_session: self.needs_second_session() };
+                Ok(Caller::Executor(call, self.stream.into_socket()))
+            }
+            Step::AskingForFiles(name) => {
+                channel::send(&self.stream, &Step::ServingFiles)?;
+                Ok(Caller::Files(name, self.into_file_stream()))
+            }
+            _ => Err(astray()),
+        }
+    }
+
+    /// At a port that serves no files: gives what the executor needs in order to answer.
+    pub fn take_call(self, patience: Duration) -> io::Result<(Call, TcpStream)> {
+        let Caller::Executor(call, socket) = self.take_caller(patience)? else { return Err(astray()) };
+        Ok((call, socket))
+    }
+
+    /// Files stay in the first session unless the connection is direct, so their bytes cannot be changed on the way.
+    fn into_file_stream(self) -> Stream {
+        if self.needs_second_session() { self.stream } else { Stream::clear(self.stream.into_socket()) }
     }
 
     fn needs_second_session(&self) -> bool {

@@ -13,6 +13,7 @@ mod secret;
 mod stream;
 mod terms;
 
+pub use call::Caller;
 pub use error::Error;
 pub use handshake::{Connection, Handshake};
 pub use identity::Identity;

@@ -30,9 +30,35 @@ const TAIL_BYTES: u64 = 16 << 10;
 /// Neighbouring pieces are read together up to this size, since each read of a bucket is a request.
 const GATHER_BYTES: u64 = 2 << 20;
 
+/// Where a bundle is written.
+pub trait Sink: Send {
+    fn write(&mut self, bytes: &[u8]) -> Result<()>;
+    /// Makes what was written visible, and returns its size in bytes.
+    fn finish(self: Box<Self>) -> Result<u64>;
+}
+
+impl Sink for Writer {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        Writer::write(self, bytes)
+    }
+
+    fn finish(self: Box<Self>) -> Result<u64> {
+        Writer::finish(*self)
+    }
+}
+
+/// Where a bundle is read from.
+pub trait Source: Send + Sync {
+    /// Returns what errors call the bundle.
+    fn name(&self) -> String;
+    fn bytes(&self) -> u64;
+    /// Appends exactly this range of the bundle to `into`.
+    fn read_into(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<()>;
+}
+
 /// Writes a bundle, which is invisible until finished and abandoned if dropped.
 pub struct BundleWriter {
-    writer: Writer,
+    writer: Box<dyn Sink>,
     label: String,
     index: Vec<u8>,
     pace: Pace,
@@ -48,14 +74,12 @@ impl BundleWriter {
 
     /// Starts a bundle for [`BundleReader::open_labelled`].
     pub fn create_labelled(store: &Store, path: &str, label: &str) -> Result<Self> {
-        let writer = store.writer(path)?;
-        Ok(Self {
-            writer,
-            label: label.to_owned(),
-            index: Vec::new(),
-            pace: Pace::new(None),
-            hasher: Some(Box::default()),
-        })
+        Ok(Self { hasher: Some(Box::default()), ..Self::to_sink(Box::new(store.writer(path)?), label) })
+    }
+
+    /// Starts a labelled bundle outside any store.
+    pub fn to_sink(writer: Box<dyn Sink>, label: &str) -> Self {
+        Self { writer, label: label.to_owned(), index: Vec::new(), pace: Pace::new(None), hasher: None }
     }
 
     /// Adds a piece. A key may repeat, and its pieces keep their order.
@@ -87,7 +111,7 @@ impl BundleWriter {
 
 /// Reads the pieces of a bundle, from any number of threads.
 pub struct BundleReader {
-    source: Source,
+    source: Box<dyn Source>,
     pieces: HashMap<u64, Vec<Piece>>,
     pace: Pace,
 }
@@ -101,12 +125,21 @@ struct Piece {
 impl BundleReader {
     /// Reads and verifies the index. All threads together will read pieces at no more than `pace`.
     pub fn open(store: &Store, path: &str, pace: Pace) -> Result<Self> {
-        Ok(Self { pace, ..Self::open_labelled(store, store.head(path)?, path)? })
+        Ok(Self::open_labelled(store, store.head(path)?, path)?.paced(pace))
+    }
+
+    /// Makes all threads together read pieces at no more than `pace`.
+    pub fn paced(self, pace: Pace) -> Self {
+        Self { pace, ..self }
     }
 
     /// Opens that very version of an object, wherever it was written.
     pub fn open_labelled(store: &Store, object: Object, label: &str) -> Result<Self> {
-        let source = Source { store: store.clone(), object };
+        Self::from_source(Box::new(StoredObject { store: store.clone(), object }), label)
+    }
+
+    /// Opens a labelled bundle outside any store.
+    pub fn from_source(source: Box<dyn Source>, label: &str) -> Result<Self> {
         let (index, index_start) = source.read_index(label)?;
         let mut pieces = HashMap::<u64, Vec<Piece>>::new();
         let mut start = 0u64;
@@ -188,18 +221,37 @@ impl BundleReader {
 }
 
 /// The version of the object that a reader opened.
-struct Source {
+struct StoredObject {
     store: Store,
     object: Object,
 }
 
-impl Source {
+impl Source for StoredObject {
+    fn name(&self) -> String {
+        self.store.url_of(&self.object.path)
+    }
+
+    fn bytes(&self) -> u64 {
+        self.object.bytes
+    }
+
+    fn read_into(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
+        match self.store.read_range(&self.object, range, into) {
+            Err(Error::Changed(_)) => {
+                Err((self as &dyn Source).corrupt("it changed while it was being read"))
+            }
+            outcome => outcome,
+        }
+    }
+}
+
+impl dyn Source {
     /// Gives the verified index, and its offset.
     fn read_index(&self, label: &str) -> Result<(Vec<u8>, u64)> {
         let truncated = || self.corrupt("it is truncated, or its trailer is damaged");
-        let index_end = self.object.bytes.checked_sub(RECORD_BYTES).ok_or_else(truncated)?;
-        let tail_start = self.object.bytes.saturating_sub(TAIL_BYTES);
-        let tail = self.read(tail_start..self.object.bytes)?;
+        let index_end = self.bytes().checked_sub(RECORD_BYTES).ok_or_else(truncated)?;
+        let tail_start = self.bytes().saturating_sub(TAIL_BYTES);
+        let tail = self.read(tail_start..self.bytes())?;
         let (before_trailer, trailer) = tail.split_at((index_end - tail_start) as usize);
         let [piece_count, checksum, magic] = decode_record(trailer);
         if magic != MAGIC || piece_count > index_end / RECORD_BYTES {
@@ -221,15 +273,8 @@ impl Source {
         self.read_into(range, &mut bytes).map(|()| bytes)
     }
 
-    fn read_into(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
-        match self.store.read_range(&self.object, range, into) {
-            Err(Error::Changed(_)) => Err(self.corrupt("it changed while it was being read")),
-            outcome => outcome,
-        }
-    }
-
     fn corrupt(&self, why: &str) -> Error {
-        Error::Corrupt(format!("{} is corrupt: {why}", self.store.url_of(&self.object.path)))
+        Error::Corrupt(format!("{} is corrupt: {why}", self.name()))
     }
 }
 

@@ -33,7 +33,7 @@ impl Pace {
     }
 
     /// Runs a transfer of `bytes`, and returns no sooner than the limit allows.
-    pub(crate) fn transfer<T>(&self, bytes: u64, transfer: impl FnOnce() -> T) -> T {
+    pub fn transfer<T>(&self, bytes: u64, transfer: impl FnOnce() -> T) -> T {
         self.bytes.fetch_add(bytes, Ordering::Relaxed);
         let Some(bytes_per_second) = self.bytes_per_second else { return transfer() };
         let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64);

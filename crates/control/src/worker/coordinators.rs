@@ -59,6 +59,7 @@ pub(super) struct Coordinators {
     has_news: bool,
     /// The part of a report that all coordinators get alike.
     common: Report,
+    leaves_at: Tick,
     last_complaint: Option<String>,
 }
 
@@ -96,6 +97,7 @@ impl Coordinators {
             beat_check: None,
             has_news: false,
             common,
+            leaves_at: Tick::default(),
             last_complaint: None,
         }
     }
@@ -131,8 +133,8 @@ impl Coordinators {
         self.has_news = true;
     }
 
-    pub fn announce_leaving(&mut self) {
-        self.common.is_leaving = true;
+    pub fn announce_leaving(&mut self, leaves_at: Tick) {
+        (self.common.is_leaving, self.leaves_at) = (true, leaves_at);
         self.report_soon();
     }
 
@@ -351,7 +353,8 @@ impl Coordinators {
                 let (work, files) = (work.flatten().map(Box::new), files.map(Box::new));
                 let hears_you =
                     contact.has_answered && self.io.now() - contact.heard_at < self.failure_timeout;
-                let report = Report { following, hears_you, work, files, ..self.common.clone() };
+                let notice_left = self.leaves_at - self.io.clock().real;
+                let report = Report { following, hears_you, notice_left, work, files, ..self.common.clone() };
                 outbox.push_back(Action::Send(connection, ToCoordinator::Report(report)));
             }
         }

@@ -107,8 +107,8 @@ pub struct Worker {
     /// When it last had a leader, or a standby that may become one.
     in_touch_at: Tick,
     notice: Duration,
-    /// In real time.
-    noticed_at: Option<Tick>,
+    /// When the time of a worker that has notice is up, in real time.
+    leaves_at: Option<Tick>,
     outbox: Outbox,
 }
 
@@ -154,7 +154,7 @@ impl Worker {
             directed_at: io.now(),
             in_touch_at: io.now(),
             notice,
-            noticed_at: None,
+            leaves_at: None,
             outbox: Outbox::new(),
             io,
         }
@@ -179,11 +179,17 @@ impl Worker {
         self.post.as_ref().map(|post| post.work().progress)
     }
 
-    fn obey(&mut self, mut directive: Directive) {
+    /// Returns how much memory may hold files that the disk refuses. `used_bytes` do so now, and count in the executor's peak.
+    pub fn memory_for_files(&self, used_bytes: u64) -> u64 {
+        let peaks = self.post.iter().chain(&self.parked).map(Post::peak_memory_bytes);
+        let (limit_bytes, others_bytes) =
+            (self.resources.memory_bytes, peaks.sum::<u64>().saturating_sub(used_bytes));
+        // The other half is left for the executor to grow into, as it does in a recovery.
+        limit_bytes.saturating_sub(others_bytes) / 2
+    }
+
+    fn obey(&mut self, directive: Directive) {
         self.directed_at = self.io.now();
-        if directive.in_doubt {
-            directive.files.release.clear();
-        }
         self.keeper.obey(directive.files);
         let job = directive.duty.map(|duty| duty.job);
         let job_of = |post: &Option<Post>| post.as_ref().map(Post::job);
@@ -204,8 +210,7 @@ impl Worker {
             post.leave(&mut self.outbox);
             self.coordinators.report_soon();
         }
-        let may_begin =
-            self.noticed_at.is_none() || self.post.as_ref().is_some_and(|post| !post.has_failed());
+        let may_begin = self.leaves_at.is_none() || self.post.as_ref().is_some_and(|post| !post.has_failed());
         if let Some(assignment) = directive.assignment.filter(|_| may_begin) {
             let post = self.post.get_or_insert_with(|| Post::new(&self.io, &assignment.setup));
             post.begin(assignment, &self.resources, &mut self.outbox);
@@ -246,10 +251,10 @@ impl Worker {
     /// Its own trouble after the notice is not reported: it is more likely the shutdown's doing than the
     /// program's, and if not, the next attempt will meet it again.
     fn reason_to_leave(&self) -> Option<&'static str> {
-        let since_notice = self.io.clock().real - self.noticed_at?;
+        let leaves_at = self.leaves_at?;
         let is_alone = self.io.has_reached(self.in_touch_at + SEARCH_TIME);
         match &self.post {
-            _ if since_notice + TIME_TO_EXIT >= self.notice => Some("its time is up"),
+            _ if self.io.clock().real >= leaves_at => Some("its time is up"),
             _ if self.keeper.is_needed() && !is_alone => None,
             None => Some("no job needs it"),
             Some(post) if post.has_failed() => Some("its attempt is over"),
@@ -297,8 +302,9 @@ impl Machine for Worker {
             (Event::Notice, post) => {
                 let _span = post.as_ref().map(|post| post.span().entered());
                 tracing::info!("this worker has been given notice");
-                self.noticed_at.get_or_insert(self.io.clock().real);
-                self.coordinators.announce_leaving();
+                let now = self.io.clock().real;
+                let leaves_at = *self.leaves_at.get_or_insert(now + self.notice.saturating_sub(TIME_TO_EXIT));
+                self.coordinators.announce_leaving(leaves_at);
             }
             (Event::Files(event), _) => self.keeper.handle(self.io.now().0, event),
             (Event::Closed(connection), _) => self.coordinators.closed(connection),

@@ -72,6 +72,10 @@ impl Post {
         self.executor.as_ref().map(|executor| executor.id)
     }
 
+    pub fn peak_memory_bytes(&self) -> u64 {
+        self.work.progress.own.peak_memory_bytes
+    }
+
     pub fn work(&self) -> Work {
         Work {
             attempt_age: self.io.clock().real - self.attempt_began,

@@ -42,6 +42,8 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         name: args.name,
         machine: args.machine,
         zone: args.zone,
+        is_ephemeral: args.ephemeral,
+        notice: args.notice,
         threads: args.resources.threads,
         memory_bytes: args.resources.memory_bytes,
         scratch: args.resources.scratch,

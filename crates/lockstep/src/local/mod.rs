@@ -69,6 +69,7 @@ impl LocalCluster {
         })?;
 
         let (folder, sweeper) = sweeper::temporary_folder()?;
+        let is_ephemeral = plan.store_url.is_none() || plan.only_job.is_some();
         let mut coordinator_options = plan.coordinator_options;
         let store_url = plan.store_url.unwrap_or_else(|| {
             coordinator_options.push("--ephemeral".into());
@@ -79,6 +80,7 @@ impl LocalCluster {
         for options in [&mut coordinator_options, &mut worker_options] {
             options.extend(plan.ignore_fstab.then(|| "--ignore-fstab".into()));
         }
+        worker_options.extend(is_ephemeral.then(|| "--ephemeral".into()));
         let lineup = Lineup {
             store_url: store_url.clone(),
             workers: plan.workers,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
+use lockstep_checkpoint::Service;
 use lockstep_control::ConnectionId;
 use lockstep_control::worker::{Action, Event, ExecutorId, Worker};
 use lockstep_http::{Answer, WorkerHealth};
@@ -33,6 +34,7 @@ pub(super) enum Input {
 pub(super) struct WorkerDriver {
     inputs: Sender<Input>,
     operations: Operations,
+    files: Service,
     keyring: Keyring,
     complaints: Arc<Mutex<Complaints>>,
     introduction: Introduction,
@@ -45,6 +47,7 @@ impl WorkerDriver {
     pub fn new(
         inputs: Sender<Input>,
         operations: Operations,
+        files: Service,
         keyring: Keyring,
         introduction: Introduction,
     ) -> WorkerDriver {
@@ -52,6 +55,7 @@ impl WorkerDriver {
         WorkerDriver {
             inputs,
             operations,
+            files,
             keyring,
             complaints,
             introduction,
@@ -102,8 +106,9 @@ impl WorkerDriver {
 
     fn start_executor(&mut self, id: ExecutorId) {
         let (tell_progress, tell_exit) = (self.teller(), self.teller());
+        let files = self.files.clone();
         let on_progress = move |mut progress: Progress| {
-            let own_bytes = host::own_peak_memory_bytes();
+            let own_bytes = host::own_peak_memory_bytes() + files.memory_bytes();
             progress.own.memory_bytes += own_bytes;
             progress.own.peak_memory_bytes += own_bytes;
             tell_progress(Event::Progress(id, Box::new(progress)));
@@ -137,6 +142,7 @@ impl Driver<Worker> for WorkerDriver {
                 None
             }
             Input::Event(event) => {
+                self.files.allow_memory(worker.memory_for_files(self.files.memory_bytes()));
                 match event {
                     Event::Closed(id) => self.outlets.close(id),
                     Event::Progress(id, _) => self.update_credentials(id),

@@ -8,10 +8,11 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{env, thread};
 
+use lockstep_checkpoint::{Location, Service};
 use lockstep_control::Tick;
 use lockstep_control::worker::{Config, Event, Worker};
 use lockstep_protocol::{Build, JobId, Tls, WorkerBuild};
-use lockstep_security::{Connection, Introduction, Secret};
+use lockstep_security::{Caller, Connection, Introduction, Secret};
 use lockstep_store::{Store, cluster, real_url};
 
 use self::driver::{Input, WorkerDriver};
@@ -46,6 +47,10 @@ pub struct WorkerOptions {
     pub memory_bytes: Option<u64>,
     /// By default the system's temporary folder.
     pub scratch: Option<PathBuf>,
+    /// Whether the checkpoints that it keeps in `scratch` vanish when it ends.
+    pub is_ephemeral: bool,
+    /// It is gone within this time after SIGTERM.
+    pub notice: Duration,
     pub tls: Tls,
     /// The one job to serve, if not any.
     pub only_job: Option<JobId>,
@@ -64,6 +69,10 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     }
     let operations = Operations::at_home_in(&store);
     let scratch = make_scratch(options.scratch.unwrap_or_else(env::temp_dir), &store)?;
+    let location = match options.is_ephemeral {
+        true => Location::ephemeral(scratch.clone()),
+        false => Location::new(scratch.clone(), store.url(), options.name.as_deref()),
+    };
     let port = Port::open(&options.listen, options.advertise)?;
     let cores = || thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let config = Config {
@@ -72,7 +81,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         address: port.advertised.clone(),
         machine: options.machine.unwrap_or_else(default_machine),
         local_address: port.local_address.to_string(),
-        notice: lockstep_control::GRACE,
+        notice: options.notice,
         zone: options.zone,
         threads: options.threads.unwrap_or_else(cores),
         memory_bytes: options.memory_bytes.unwrap_or_else(host::default_memory_bytes),
@@ -95,18 +104,22 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         let probe = move |answer| drop(probes.send(Input::Probe(answer)));
         http_port.serve(&secret, |listener, token| lockstep_http::serve_worker(listener, token, probe))?;
     }
-    let peers = inputs.clone();
+    let (peers, events) = (inputs.clone(), inputs.clone());
+    let tell_of_files = move |event| drop(events.send(Input::Event(Event::Files(event))));
+    let files = Service::start(location, cluster::in_use(&store), config.name.clone(), tell_of_files)
+        .map_err(|error| Error::Unavailable(error.to_string()))?;
+    let served_files = files.clone();
     let keyring = Keyring::new(store, options.tls);
-    let take_call = move |connection: Connection| {
-        if let Ok((call, socket)) = connection.take_call(HELLO_PATIENCE) {
-            peers.send(Input::Peer(call, socket)).ok();
-        }
+    let take_call = move |connection: Connection| match connection.take_caller(HELLO_PATIENCE) {
+        Ok(Caller::Executor(call, socket)) => drop(peers.send(Input::Peer(call, socket))),
+        Ok(Caller::Files(_, stream)) => served_files.serve(stream),
+        Err(_) => {}
     };
     port.accept_all(keyring.clone(), take_call, drop)?;
     // A handshake has room for only a few kilobytes.
     let worker = WorkerBuild { name: config.name.chars().take(255).collect(), build: config.build };
     let introduction = Introduction { worker: Some(worker), ..Introduction::default() };
-    let driver = WorkerDriver::new(inputs, operations, keyring, introduction);
+    let driver = WorkerDriver::new(inputs, operations, files, keyring, introduction);
     let tell = driver.teller();
     notice.pass_to(move || tell(Event::Notice));
     event_loop::run(Worker::new(config, host::random(), Tick::default()), driver, inbox)

@@ -19,7 +19,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{Attempt, Directive, FromCoordinator, JobKey, Rank, Tls, ToCoordinator, channel};
-use lockstep_security::{Connection, Handshake, Identity, Secret, Stream};
+use lockstep_security::{Caller, Connection, Handshake, Identity, Secret, Stream};
 use parking_lot::{Condvar, Mutex};
 
 /// The name of every caller that is not a worker.
@@ -214,8 +214,10 @@ impl Network {
             return stall.detain(caller);
         }
         let caller = Handshake::as_server(&self.identity, caller)?.complete(PATIENCE)?;
-        let (from, ends) = match to_coordinator {
-            true => self.put_through_to_coordinator(caller, &to, target)?,
+        let (from, ends, is_link) = match to_coordinator {
+            true => self
+                .put_through_to_coordinator(caller, &to, target)
+                .map(|(from, ends)| (from, ends, false))?,
             false => self.put_through_to_worker(caller, &to, target)?,
         };
         let (there, back) = ((from.clone(), to.clone()), (to, from));
@@ -229,12 +231,10 @@ impl Network {
             }
         };
         thread::scope(|scope| {
-            scope.spawn(|| {
-                end_with(self.carry(caller, callee, &there, !to_coordinator, is_struck), &there, callee)
-            });
+            scope.spawn(|| end_with(self.carry(caller, callee, &there, is_link, is_struck), &there, callee));
             let outcome = match to_coordinator {
                 true => self.carry_from_coordinator(callee, caller, &back),
-                false => self.carry(callee, caller, &back, true, is_struck),
+                false => self.carry(callee, caller, &back, is_link, is_struck),
             };
             end_with(outcome, &back, caller);
         });
@@ -255,18 +255,27 @@ impl Network {
         Ok((from.into(), [caller.stream, callee]))
     }
 
+    /// Also tells whether the connection is a link between executors, and not one for files.
     fn put_through_to_worker(
         &self,
         caller: Connection,
         to: &str,
         target: SocketAddr,
-    ) -> io::Result<(String, [Stream; 2])> {
-        let (call, socket) = caller.take_call(PATIENCE)?;
+    ) -> io::Result<(String, [Stream; 2], bool)> {
+        let (call, socket) = match caller.take_caller(PATIENCE)? {
+            Caller::Executor(call, socket) => (call, socket),
+            Caller::Files(from, caller) => {
+                let callee = self.dial(&from, to, target)?.ask_for_files(&from, PATIENCE)?;
+                let ends = [caller, callee].map(|end| end.with_buffers(BUFFER_BYTES));
+                ends.iter().try_for_each(|end| end.socket().set_read_timeout(None))?;
+                return Ok((from, ends, false));
+            }
+        };
         let seat = (call.hello.job, call.hello.attempt, call.hello.from);
         let from = self.state.lock().members.get(&seat).cloned().ok_or(io::ErrorKind::InvalidData)?;
         let callee = self.dial(&from, to, target)?.call(&self.identity, call.hello, PATIENCE)?;
         let caller = Stream::answer(&self.identity, call, socket, PATIENCE)?;
-        Ok((from, [caller.with_buffers(BUFFER_BYTES), callee.with_buffers(BUFFER_BYTES)]))
+        Ok((from, [caller.with_buffers(BUFFER_BYTES), callee.with_buffers(BUFFER_BYTES)], true))
     }
 
     fn dial(&self, from: &str, to: &str, target: SocketAddr) -> io::Result<Connection> {

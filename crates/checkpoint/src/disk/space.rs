@@ -1,0 +1,202 @@
+//! Where a file's bytes lie: on the scratch disk, or in memory if that disk is full, broken or hung.
+//!
+//! A worker's files take no more of the disk than remains free, so workers that share a disk leave room for each other
+//! and for messages. A call to a hung disk never returns, so later files avoid the disk while any call is overdue.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::fs::{MemfdFlags, fstatvfs, memfd_create};
+
+use super::directory::{Directory, Location};
+
+/// A call to the disk is overdue after this time, plus what its bytes take at [`SLOWEST_BYTES_PER_SECOND`].
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const SLOWEST_BYTES_PER_SECOND: f64 = 20e6;
+
+/// A growing file looks at the free space each time that it passes a multiple of this.
+const QUOTA_STEP_BYTES: u64 = 4 << 20;
+
+pub fn call_timeout(bytes: u64) -> Duration {
+    CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
+}
+
+/// The disk and the memory that one worker's files share.
+pub struct Space {
+    pub location: Location,
+    /// New files go here.
+    directory: Mutex<Weak<Directory>>,
+    /// The deadline of each call that is under way, by a number that only tells them apart.
+    calls: Mutex<BTreeMap<u64, Instant>>,
+    disk_bytes: AtomicU64,
+    pub memory_bytes: AtomicU64,
+    pub memory_limit_bytes: AtomicU64,
+}
+
+/// The bytes of one file. Dropping it deletes the file, which may be a call to the disk.
+pub struct Blob {
+    space: Arc<Space>,
+    bytes: u64,
+    place: Place,
+}
+
+enum Place {
+    Disk(Arc<Directory>, PathBuf),
+    Unnamed(Arc<File>),
+    Memory(Arc<File>),
+}
+
+impl Space {
+    pub fn new(location: Location) -> Arc<Space> {
+        let (directory, calls, disk_bytes, memory_bytes, memory_limit_bytes) = Default::default();
+        Arc::new(Space { location, directory, calls, disk_bytes, memory_bytes, memory_limit_bytes })
+    }
+
+    /// Runs a call to the disk that moves about so many bytes.
+    pub fn call<T>(&self, bytes: u64, call: impl FnOnce() -> T) -> T {
+        let number = fastrand::u64(..);
+        self.calls.lock().insert(number, Instant::now() + call_timeout(bytes));
+        let outcome = call();
+        self.calls.lock().remove(&number);
+        outcome
+    }
+
+    /// Takes over a file that an earlier process has left.
+    pub fn adopt(self: &Arc<Self>, directory: &Arc<Directory>, path: PathBuf, bytes: u64) -> Blob {
+        *self.directory.lock() = Arc::downgrade(directory);
+        self.disk_bytes.fetch_add(bytes, Relaxed);
+        Blob { space: self.clone(), bytes, place: Place::Disk(directory.clone(), path) }
+    }
+
+    fn create_on_disk(&self, stem: &str) -> io::Result<(Place, Arc<File>)> {
+        let now = Instant::now();
+        if self.calls.lock().values().any(|&deadline| deadline < now) {
+            return Err(io::Error::new(ErrorKind::TimedOut, "it does not answer"));
+        }
+        self.call(0, || {
+            if self.location.is_ephemeral {
+                let file = Arc::new(tempfile::tempfile_in(&self.location.scratch)?);
+                return Ok((Place::Unnamed(file.clone()), file));
+            }
+            // After a failure the next file gets a new directory, in case this one has been removed.
+            let current = self.directory.lock().upgrade();
+            let directory = current.map_or_else(|| self.location.create().map(Arc::new), Ok)?;
+            let created = directory.create_file(stem);
+            *self.directory.lock() = if created.is_ok() { Arc::downgrade(&directory) } else { Weak::new() };
+            created.map(|(path, file)| (Place::Disk(directory, path), Arc::new(file)))
+        })
+    }
+}
+
+impl Blob {
+    pub fn open(&self) -> io::Result<Arc<File>> {
+        match &self.place {
+            Place::Disk(_, path) => self.space.call(0, || File::open(path)).map(Arc::new),
+            Place::Unnamed(file) | Place::Memory(file) => Ok(file.clone()),
+        }
+    }
+
+    pub fn outlives_process(&self) -> bool {
+        matches!(self.place, Place::Disk(..))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        let Place::Disk(directory, path) = &self.place else { return Ok(()) };
+        self.space.call(self.bytes, || directory.sync(path))
+    }
+
+    /// Counts more bytes against the disk's quota or the memory's limit. They stay counted even if they do not fit.
+    fn grow(&mut self, file: &File, bytes: u64) -> io::Result<()> {
+        let (before, used_bytes) = (self.bytes, self.used().fetch_add(bytes, Relaxed) + bytes);
+        self.bytes += bytes;
+        let limit_bytes = match &self.place {
+            Place::Memory(_) => self.space.memory_limit_bytes.load(Relaxed),
+            _ if before.div_ceil(QUOTA_STEP_BYTES) == self.bytes.div_ceil(QUOTA_STEP_BYTES) => u64::MAX,
+            _ => self
+                .space
+                .call(0, || fstatvfs(file))
+                .map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))?,
+        };
+        if used_bytes <= limit_bytes { Ok(()) } else { Err(io::Error::other("it has too little room")) }
+    }
+
+    fn used(&self) -> &AtomicU64 {
+        match self.place {
+            Place::Memory(_) => &self.space.memory_bytes,
+            _ => &self.space.disk_bytes,
+        }
+    }
+}
+
+impl Drop for Blob {
+    fn drop(&mut self) {
+        if let Place::Disk(_, path) = &self.place {
+            self.space.call(self.bytes, || fs::remove_file(path)).ok();
+        }
+        self.used().fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// Appends to a new blob, and moves it to memory as soon as the disk fails.
+pub struct BlobWriter {
+    blob: Blob,
+    file: Arc<File>,
+    /// Why the blob is not on disk.
+    disk_failure: Option<io::Error>,
+}
+
+impl BlobWriter {
+    pub fn create(space: &Arc<Space>, stem: &str) -> io::Result<BlobWriter> {
+        match space.create_on_disk(stem) {
+            Ok((place, file)) => Ok(BlobWriter {
+                blob: Blob { space: space.clone(), bytes: 0, place },
+                file,
+                disk_failure: None,
+            }),
+            Err(error) => BlobWriter::in_memory(space, error),
+        }
+    }
+
+    fn in_memory(space: &Arc<Space>, disk_failure: io::Error) -> io::Result<BlobWriter> {
+        let file = Arc::new(File::from(memfd_create("lockstep-checkpoint", MemfdFlags::CLOEXEC)?));
+        let blob = Blob { space: space.clone(), bytes: 0, place: Place::Memory(file.clone()) };
+        Ok(BlobWriter { blob, file, disk_failure: Some(disk_failure) })
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (start, space) = (self.blob.bytes, self.blob.space.clone());
+        let write = || space.call(0, || self.file.write_all_at(bytes, start));
+        let Err(error) = self.blob.grow(&self.file, bytes.len() as u64).and_then(|()| write()) else {
+            return Ok(());
+        };
+        if self.disk_failure.is_some() {
+            return Err(self.refusal());
+        }
+        let on_disk = std::mem::replace(self, BlobWriter::in_memory(&space, error)?);
+        let (mut from, mut to) = (&*on_disk.file, &*self.file);
+        let copy = || from.rewind().and_then(|()| io::copy(&mut from.take(start), &mut to));
+        match self.blob.grow(&self.file, start).and_then(|()| space.call(start, copy)) {
+            Ok(copied) if copied == start => self.append(bytes),
+            _ => Err(self.refusal()),
+        }
+    }
+
+    fn refusal(&self) -> io::Error {
+        let (scratch, why) = (self.blob.space.location.scratch.display(), self.disk_failure.as_ref());
+        let why = why.expect("only a blob in memory is refused");
+        io::Error::other(format!(
+            "cannot keep a checkpoint in {scratch}: {why}; there is no room in memory either"
+        ))
+    }
+
+    pub fn finish(self) -> Blob {
+        self.blob
+    }
+}

@@ -1,0 +1,150 @@
+//! The caller's end of a connection for files. Every wait ends when the peer is silent for too long, or the caller's work is cancelled.
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lockstep_protocol::{FileName, channel};
+use lockstep_security::{Handshake, Identity, Stream};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::{
+    Reply, Request, STREAM_BUFFER_BYTES, end_chunks, nonsense, receive, receive_chunks, send_chunks,
+};
+
+/// A wait looks this often whether it has been cancelled.
+const CANCEL_CHECK: Duration = Duration::from_millis(50);
+
+/// Connecting cannot be cancelled, so it has a shorter limit. This leaves time for one lost SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a process needs in order to call workers for files.
+#[derive(Clone)]
+pub struct Client {
+    pub identity: Identity,
+    /// The name of the caller's worker.
+    pub name: String,
+    /// How long a peer may be silent.
+    pub timeout: Duration,
+    pub is_cancelled: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+impl Client {
+    pub(crate) fn check(&self) -> io::Result<()> {
+        if (self.is_cancelled)() { Err(io::Error::other("the transfer was cancelled")) } else { Ok(()) }
+    }
+
+    /// Repeats a call that waits for [`CANCEL_CHECK`] at most.
+    fn wait<T>(&self, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let began = Instant::now();
+        loop {
+            self.check()?;
+            match call() {
+                Err(error) if !matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
+                    return Err(error);
+                }
+                Err(_) if began.elapsed() < self.timeout => {}
+                Err(_) => return Err(io::Error::new(ErrorKind::TimedOut, "it does not answer")),
+                done => return done,
+            }
+        }
+    }
+
+    pub(crate) fn connect(&self, address: &str) -> io::Result<Link> {
+        self.check()?;
+        let mut socket = Err(io::Error::new(ErrorKind::NotFound, "the name has no address"));
+        for address in address.to_socket_addrs()? {
+            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+        }
+        let socket = socket?;
+        let mut handshake = Handshake::as_client(&self.identity, socket.try_clone()?)?;
+        self.wait(|| {
+            if handshake.advance()? {
+                return Ok(());
+            }
+            poll(&mut [PollFd::new(&socket, PollFlags::IN)], Timespec::try_from(CANCEL_CHECK).ok().as_ref())?;
+            Err(ErrorKind::WouldBlock.into())
+        })?;
+        let stream = handshake.complete(self.timeout)?.ask_for_files(&self.name, self.timeout)?;
+        socket.set_read_timeout(Some(CANCEL_CHECK))?;
+        socket.set_write_timeout(Some(CANCEL_CHECK))?;
+        Ok(Link { stream: stream.with_buffers(STREAM_BUFFER_BYTES), client: self.clone() })
+    }
+}
+
+/// A connection to one worker. It must be dropped after any error.
+pub(crate) struct Link {
+    stream: Stream,
+    client: Client,
+}
+
+impl Link {
+    /// Asks for a range. Requests to several workers overlap if all are sent before any [`Link::receive_range`].
+    pub fn request_range(&mut self, name: FileName, range: Range<u64>) -> io::Result<()> {
+        channel::send(self, &Request::Get(name, range))
+    }
+
+    /// Appends the range that was asked for, which must have so many bytes, and returns the size of the segment.
+    pub fn receive_range(&mut self, bytes: usize, into: &mut Vec<u8>) -> io::Result<u64> {
+        let Reply::Found { segment_bytes } = receive(&mut *self)? else {
+            return Err(io::Error::new(ErrorKind::NotFound, "it does not have the file"));
+        };
+        let end = into.len() + bytes;
+        into.reserve(bytes);
+        receive_chunks(self, |chunk| match into.len() + chunk.len() <= end {
+            true => {
+                into.extend_from_slice(chunk);
+                Ok(())
+            }
+            false => Err(nonsense("it sent more than was asked for")),
+        })?;
+        if into.len() == end { Ok(segment_bytes) } else { Err(nonsense("its file is too short")) }
+    }
+
+    /// Returns false if the worker has the file already. Otherwise [`Link::put`] and [`Link::end_put`] follow.
+    pub fn begin_put(&mut self, name: FileName, segment_bytes: Option<u64>) -> io::Result<bool> {
+        channel::send(&mut *self, &Request::Put(name, segment_bytes))?;
+        self.await_put_reply().map(|is_kept| !is_kept)
+    }
+
+    pub fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
+        send_chunks(self, bytes)
+    }
+
+    pub fn end_put(mut self) -> io::Result<()> {
+        end_chunks(&mut self)?;
+        self.await_put_reply()?.then_some(()).ok_or_else(|| nonsense("it did not confirm the file"))
+    }
+
+    /// Returns whether the worker has the file.
+    fn await_put_reply(&mut self) -> io::Result<bool> {
+        match receive(self)? {
+            Reply::Kept => Ok(true),
+            Reply::Ready => Ok(false),
+            Reply::Refused(why) => Err(io::Error::other(why)),
+            Reply::Found { .. } | Reply::Absent => Err(nonsense("it answered another request")),
+        }
+    }
+}
+
+impl Read for Link {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.client.wait(|| (&self.stream).read(buffer))
+    }
+}
+
+impl Write for Link {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.client.wait(|| (&self.stream).write_vectored(slices))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.client.wait(|| (&self.stream).flush())
+    }
+}

@@ -1,0 +1,83 @@
+//! Putting and getting files on a worker's port.
+//!
+//! ```text
+//! Get   ->  Found, and the range in chunks      | Absent
+//! Put   ->  Ready, then the content in chunks -> Kept | Refused
+//!       ->  Kept, if the worker has the file    | Refused
+//! ```
+//!
+//! A chunk is a 4-byte length of at most a page, and then that many bytes. An empty chunk ends the content, so a file
+//! that is cut off never passes for a whole one. Streams are either encrypted or stay in one kernel, so chunks need no checksums.
+
+pub(crate) mod client;
+pub(crate) mod server;
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::ops::Range;
+
+use lockstep_protocol::{FileName, channel};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::PAGE_BYTES;
+
+/// An encrypted stream holds about this much in each direction.
+const STREAM_BUFFER_BYTES: usize = PAGE_BYTES + 1024;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The range is cut short at the end of the file.
+    Get(FileName, Range<u64>),
+    /// A fragment comes with the size of its segment. A put is the last request on its connection.
+    Put(FileName, Option<u64>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Found { segment_bytes: u64 },
+    Absent,
+    Ready,
+    Kept,
+    Refused(String),
+}
+
+fn receive<T: DeserializeOwned>(stream: impl Read) -> io::Result<T> {
+    channel::receive_at_most(stream, PAGE_BYTES as u32)
+}
+
+fn send_chunks(mut stream: impl Write, bytes: &[u8]) -> io::Result<()> {
+    for chunk in bytes.chunks(PAGE_BYTES) {
+        let length = (chunk.len() as u32).to_le_bytes();
+        let mut slices = &mut [IoSlice::new(&length), IoSlice::new(chunk)][..];
+        while !slices.is_empty() {
+            match stream.write_vectored(slices) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                written => IoSlice::advance_slices(&mut slices, written?),
+            }
+        }
+    }
+    Ok(())
+}
+
+fn end_chunks(mut stream: impl Write) -> io::Result<()> {
+    stream.write_all(&[0; 4])?;
+    stream.flush()
+}
+
+fn receive_chunks(mut stream: impl Read, mut take: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    let (mut length, mut chunk) = ([0; 4], Vec::new());
+    loop {
+        stream.read_exact(&mut length)?;
+        match u32::from_le_bytes(length) as usize {
+            0 => return Ok(()),
+            length if length > PAGE_BYTES => return Err(nonsense("a chunk is too long")),
+            length => chunk.resize(length, 0),
+        }
+        stream.read_exact(&mut chunk)?;
+        take(&chunk)?;
+    }
+}
+
+fn nonsense(what: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, what)
+}

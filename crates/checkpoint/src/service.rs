@@ -1,0 +1,110 @@
+//! The threads and I/O around a [keeper](crate::keeper): it performs the keeper's actions, and serves other processes.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use lockstep_protocol::TransferFailure;
+use lockstep_security::{Identity, Stream};
+use lockstep_store::{Store, start_thread};
+use parking_lot::Mutex;
+
+use crate::disk::{Files, Location};
+use crate::keeper::{Action, Event, TransferId};
+use crate::net::client::Client;
+use crate::net::server;
+use crate::transfer::Transfer;
+
+/// Each connection has a thread, which a hung disk never gives back. Callers beyond this number are hung up on.
+const MOST_CONNECTIONS: usize = 512;
+
+/// A transfer gives up on a target that is silent for this long. A hung disk at the target is noticed sooner.
+const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Its clones share all files and transfers.
+#[derive(Clone)]
+pub struct Service {
+    files: Arc<Files>,
+    store: Store,
+    worker_name: String,
+    /// Each running transfer has a flag that cancels it.
+    transfers: Arc<Mutex<BTreeMap<TransferId, Arc<AtomicBool>>>>,
+    connections: Arc<AtomicUsize>,
+}
+
+impl Service {
+    /// Begins to scan the state directories, and returns at once. `tell` is called from other threads and must not block.
+    pub fn start(
+        location: Location,
+        store: Store,
+        worker_name: String,
+        tell: impl Fn(Event) + Send + Sync + 'static,
+    ) -> io::Result<Service> {
+        let (files, (transfers, connections)) = (Files::start(location, Box::new(tell))?, Default::default());
+        Ok(Service { files, store, worker_name, transfers, connections })
+    }
+
+    /// Starts an action without waiting for any disk or peer.
+    pub fn perform(&self, action: Action, identity: &Identity) {
+        match action {
+            Action::Delete(name) => self.files.delete(name),
+            Action::Protect(id, order) => self.begin(id, identity, move |it| it.protect(&order)),
+            Action::Upload(id, order) => self.begin(id, identity, move |it| it.upload(&order)),
+            Action::Cancel(id) => {
+                self.transfers.lock().get(&id).into_iter().for_each(|it| it.store(true, Relaxed))
+            }
+        }
+    }
+
+    fn begin(
+        &self,
+        id: TransferId,
+        identity: &Identity,
+        run: impl FnOnce(Transfer) -> Result<u64, TransferFailure> + Send + 'static,
+    ) {
+        let flag = self.transfers.lock().entry(id).or_default().clone();
+        let client = Client {
+            identity: identity.clone(),
+            name: self.worker_name.clone(),
+            timeout: PEER_TIMEOUT,
+            is_cancelled: Arc::new(move || flag.load(Relaxed)),
+        };
+        let (transfer, service) =
+            (Transfer { files: self.files.clone(), client, store: self.store.clone() }, self.clone());
+        if let Err(error) = start_thread("transfer", move || service.end(id, run(transfer))) {
+            self.end(id, Err(TransferFailure::Unavailable(error.to_string())));
+        }
+    }
+
+    fn end(&self, id: TransferId, outcome: Result<u64, TransferFailure>) {
+        self.transfers.lock().remove(&id);
+        (self.files.tell)(Event::Ended(id, outcome));
+    }
+
+    /// Answers an authenticated caller until it hangs up.
+    pub fn serve(&self, stream: Stream) {
+        if self.connections.fetch_add(1, Relaxed) < MOST_CONNECTIONS
+            && let Ok(stream) = server::prepare(stream)
+        {
+            self.answer(&stream);
+        }
+        self.connections.fetch_sub(1, Relaxed);
+    }
+
+    /// Answers the requests on any stream until it ends or breaks the protocol.
+    pub fn answer(&self, stream: impl Read + Write) {
+        server::serve(&self.files, stream).ok();
+    }
+
+    /// Returns the size of the files that are in memory because the disk has failed.
+    pub fn memory_bytes(&self) -> u64 {
+        self.files.memory_bytes()
+    }
+
+    /// Sets how much memory such files may take. Those that are kept already stay.
+    pub fn allow_memory(&self, bytes: u64) {
+        self.files.allow_memory(bytes);
+    }
+}

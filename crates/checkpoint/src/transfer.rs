@@ -1,0 +1,224 @@
+//! Carries out one order to protect or upload a segment, in fixed buffers.
+//!
+//! Data fragments are sent straight from the segment. Parity fragments are first written to temporary files, so that each
+//! target is served at its own speed and a slow one holds up no other.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+
+use lockstep_protocol::{FileName, Fragment, Protect, SegmentName, Sources, TransferFailure, Upload};
+use lockstep_store::bundle::{BundleReader, Source};
+use lockstep_store::{Pace, Store};
+use parking_lot::Mutex;
+
+use crate::coding::Striping;
+use crate::disk::{FileReader, Files, KeptFile};
+use crate::fetch::Fetcher;
+use crate::net::client::Client;
+
+/// A segment is sent to so many targets at once. More would take more of the link from the supersteps.
+const SENDERS: usize = 2;
+
+/// A segment is fetched and uploaded in pieces of this size.
+const PIECE_BYTES: u64 = 1 << 20;
+
+pub(crate) struct Transfer {
+    pub files: Arc<Files>,
+    pub client: Client,
+    pub store: Store,
+}
+
+impl Transfer {
+    pub fn protect(&self, order: &Protect) -> Result<u64, TransferFailure> {
+        let pace = Pace::new(order.bytes_per_second);
+        let segment = self.obtain(order.segment, &order.sources, &pace)?;
+        let segment_bytes = segment.trailer.segment_bytes;
+        let striping = Striping::new(order.code, segment_bytes).map_err(unavailable)?;
+        let parity = self.encode(order, &segment, striping).map_err(unavailable)?;
+        // Each rank begins with another target, so that no target gets all of its fragments at once.
+        let mut targets = Vec::from_iter(&order.targets);
+        targets.rotate_left(order.segment.rank.index() % order.targets.len().max(1));
+        let (queue, undelivered) = (Mutex::new(targets.into_iter()), Mutex::new(Vec::new()));
+        let send = |index: u8, address: &str| {
+            let mut link = self.client.connect(address)?;
+            if !link.begin_put(fragment_name(order, index), Some(segment_bytes))? {
+                return Ok(());
+            }
+            let mut put = |bytes: &[u8]| pace.transfer(bytes.len() as u64, || link.put(bytes));
+            match parity.get(&index) {
+                Some(file) => self.files.open(file.clone()).read(0..u64::MAX, put)?,
+                None => {
+                    let mut reader = self.files.open(segment.clone());
+                    for stripe in striping.stripes() {
+                        read_padded(&mut reader, striping.data_shard(stripe, index), &mut put)?;
+                    }
+                }
+            }
+            link.end_put()
+        };
+        let send_all = || {
+            for (index, address) in std::iter::from_fn(|| queue.lock().next()) {
+                if let Err(error) = send(*index, address) {
+                    tracing::debug!(
+                        "cannot put a fragment of segment {} at {address}: {error}",
+                        order.segment
+                    );
+                    undelivered.lock().push(address.clone());
+                }
+            }
+        };
+        thread::scope(|scope| {
+            // One sender is enough if no thread can be started.
+            (1..SENDERS).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, send_all)));
+            send_all();
+        });
+        match undelivered.into_inner() {
+            addresses if addresses.is_empty() => Ok(segment_bytes),
+            _ if self.files.get(order.segment.into()).is_none() => Err(unavailable("its file is damaged")),
+            addresses => Err(TransferFailure::Undelivered(addresses)),
+        }
+    }
+
+    /// Writes the parity fragments that the order has targets for. They are in no index, so dropping them deletes them.
+    fn encode(
+        &self,
+        order: &Protect,
+        segment: &Arc<KeptFile>,
+        striping: Striping,
+    ) -> io::Result<BTreeMap<u8, Arc<KeptFile>>> {
+        let mut writers = BTreeMap::new();
+        for &(index, _) in order.targets.iter().filter(|(index, _)| *index >= order.code.data) {
+            // A scan after a crash takes such a file for a sound fragment, which it is.
+            writers.insert(index, self.files.create(fragment_name(order, index))?);
+        }
+        if !writers.is_empty() {
+            let mut reader = self.files.open(segment.clone());
+            let read = |stripe, index, shard: &mut Vec<u8>| {
+                self.client.check()?;
+                shard.clear();
+                read_padded(&mut reader, striping.data_shard(stripe, index), |it| {
+                    io::Write::write_all(shard, it)
+                })
+            };
+            striping
+                .encode(read, |index, shard| writers.get_mut(&index).map_or(Ok(()), |it| it.write(shard)))?;
+        }
+        let finished =
+            writers.into_iter().map(|(index, it)| (index, it.finish(Some(striping.segment_bytes))));
+        finished.map(|(index, file)| Ok((index, Arc::new(file?)))).collect()
+    }
+
+    pub fn upload(&self, order: &Upload) -> Result<u64, TransferFailure> {
+        let segment = self.obtain(order.segment, &order.sources, &Pace::new(None))?;
+        let refused = |error: lockstep_store::Error| TransferFailure::Store(error.to_string());
+        let (pace, mut writer) =
+            (Pace::new(order.permit.bytes_per_second), self.store.writer(&order.path).map_err(refused)?);
+        let mut refusal = None;
+        let copied = self.files.open(segment).read(0..u64::MAX, |bytes| {
+            self.client.check()?;
+            refusal = pace.transfer(bytes.len() as u64, || writer.write(bytes)).err();
+            refusal.as_ref().map_or(Ok(()), |_| Err(io::ErrorKind::Other.into()))
+        });
+        refusal.map_or(Ok(()), Err).map_err(refused)?;
+        copied.map_err(unavailable)?;
+        writer.finish().map_err(refused)
+    }
+
+    /// Returns the whole segment. If the worker lacks it, it is fetched, verified, and kept from then on.
+    fn obtain(
+        &self,
+        name: SegmentName,
+        sources: &Sources,
+        pace: &Pace,
+    ) -> Result<Arc<KeptFile>, TransferFailure> {
+        if let Some(file) = self.files.get(name.into()) {
+            return Ok(file);
+        }
+        let from_workers = || {
+            let mut fetcher = Fetcher::open(&self.client, name, sources).map_err(io::Error::other)?;
+            let bytes = fetcher.segment_bytes;
+            self.copy(name, bytes, pace, |range, into| {
+                fetcher.read_into(range, into).map_err(io::Error::other)
+            })
+        };
+        let from_store = |path| {
+            let object = self.store.head(path).map_err(io::Error::other)?;
+            let read =
+                |range, into: &mut _| self.store.read_range(&object, range, into).map_err(io::Error::other);
+            self.copy(name, object.bytes, pace, read)
+        };
+        let file = from_workers().or_else(|error| sources.stored.as_deref().map_or(Err(error), from_store));
+        if let Some(file) = self.files.insert(file.map_err(unavailable)?) {
+            self.files.sync_and_announce(&file);
+        }
+        self.files.get(name.into()).ok_or_else(|| unavailable("its file is damaged"))
+    }
+
+    /// Copies a segment into a new file, and checks it as a bundle, so that damage is never sealed with fresh checksums.
+    fn copy(
+        &self,
+        name: SegmentName,
+        bytes: u64,
+        pace: &Pace,
+        mut read: impl FnMut(Range<u64>, &mut Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<KeptFile> {
+        let (mut writer, mut piece) = (self.files.create(name.into())?, Vec::new());
+        for start in (0..bytes).step_by(PIECE_BYTES as usize) {
+            let end = start.saturating_add(PIECE_BYTES).min(bytes);
+            self.client.check()?;
+            piece.clear();
+            pace.transfer(end - start, || read(start..end, &mut piece))?;
+            writer.write(&piece)?;
+        }
+        let file = Arc::new(writer.finish(None)?);
+        let source = Box::new(LocalSegment { files: self.files.clone(), file: file.clone() });
+        let verified = BundleReader::from_source(source, &name.to_string()).and_then(|it| it.verify_all());
+        verified.map_err(io::Error::other)?;
+        Ok(Arc::into_inner(file).expect("the reader has been dropped"))
+    }
+}
+
+struct LocalSegment {
+    files: Arc<Files>,
+    file: Arc<KeptFile>,
+}
+
+impl Source for LocalSegment {
+    fn name(&self) -> String {
+        format!("segment {}", self.file.trailer.name.segment)
+    }
+
+    fn bytes(&self) -> u64 {
+        self.file.trailer.content_bytes
+    }
+
+    fn read_into(&self, range: Range<u64>, into: &mut Vec<u8>) -> lockstep_store::Result<()> {
+        let read = self.files.open(self.file.clone()).read(range, |bytes| io::Write::write_all(into, bytes));
+        read.map_err(|error| lockstep_store::Error::Corrupt(format!("{} is corrupt: {error}", self.name())))
+    }
+}
+
+/// Reads a range that has zeros where it reaches beyond the file.
+fn read_padded(
+    reader: &mut FileReader,
+    range: Range<u64>,
+    mut take: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut missing_bytes = (range.end - range.start) as usize;
+    reader.read(range, |bytes| {
+        missing_bytes -= bytes.len();
+        take(bytes)
+    })?;
+    take(&vec![0; missing_bytes])
+}
+
+fn fragment_name(order: &Protect, index: u8) -> FileName {
+    FileName { segment: order.segment, fragment: Some(Fragment { code: order.code, index }) }
+}
+
+fn unavailable(why: impl ToString) -> TransferFailure {
+    TransferFailure::Unavailable(why.to_string())
+}

@@ -1,0 +1,164 @@
+//! What a worker finds after a restart, and what it does about damaged files and failed disks.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use lockstep_checkpoint::Location;
+use lockstep_checkpoint::keeper::{Action, Event};
+use lockstep_protocol::{Rank, SegmentName, Tls};
+use lockstep_store::Error;
+
+use crate::checkpoint;
+use crate::workers::{Worker, client, entries, flip_bit, pieces, read, wait_until};
+
+fn segment(rank: u32) -> SegmentName {
+    checkpoint(10).segment(Rank(rank))
+}
+
+/// Copies a worker's state directories, which is how its successor finds them: with no lock.
+fn copy_disk(worker: &Worker, scratch: &Path) {
+    for path in worker.paths() {
+        let copy = scratch.join(path.strip_prefix(worker.scratch()).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(path, copy).unwrap();
+    }
+}
+
+fn named(name: &'static str) -> impl FnOnce(std::path::PathBuf) -> Location {
+    move |scratch| Location::new(scratch, "store", Some(name))
+}
+
+#[test]
+fn a_restarted_worker_finds_its_files_and_one_of_another_name_or_store_does_not() {
+    let (worker, content) = (Worker::start(), pieces(100_000));
+    let bytes = worker.put(segment(0), &content);
+    assert_eq!(fs::metadata(&entries(&worker.scratch())[0]).unwrap().mode() & 0o777, 0o700);
+
+    let successor = Worker::start_with(|scratch| copy_disk(&worker, scratch), named("w"));
+    assert_eq!(successor.found, [Event::Kept(segment(0).into(), bytes)]);
+    assert!(read(segment(0), &successor.as_source()).unwrap() == content);
+    for (store, name) in [("store", Some("v")), ("store", None), ("other", Some("w"))] {
+        let other = Worker::start_with(|it| copy_disk(&worker, it), |it| Location::new(it, store, name));
+        assert_eq!((other.found.len(), other.paths().len()), (0, 1));
+    }
+}
+
+#[test]
+fn a_live_workers_directory_is_never_taken_over() {
+    let worker = Worker::start();
+    worker.put(segment(0), &pieces(1000));
+    let namesake = Worker::start_with(|_| {}, |_| named("w")(worker.scratch()));
+    assert_eq!(namesake.found, []);
+    namesake.put(segment(1), &pieces(1000));
+    assert_eq!(entries(&worker.scratch()).len(), 2);
+}
+
+#[test]
+fn a_worker_without_a_name_takes_one_directory_and_later_those_that_nobody_came_for() {
+    let unnamed = |scratch| Location::new(scratch, "store", None);
+    let before = [0, 1].map(|rank| (rank, Worker::start_with(|_| {}, unnamed)));
+    before.iter().for_each(|(rank, worker)| _ = worker.put(segment(*rank), &pieces(1000)));
+    let after = Worker::start_with(|it| before.iter().for_each(|(_, worker)| copy_disk(worker, it)), unnamed);
+    assert_eq!(after.found.len(), 1);
+    assert!(matches!(after.next_event(), later @ Event::Kept(..) if later != after.found[0]));
+}
+
+#[test]
+fn a_directory_that_others_could_write_to_is_left_alone() {
+    let worker = Worker::start();
+    worker.put(segment(0), &pieces(1000));
+    let prepare = |scratch: &Path| {
+        copy_disk(&worker, scratch);
+        fs::set_permissions(&entries(scratch)[0], Permissions::from_mode(0o777)).unwrap();
+    };
+    assert_eq!(Worker::start_with(prepare, named("w")).found, []);
+}
+
+#[test]
+fn the_scan_removes_files_that_a_crash_cut_short_and_no_file_of_a_user() {
+    let worker = Worker::start();
+    worker.put(segment(0), &pieces(100_000));
+    let whole = fs::read(&worker.paths()[0]).unwrap();
+    let prepare = |scratch: &Path| {
+        copy_disk(&worker, scratch);
+        let directory = &entries(scratch)[0];
+        fs::write(&entries(directory)[0], &whole[..whole.len() - 1]).unwrap();
+        fs::write(directory.join("empty.kept"), "").unwrap();
+        fs::write(directory.join("headless.kept"), &whole[1..]).unwrap();
+        fs::write(directory.join("notes.txt"), "mine").unwrap();
+    };
+    let successor = Worker::start_with(prepare, named("w"));
+    assert_eq!(successor.found, []);
+    assert!(matches!(&successor.paths()[..], [only] if only.ends_with("notes.txt")));
+}
+
+#[test]
+fn a_damaged_missing_or_swapped_file_is_never_served_and_is_reported_lost() {
+    let damages: [fn(&Path, &Path); 4] = [
+        |path, _| flip_bit(path, 50_000),
+        |path, _| fs::remove_file(path).unwrap(),
+        |path, _| fs::File::options().write(true).open(path).unwrap().set_len(40_000).unwrap(),
+        |path, other| _ = fs::copy(other, path).unwrap(),
+    ];
+    let other = Worker::start();
+    other.put(segment(1), &pieces(100_000));
+    for damage in damages {
+        let worker = Worker::start();
+        worker.put(segment(0), &pieces(100_000));
+        damage(&worker.paths()[0], &other.paths()[0]);
+        assert!(matches!(read(segment(0), &worker.as_source()), Err(Error::NotFound(_))));
+        assert_eq!(worker.next_event(), Event::Lost(segment(0).into()));
+        wait_until(|| entries(&worker.scratch()).is_empty());
+    }
+}
+
+#[test]
+fn deleting_the_last_file_or_abandoning_a_put_leaves_nothing() {
+    let worker = Worker::start();
+    let mut abandoned = client(Tls::Auto).create_segment(&worker.address, segment(0)).unwrap();
+    abandoned.append(0, &[7; 100_000]).unwrap();
+    assert_eq!(worker.paths().len(), 1);
+    drop(abandoned);
+    wait_until(|| entries(&worker.scratch()).is_empty());
+
+    worker.put(segment(0), &pieces(1000));
+    worker.perform(Action::Delete(segment(0).into()));
+    assert!(read(segment(0), &worker.as_source()).is_err());
+    wait_until(|| entries(&worker.scratch()).is_empty());
+}
+
+#[test]
+fn the_first_content_of_a_name_stays() {
+    let worker = Worker::start();
+    worker.put(segment(0), &pieces(1000));
+    worker.try_put(segment(0), &pieces(2000)).unwrap();
+    assert!(read(segment(0), &worker.as_source()).unwrap() == pieces(1000));
+}
+
+#[test]
+fn without_a_disk_files_go_to_memory_as_far_as_that_is_allowed() {
+    let (worker, content) = (Worker::start(), pieces(600_000));
+    fs::remove_dir(worker.scratch()).unwrap();
+    worker.service.allow_memory(1 << 20);
+    worker.put(segment(0), &content);
+    assert!(read(segment(0), &worker.as_source()).unwrap() == content);
+
+    let refusal = worker.try_put(segment(1), &content).unwrap_err().to_string();
+    assert!(refusal.contains("scratch: No such file") && refusal.contains("no room in memory"), "{refusal}");
+    assert!(matches!(worker.next_event(), Event::Refused(_)));
+    assert!((600_000..610_000).contains(&worker.service.memory_bytes()));
+
+    fs::create_dir(worker.scratch()).unwrap();
+    worker.put(segment(1), &content);
+    worker.perform(Action::Delete(segment(0).into()));
+    wait_until(|| worker.service.memory_bytes() == 0);
+}
+
+#[test]
+fn an_ephemeral_workers_files_have_no_names() {
+    let worker = Worker::start_with(|_| {}, Location::ephemeral);
+    worker.put(segment(0), &pieces(100_000));
+    assert!(read(segment(0), &worker.as_source()).unwrap() == pieces(100_000));
+    assert_eq!((entries(&worker.scratch()).len(), worker.service.memory_bytes()), (0, 0));
+}
