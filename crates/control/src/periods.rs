@@ -57,6 +57,11 @@ pub(crate) fn step_gap(workers: u32) -> Duration {
     Duration::from_micros(10) * workers.saturating_sub(100)
 }
 
+/// The least time between two reviews of a job's checkpoints. A review looks at each fragment, and a large cluster has many.
+pub(crate) fn review_gap(workers: u32) -> Duration {
+    20 * step_gap(workers)
+}
+
 /// How often a coordinator writes its beacon and looks at the log.
 pub(crate) fn beat_interval(failure_timeout: Duration) -> Duration {
     failure_timeout / 5

@@ -8,8 +8,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Build, Call, CoordinatorId, Credentials, JobId, JobKey, JobSpec, PartitionId, PreparedGraph,
-    Rank,
+    Attempt, Build, Call, CheckpointName, CoordinatorId, Credentials, JobId, JobKey, JobSpec, PartitionId,
+    PreparedGraph, Rank, Sources,
 };
 
 /// From a worker to its executor. An executor exits when its channel closes.
@@ -106,6 +106,26 @@ pub struct AttemptPlan {
     /// members lack part of their newest checkpoint, they then [ask for those as donors](crate::Progress::wants_donors) rather than
     /// agree on an older one.
     pub may_ask_for_donors: bool,
+    /// Whether checkpoints are segments that the workers keep, rather than copies in the executors.
+    pub keeps_segments: bool,
+    /// The checkpoint that the leader has chosen and logged, in a job that keeps segments. `None` starts from superstep 0.
+    pub resume_from: Option<ResumeFrom>,
+}
+
+/// One member's part of the checkpoint that an attempt resumes from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResumeFrom {
+    pub checkpoint: CheckpointName,
+    pub segments: Vec<SegmentToRead>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentToRead {
+    /// The rank that wrote the segment, in the checkpoint's own attempt.
+    pub rank: Rank,
+    /// Those of the segment's partitions that this member now owns, ascending.
+    pub partitions: Vec<PartitionId>,
+    pub sources: Sources,
 }
 
 impl AttemptPlan {
@@ -181,6 +201,12 @@ pub struct Orders {
     pub checkpoint_due: bool,
     /// Members with notice may have the only copies of the last checkpoint, so its upload does not wait for the output.
     pub hurries_upload: bool,
+    /// The newest checkpoint that is protected or stored, so that the loss of a machine would not take it.
+    pub safe: Option<CheckpointId>,
+    /// Checkpoints are to be no further apart than this. It is set while failures come faster than checkpoints.
+    pub longest_interval: Option<Duration>,
+    /// The workers are uploading a checkpoint, so the upload of the graph should let them have its permit.
+    pub graph_gives_way: bool,
     /// How often the job has rolled back, by which checkpoints become more frequent. Moves do not count.
     pub rollbacks: u32,
     /// Partitions are to move. Taking this back lets members that have stopped compute on.

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CoordinatorId, JobKey, Permit, Rank};
+use crate::{Attempt, CheckpointId, CoordinatorId, JobKey, Permit, Rank};
 
 /// Names a checkpoint among those of all jobs and clusters. The job's key and the author are random, so a file of
 /// another store, or of an attempt that a log has lost, never has the name of a file that is wanted.
@@ -24,6 +24,10 @@ pub struct CheckpointName {
 }
 
 impl CheckpointName {
+    pub fn id(self) -> CheckpointId {
+        CheckpointId { attempt: self.attempt, superstep: self.superstep }
+    }
+
     pub fn segment(self, rank: Rank) -> SegmentName {
         SegmentName { checkpoint: self, rank }
     }

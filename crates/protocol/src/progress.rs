@@ -290,6 +290,8 @@ pub enum Trouble {
     Unreachable(Rank),
     /// A file of the checkpoint to restore is corrupt. Fall back to an older one.
     CheckpointDamaged(String),
+    /// This member cannot get a segment of that checkpoint from the workers. Choose again, and pass it over if that recurs.
+    SegmentUnreadable(String),
     /// This member cannot find such a file. Go on without it, unless the coordinator cannot find the file either.
     CheckpointMissing(String),
     /// The same for the program's code, at this path in the store. If that is gone, fail the job.

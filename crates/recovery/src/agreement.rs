@@ -88,7 +88,7 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     let is_eligible =
         |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
     let from_peers = covered.iter().rev().copied().find(|&id| is_eligible(id));
-    let checkpoint = from_peers.or(stored);
+    let checkpoint = plan.resume_from.as_ref().map(|it| it.checkpoint.id()).or(from_peers.or(stored));
     let newer_than_stored = covered.iter().rev().copied().filter(|&id| is_eligible(id) && Some(id) > stored);
     let was_complete = |&id: &CheckpointId| inventories.iter().any(|it| it.complete == Some(id));
     let fallback = (newer_than_stored.clone().find(|&id| survives_a_loss(plan, inventories, id)))
@@ -245,6 +245,8 @@ mod tests {
             graph: Vec::new(),
             restore: stored.map(|id| Checkpoint { id, files: Vec::new() }),
             may_ask_for_donors: false,
+            keeps_segments: false,
+            resume_from: None,
         }
     }
 

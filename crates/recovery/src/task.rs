@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, PartitionId, Position, Rank, SavedFile, Staged, Trouble};
+use lockstep_protocol::{CheckpointId, PartitionId, Position, Rank, SavedFile, SegmentName, Staged, Trouble};
 
 use crate::agreement::Item;
 use crate::inventory::{Inventory, Numbering};
@@ -93,6 +93,9 @@ pub enum Task<D: Data> {
     Superstep,
     /// Take a snapshot of the computation as it stands. Collective; ends with [`Event::SnapshotTaken`].
     Snapshot,
+    /// Take a snapshot, write it as this segment, and give that to the worker. Collective; ends with [`Event::CheckpointWritten`],
+    /// even if the worker could not keep the segment.
+    Checkpoint(SegmentName),
     /// Delete the spools. Ends with [`Event::SpoolsDropped`].
     DropSpools,
     /// Stage this member's parts of the output. Ends with [`Event::Staged`].
@@ -102,7 +105,7 @@ pub enum Task<D: Data> {
 /// The copies that a member holds of the checkpoint before the one that is being copied.
 pub type Base<D> = BTreeMap<PartitionId, <D as Data>::Copy>;
 
-/// Where the state of a member's partitions comes from.
+/// Where the state of a member's partitions comes from, unless [`lockstep_protocol::AttemptPlan::resume_from`] says that.
 pub struct Restore<D: Data> {
     pub id: CheckpointId,
     /// This member already has the state of these partitions. They are in ascending order.
@@ -201,6 +204,7 @@ pub enum Event<D: Data> {
         is_unanimous: bool,
     },
     SnapshotTaken(D::Snapshot),
+    CheckpointWritten,
     SpoolsDropped,
     /// The names of the staged parts.
     Staged(Staged),

@@ -92,6 +92,8 @@ impl Team {
             graph: Vec::new(),
             restore: None,
             may_ask_for_donors: false,
+            keeps_segments: false,
+            resume_from: None,
         });
         let mut team = Team {
             members: [Member::new(job.clone()), Member::new(job.clone())],

@@ -74,6 +74,8 @@ impl Pair {
             graph: Vec::new(),
             restore: None,
             may_ask_for_donors: false,
+            keeps_segments: false,
+            resume_from: None,
         });
         (0..).zip(&mut self.0).for_each(|(rank, member)| _ = member.handle_begin(plan.clone(), Rank(rank)));
     }

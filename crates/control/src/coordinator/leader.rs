@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{CoordinatorId, Incarnation, JobId, JobKey, Request, Work, WorkerInfo};
+use lockstep_protocol::{
+    CoordinatorId, FileOrders, Incarnation, JobId, JobKey, KeptFiles, Request, Upload, Work, WorkerInfo,
+};
 use rustc_hash::FxHashSet;
 
 use super::desk::{Desk, View};
 use super::membership::{Membership, Standing};
-use super::permits::Permits;
+use super::permits::{Permits, Requester, Transfer};
 use super::retention::Retention;
 use super::{Config, Outbox};
 use crate::io::Io;
@@ -93,7 +95,12 @@ impl Leader {
             if let Some(attempt) = job.live_attempt()
                 && let Some(rank) = attempt.rank_of(worker)
             {
-                self.permits.hear(self.io.now(), worker, attempt.wish(rank), last_transfer_bytes);
+                self.permits.hear(
+                    self.io.now(),
+                    Requester::Executor(worker),
+                    attempt.wish(rank),
+                    last_transfer_bytes,
+                );
             }
         }
     }
@@ -119,8 +126,7 @@ impl Leader {
             membership.expect_anew();
         }
         let mut entries = self.step_jobs(config, log, membership);
-        let attempts = self.jobs.iter().filter_map(Job::live_attempt);
-        self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)));
+        self.note_wishes(membership);
         self.grant_permits(membership);
         self.direct_workers(None, membership, outbox);
         let peak_store_transfers = self.permits.peak_holders();
@@ -197,6 +203,7 @@ impl Leader {
             unlogged_size: membership.unlogged_size(ledger),
             why_closed: ledger.why_closed_to(config.protocol),
             log_obstacle: log.obstacle(),
+            is_in_doubt: self.in_doubt,
             is_log_ready: log.is_ready(),
             store_transfers: self.permits.limit() as u32,
             store_contact: self.io.now() - self.doubted_at,
@@ -231,12 +238,57 @@ impl Leader {
         entries
     }
 
+    /// A worker wishes for a permit as long as it uploads a segment, or some job wants it to.
+    fn note_wishes(&mut self, membership: &Membership) {
+        for (worker, bytes) in self.jobs.iter_mut().flat_map(Job::take_ended_uploads) {
+            self.permits.hear(self.io.now(), Requester::Worker(worker), None, bytes);
+        }
+        let of_workers = membership.keepers().filter_map(|(worker, _, files)| {
+            let is_wanted = self
+                .jobs
+                .iter()
+                .any(|job| job.file_orders(worker.incarnation).is_some_and(|it| it.upload.is_some()));
+            let held = files.upload.map(|(_, permit)| permit);
+            (is_wanted || held.is_some()).then_some((Transfer::Segment(worker.incarnation), held))
+        });
+        let attempts = self.jobs.iter().filter_map(Job::live_attempt);
+        self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)).chain(of_workers));
+    }
+
+    /// Merges what the jobs want done with a worker's `files`. The files of all other jobs are released.
+    fn file_orders(&self, worker: Incarnation, files: &KeptFiles) -> FileOrders {
+        let mut merged = FileOrders::default();
+        for orders in self.jobs.iter().filter_map(|job| job.file_orders(worker)) {
+            merged.release.extend(&orders.release);
+            merged.protect.extend_from_slice(&orders.protect);
+            merged.is_needed |= orders.is_needed;
+            // One job's upload does not replace another's.
+            let may_begin = |it: &&Upload| {
+                files.upload.is_none_or(|(running, _)| running.checkpoint.job == it.segment.checkpoint.job)
+            };
+            let permit = self.permits.held_for(Transfer::Segment(worker));
+            if let (None, Some(order), Some(permit)) =
+                (&merged.upload, orders.upload.as_ref().filter(may_begin), permit)
+            {
+                merged.upload = Some(Upload { permit, ..order.clone() });
+            }
+        }
+        let is_closed = |key| {
+            self.jobs.iter().find(|job| job.key() == key).map_or(!self.in_doubt, Job::is_past_checkpoints)
+        };
+        merged
+            .release
+            .extend(files.checkpoints.iter().map(|kept| kept.name).filter(|name| is_closed(name.job)));
+        merged
+    }
+
     fn grant_permits(&mut self, membership: &Membership) -> Vec<Incarnation> {
         let mut granted = Vec::new();
         // A member that has yet to report to this leader may hold a permit that we have not heard of.
         if !membership.awaits_first_reports() {
             let attempts = self.jobs.iter().filter_map(Job::live_attempt);
-            granted = self.permits.grant(self.io.now(), attempts.map(|attempt| attempt.seats().len()).sum());
+            let members: usize = attempts.map(|attempt| attempt.seats().len()).sum();
+            granted = self.permits.grant(self.io.now(), members.max(self.permits.uploaders()));
         }
         if !granted.is_empty() {
             self.jobs.iter_mut().for_each(|job| job.count_writers(self.permits.holders()));
@@ -250,9 +302,10 @@ impl Leader {
         membership.direct(
             only,
             self.in_doubt,
-            |worker| {
+            |worker, files| {
                 let as_member = attempts().find_map(|it| it.duty(worker, |wish| self.permits.held_for(wish)));
-                as_member.or_else(|| self.jobs.iter().find_map(|job| job.duty_as_reserve(worker)))
+                let duty = as_member.or_else(|| self.jobs.iter().find_map(|job| job.duty_as_reserve(worker)));
+                (duty, self.file_orders(worker, files))
             },
             |worker| {
                 let is_borrowed = checkups.iter().any(|job| job.holds(worker));

@@ -54,6 +54,8 @@ pub struct Config {
     pub max_queued_jobs: u32,
     pub max_store_transfers: Option<u32>,
     pub store_bytes_per_second: Option<u64>,
+    /// Whether the jobs that this coordinator starts [keep segments](lockstep_protocol::AttemptPlan::keeps_segments).
+    pub keeps_segments: bool,
     /// How long an ended job stays listed, with its history.
     pub retention: Duration,
     /// This process, if the cluster ends with it. Its claims on outputs may then be broken once it is gone.

@@ -145,6 +145,7 @@ impl Preparation {
             (Size::Now { workers, min_workers }, None) => {
                 let partitions = listed.partitions(workers);
                 let start = Start {
+                    keeps_segments: context.config.keeps_segments,
                     listing: listed.path,
                     input: listed.fingerprint,
                     input_mounts: listed.mounts,

@@ -9,16 +9,19 @@
 //! | `admission`, `input` | When the job starts, on how many workers, and on which files |
 //! | `attempt` | What the members report, and what they are told |
 //! | `checkpoints` | When state is saved, when it is complete, and when it is deleted |
+//! | `durability` | Which checkpoints the workers protect, upload and release, and where an attempt resumes |
 //! | `pace` | How long its supersteps take |
 //! | `health` | Whether the attempt can go on, and who is to blame |
 //! | `moves` | When partitions move between live workers, and where to |
 //! | `staffing` | The members of the next attempt, and their partitions |
+//! | `succession` | What follows an attempt that is over: the next, a wait, a pause or failure |
 //! | `ending` | The commit, or the way out after a failure |
 //! | `status`, `history` | What users see, now and afterwards. These decide nothing |
 
 mod admission;
 mod attempt;
 mod checkpoints;
+mod durability;
 mod ending;
 mod health;
 pub(crate) mod history;
@@ -27,20 +30,22 @@ mod moves;
 mod pace;
 mod staffing;
 pub(crate) mod status;
+mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Duty, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_PATIENCE, Work,
-    WorkerInfo, abridged,
+    Duty, FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_PATIENCE,
+    Work, WorkerInfo, abridged,
 };
 use rustc_hash::FxHashSet;
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
 use self::checkpoints::{Pacer, Rescue, RollCall, Salvager, Sweeper};
+use self::durability::Durability;
 use self::ending::{Ending, Precommit, Recognition, Suspicion};
 use self::health::{Health, Monitor};
 use self::history::Historian;
@@ -51,6 +56,7 @@ use self::status::{Holdup, InheritedAge, Meter, Narrator, Unsaved};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::{Membership, WAVE_GAP};
+use crate::coordinator::permits::Transfer;
 use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
 use crate::output::Output;
@@ -105,6 +111,8 @@ pub(crate) struct Context<'a> {
     /// See [`Ledger::why_closed_to`].
     pub why_closed: Option<String>,
     pub log_obstacle: Option<String>,
+    /// Whether this leader has not seen the log lately, and may have been deposed.
+    pub is_in_doubt: bool,
     /// Whether the entries of this step will be appended. Otherwise an earlier append is still on its way.
     pub is_log_ready: bool,
     /// For how long the store has answered this coordinator without a break.
@@ -163,6 +171,8 @@ pub(crate) struct Job {
     needs_reserves: bool,
     /// The members that had their executors when the next attempt was first staffed. Its entry may take long to be logged.
     counted_on: Option<FxHashSet<Incarnation>>,
+    /// This is `None` once the job can have no further attempt.
+    durability: Option<Durability>,
     pacer: Pacer,
     roll_call: RollCall,
     salvager: Salvager,
@@ -212,6 +222,7 @@ impl Job {
             had_no_reserves_at: io.now(),
             needs_reserves: false,
             counted_on: None,
+            durability: Some(Durability::new(io, record)),
             pacer: Pacer::default(),
             roll_call: RollCall::default(),
             salvager: Salvager::default(),
@@ -320,6 +331,7 @@ impl Job {
     pub fn lacks_workers(&self) -> bool {
         matches!(self.meter.counters().state, JobState::Queued | JobState::Paused)
             || (self.attempt.is_some() && self.vacancies.lack_holders())
+            || self.durability.as_ref().is_some_and(Durability::is_waiting)
     }
 
     /// Whether the job has long been paused, and no other job's workers would help it.
@@ -353,11 +365,32 @@ impl Job {
         }
     }
 
-    /// Of the workers that hold permits, members that are past loading write, and the others read.
-    pub fn count_writers(&mut self, holders: impl Iterator<Item = Incarnation>) {
+    /// An upload in these orders still lacks its permit.
+    pub fn file_orders(&self, worker: Incarnation) -> Option<&FileOrders> {
+        self.durability.as_ref()?.orders(worker)
+    }
+
+    /// Whether the job has no use for any checkpoint.
+    pub fn is_past_checkpoints(&self) -> bool {
+        self.durability.is_none()
+    }
+
+    /// Returns the workers whose uploads have ended since the last call, each with the bytes that it has moved.
+    pub fn take_ended_uploads(&mut self) -> Vec<(Incarnation, u64)> {
+        self.durability.as_mut().map(Durability::take_ended_uploads).unwrap_or_default()
+    }
+
+    /// Of the executors that hold permits, those that are past loading write, and the others read.
+    pub fn count_writers(&mut self, holders: impl Iterator<Item = Transfer>) {
         let Some(attempt) = &self.attempt else { return };
-        let members = holders.filter_map(|worker| attempt.progress(attempt.rank_of(worker)?));
-        self.meter.count_writers(members.filter(|progress| progress.phase > Phase::Loading).count() as u32);
+        let writes = |transfer: &Transfer| match *transfer {
+            Transfer::Segment(worker) => self.file_orders(worker).is_some_and(|it| it.upload.is_some()),
+            Transfer::OfMember { worker, .. } => {
+                let progress = attempt.rank_of(worker).and_then(|rank| attempt.progress(rank));
+                progress.is_some_and(|progress| progress.phase > Phase::Loading)
+            }
+        };
+        self.meter.count_writers(holders.filter(writes).count() as u32);
     }
 
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
@@ -367,6 +400,11 @@ impl Job {
         (self.is_stranded, self.asks_older_jobs_to_yield, self.needs_reserves) = (false, false, false);
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
+        self.durability.take_if(|_| !record.may_compute());
+        if let Some(durability) = self.durability.as_mut().filter(|_| record.keeps_segments()) {
+            let attempt = self.attempt.as_mut().or(self.committed_attempt.as_mut());
+            durability.step(record, attempt, self.monitor.bars(), self.meter.age(), context);
+        }
         let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
             let is_cancelled = std::mem::take(&mut self.is_cancelled);
@@ -419,6 +457,7 @@ impl Job {
         }
         if let (JobEvent::Move { roster, .. }, true) = (last, context.is_log_ready) {
             self.move_on_its_way = Some((roster.clone(), self.io.now()));
+            self.durability.iter_mut().for_each(Durability::propose_move);
         }
         let mut tally =
             Box::new(self.meter.tally_for(last, record, self.attempt.as_ref(), context.membership));
@@ -434,7 +473,9 @@ impl Job {
         record: &JobRecord,
         context: &Context,
     ) -> Vec<JobEvent> {
-        let must_save = event == Some(JobEvent::Yielded) && record.spec.checkpoint_every != Some(0);
+        let must_save = event == Some(JobEvent::Yielded)
+            && record.spec.checkpoint_every != Some(0)
+            && !record.keeps_segments();
         let Some(attempt) = self.committed_attempt.as_mut().filter(|_| must_save) else {
             self.salvager.rest();
             self.roll_call = RollCall::default();
@@ -443,7 +484,7 @@ impl Job {
         attempt.halt();
         attempt.lose_files(self.roll_call.poll());
         let is_saving = self.salvager.step(&self.io, record, attempt, context);
-        let mut events = checkpoints::news(record, attempt, true, false);
+        let mut events = checkpoints::news(record, attempt, None, true, false);
         events.extend(event.filter(|_| !is_saving));
         events
     }
@@ -499,6 +540,9 @@ impl Job {
                 self.meter.catch_up(supersteps);
             }
         }
+        if let Some(durability) = &mut self.durability {
+            durability.begin_attempt(record, self.attempt.as_ref());
+        }
         let with_executors = self.attempt.as_ref().map(LiveAttempt::members_with_executors);
         self.reserves = Reserves::of(logged);
         self.retire_attempt(context.membership);
@@ -547,7 +591,7 @@ impl Job {
                     context.lent.extend(roster.seats.iter().map(|seat| seat.worker.incarnation));
                 }
                 self.meter.show(JobState::Queued, Some("about to start".to_owned()));
-                vec![JobEvent::Started(start), JobEvent::Attempt { roster, reason: None }]
+                vec![JobEvent::Started(start), JobEvent::Attempt { roster, reason: None, resume_from: None }]
             }
             Admission::Wait { reason, keeps_its_turn } => {
                 if keeps_its_turn {
@@ -566,6 +610,9 @@ impl Job {
         let lost_files = self.roll_call.poll();
         let log_obstacle = self.log_obstacle(context);
         let attempt = self.attempt.as_mut().expect("the caller has checked");
+        let durability = self.durability.as_mut().expect("an active job has that");
+        durability.lose_files(&lost_files);
+        let (uploaded, upload_time) = durability.uploaded(record).unzip();
         attempt.lose_files(lost_files);
         self.meter.observe(record, attempt, context.membership);
         self.reserves.release_if_needless(record, attempt, context.membership);
@@ -584,7 +631,13 @@ impl Job {
             }
         }
         let (timeout, log_obstacle) = (context.config.failure_timeout, log_obstacle.as_ref());
-        self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
+        self.unsaved.observe(
+            &self.io,
+            &self.id,
+            attempt,
+            timeout,
+            durability.upload_obstacle().or(log_obstacle),
+        );
         self.sweeper.step(&self.io, &context.config.store_url, record);
         let health = match self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter) {
             Health::Sound if attempt.wants_donors() => {
@@ -592,7 +645,8 @@ impl Job {
             }
             health => health,
         };
-        let is_due = self.pacer.is_due(&self.io, context.store_transfers, record, attempt, self.meter.age());
+        let is_due = !record.keeps_segments()
+            && self.pacer.is_due(&self.io, context.store_transfers, record, attempt, self.meter.age());
         let is_graph_saved = checkpoints::is_graph_saved(record, attempt);
         attempt.order(record.newest_checkpoint(), is_graph_saved, is_due || self.monitor.wants_checkpoint());
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
@@ -631,11 +685,16 @@ impl Job {
         }
 
         let is_over = matches!(health, Health::Over(_)) || moved.is_some();
-        let mut events =
-            checkpoints::news(record, attempt, is_over, self.monitor.is_checkpoint_damaged(attempt));
+        let mut events = checkpoints::news(
+            record,
+            attempt,
+            uploaded,
+            is_over,
+            self.monitor.is_checkpoint_damaged(attempt),
+        );
         for event in &events {
             if let JobEvent::CheckpointComplete(checkpoint) = event {
-                self.meter.count_checkpoint(checkpoint, attempt.upload_time());
+                self.meter.count_checkpoint(checkpoint, upload_time.unwrap_or_else(|| attempt.upload_time()));
             }
         }
         match health {
@@ -643,6 +702,11 @@ impl Job {
                 context.ahead.get_or_insert_with(|| self.id.clone());
                 self.meter.show_recovery(record, attempt, reason);
                 self.take_heirs(record, context);
+            }
+            Health::Over(reason) if record.keeps_segments() => {
+                let next = self.succeed_attempt(record, reason, &events, context);
+                events.extend(next);
+                self.take_newcomers(context);
             }
             Health::Over(reason) => {
                 let next = self.replace_attempt(record, reason.clone(), context);
@@ -779,7 +843,7 @@ impl Job {
             } else {
                 !self.io.has_reached(turn_ends)
             };
-        if has_lent && matches!(staffing, Staffing::Ready(_) | Staffing::FallBack(_)) {
+        if has_lent && matches!(staffing, Staffing::Ready(_) | Staffing::FallBack(_) | Staffing::Afresh(_)) {
             staffing = Staffing::Pause("the job will resume once a checkup has tried its workers".into());
         } else if gives_way && matches!(staffing, Staffing::Ready(_)) {
             staffing =
@@ -806,18 +870,18 @@ impl Job {
             let workers = members.chain(self.reserves.workers().map(|worker| worker.incarnation));
             context.recalled.extend(workers.filter(|worker| context.lent.contains(worker)));
         }
-        if let Staffing::FallBack(_) = staffing {
+        if let Staffing::FallBack(_) | Staffing::Afresh(_) = staffing {
             self.meter.fall_back(attempt);
         }
         match staffing {
-            Staffing::Ready(roster) | Staffing::FallBack(roster) => {
+            Staffing::Ready(roster) | Staffing::FallBack(roster) | Staffing::Afresh(roster) => {
                 context.take_workers(&roster);
                 // The job then shows as paused, and a member that only we have lost must not keep it going.
                 if is_obstructed {
                     attempt.halt();
                 }
                 self.meter.show_recovery(record, attempt, reason.clone());
-                Some(JobEvent::Attempt { roster, reason: Some(reason) })
+                Some(JobEvent::Attempt { roster, reason: Some(reason), resume_from: None })
             }
             Staffing::Wait(need) => {
                 context.ahead.get_or_insert_with(|| self.id.clone());
@@ -866,7 +930,7 @@ impl Job {
                 if let Some(roster) = with_reserves.filter(|_| must_save && !refuses) {
                     context.take_workers(&roster);
                     context.ahead.get_or_insert_with(|| self.id.clone());
-                    return Some(JobEvent::Attempt { roster, reason: Some(reason) });
+                    return Some(JobEvent::Attempt { roster, reason: Some(reason), resume_from: None });
                 }
                 // What workers with notice cannot hand to others may still reach the store. Their wait may have run out for want of
                 // a barrier, which a salvage does not need. A paused job computes nothing that a longer wait could waste.
@@ -900,7 +964,7 @@ impl Job {
                 {
                     context.take_workers(&roster);
                     context.ahead.get_or_insert_with(|| self.id.clone());
-                    return Some(JobEvent::Attempt { roster, reason: Some(reason) });
+                    return Some(JobEvent::Attempt { roster, reason: Some(reason), resume_from: None });
                 }
                 let attempt = self.attempt.as_ref().expect("the caller has checked");
                 context.older_needs_workers |= needs_only_busy_workers;

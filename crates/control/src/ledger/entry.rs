@@ -62,6 +62,8 @@ pub enum JobEvent {
     Attempt {
         roster: Roster,
         reason: Option<String>,
+        /// In a job that keeps segments, the checkpoint to resume from. All later ones are abandoned.
+        resume_from: Option<CheckpointId>,
     },
     /// The next attempt, after the members have stopped at the start of this superstep. It fences all before it too.
     Move {
@@ -126,6 +128,8 @@ pub struct Start {
     pub build: Build,
     /// The protocol of that build.
     pub protocol: u32,
+    /// See [`lockstep_protocol::AttemptPlan::keeps_segments`].
+    pub keeps_segments: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! The ledger is a function of the log alone, so every coordinator that has read to the same position
 //! holds the same one. It is all that a leader may act on, and all that its successor starts from.
 
+mod ancestry;
 mod entry;
 mod status;
 
@@ -11,10 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CoordinatorId, Exchange, Incarnation, JobId, JobKey, JobSpec,
-    JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, Term, count_owners,
+    Attempt, Checkpoint, CheckpointId, CheckpointName, CoordinatorId, Exchange, Incarnation, JobId, JobKey,
+    JobSpec, JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, Term, count_owners,
 };
 
+pub use self::ancestry::Ancestor;
+use self::ancestry::Ancestry;
 pub use self::entry::*;
 
 const CHECKPOINTS_KEPT: usize = 2;
@@ -58,6 +61,9 @@ pub struct JobRecord {
     pub graph: Vec<SavedFile>,
     /// The last two, oldest first.
     pub checkpoints: Vec<Checkpoint>,
+    /// The newest checkpoint that has been stored, even if it has turned out to be damaged since.
+    pub last_stored: Option<CheckpointId>,
+    ancestry: Ancestry,
     pub commit: Option<Commit>,
     /// How many commits have been taken back.
     pub retractions: u32,
@@ -102,6 +108,15 @@ pub struct Plan {
     pub exchange: Option<Exchange>,
     /// See [`lockstep_protocol::AttemptPlan::may_ask_for_donors`].
     pub may_ask_for_donors: bool,
+    /// In a job that keeps segments, the checkpoint to resume from and the attempt that took it. `restore` is then set only if
+    /// the store has this very checkpoint.
+    pub resume_from: Option<(CheckpointName, Ancestor)>,
+}
+
+impl Plan {
+    pub fn resumed_name(&self) -> Option<CheckpointName> {
+        self.resume_from.as_ref().map(|(name, _)| *name)
+    }
 }
 
 #[derive(Debug)]
@@ -242,6 +257,8 @@ impl JobRecord {
             moves: Vec::new(),
             graph: Vec::new(),
             checkpoints: Vec::new(),
+            last_stored: None,
+            ancestry: Ancestry::default(),
             commit: None,
             retractions: 0,
             retracted_files: BTreeSet::new(),
@@ -280,6 +297,20 @@ impl JobRecord {
         self.checkpoints.last().map(|checkpoint| checkpoint.id)
     }
 
+    pub fn keeps_segments(&self) -> bool {
+        self.start.as_ref().is_some_and(|start| start.keeps_segments)
+    }
+
+    /// Returns the attempt that took a checkpoint, if the checkpoint is this job's and is not abandoned.
+    pub fn ancestor_of(&self, name: CheckpointName) -> Option<&Ancestor> {
+        self.ancestry.taker_of(name.id()).filter(|it| it.checkpoint(self.key, name.superstep) == name)
+    }
+
+    /// Returns `None` for a checkpoint that is abandoned.
+    pub fn name_of(&self, id: CheckpointId) -> Option<CheckpointName> {
+        Some(self.ancestry.taker_of(id)?.checkpoint(self.key, id.superstep))
+    }
+
     pub fn paused_for(&self) -> Option<&String> {
         self.attempt.as_ref()?.paused_for.as_ref()
     }
@@ -299,11 +330,14 @@ impl JobRecord {
         match event {
             JobEvent::ClusterGrew(_) => {}
             JobEvent::Started(start) => self.start = Some(start),
-            JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason, None, author),
+            JobEvent::Attempt { roster, reason, resume_from } => {
+                self.begin_attempt(roster, reason, None, resume_from, author)
+            }
             JobEvent::Move { roster, reason, superstep } => {
                 self.moves.push(self.next_attempt());
                 self.tally.status.moves += 1;
-                self.begin_attempt(roster, Some(reason), Some(Moved::At(superstep)), author);
+                let stop = CheckpointId { attempt: self.last_attempt, superstep };
+                self.begin_attempt(roster, Some(reason), Some(Moved::At(superstep)), Some(stop), author);
             }
             JobEvent::MoveFailed { resumed_superstep } => {
                 self.moves.pop();
@@ -316,6 +350,7 @@ impl JobRecord {
             JobEvent::Yielded => self.attempt_mut().has_yielded = true,
             JobEvent::GraphSaved(files) => self.graph.extend(files),
             JobEvent::CheckpointComplete(checkpoint) => {
+                self.last_stored = self.last_stored.max(Some(checkpoint.id));
                 self.checkpoints.push(checkpoint);
                 self.checkpoints.drain(..self.checkpoints.len().saturating_sub(CHECKPOINTS_KEPT));
             }
@@ -341,7 +376,7 @@ impl JobRecord {
             JobEvent::Ended => {
                 self.stage = Stage::Ended;
                 (self.attempt, self.commit) = (None, None);
-                (self.graph, self.checkpoints, self.retracted_files) = Default::default();
+                (self.graph, self.checkpoints, self.ancestry, self.retracted_files) = Default::default();
             }
         }
     }
@@ -369,6 +404,7 @@ impl JobRecord {
         roster: Roster,
         reason: Option<String>,
         moved: Option<Moved>,
+        resume_from: Option<CheckpointId>,
         author: CoordinatorId,
     ) {
         let stored = self.newest_checkpoint().map(|id| id.superstep);
@@ -379,7 +415,7 @@ impl JobRecord {
             Some(_) => !roster.reserves.is_empty(),
             None => self.may_drop_unseen_checkpoint(&roster),
         };
-        let plan = Plan {
+        let mut plan = Plan {
             expected_superstep: stored.max(on_peers).unwrap_or(0),
             attempt: self.next_attempt(),
             author,
@@ -388,7 +424,17 @@ impl JobRecord {
             restore: self.checkpoints.last().cloned(),
             exchange: self.tally.exchange,
             may_ask_for_donors,
+            resume_from: None,
         };
+        if self.keeps_segments() {
+            let with_taker = |id| self.name_of(id).zip(self.ancestry.taker_of(id).cloned());
+            plan.resume_from = resume_from.and_then(with_taker);
+            plan.expected_superstep = resume_from.map_or(0, |id| id.superstep);
+            plan.restore.take_if(|stored| Some(stored.id) != resume_from);
+            let (members, owners) = (roster.seats.len() as u32, plan.owners.clone());
+            let next = Ancestor { attempt: plan.attempt, author, members, owners, last_superstep: u64::MAX };
+            self.ancestry.begin_attempt(next, resume_from);
+        }
         self.last_attempt = plan.attempt;
         let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
         let before = self.attempt.iter().flat_map(|attempt| &attempt.seats).map(|seat| &seat.worker);

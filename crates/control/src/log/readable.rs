@@ -57,7 +57,7 @@ mod tests {
 
         let roster =
             Roster { owners: vec![Rank(0); MOST_PARTITIONS as usize + 1].into(), ..Roster::default() };
-        let events = vec![JobEvent::Attempt { roster, reason: None }];
+        let events = vec![JobEvent::Attempt { roster, reason: None, resume_from: None }];
         let entry = ensure(&ledger, Entry::Job { id: id.clone(), events, tally: Box::default() });
         ledger.extend(decode(1, &encode(1, Vec::from_iter(entry))).expect("the entry can be read"));
         let Stage::Stopping { state: JobState::Failed, reason: Some(reason) } = &ledger.jobs[&id].stage

@@ -35,6 +35,8 @@ pub fn job_on(owners: [Rank; 2]) -> (Arc<Line>, Arc<AttemptPlan>) {
         graph: Vec::new(),
         restore: None,
         may_ask_for_donors: false,
+        keeps_segments: false,
+        resume_from: None,
     };
     (Arc::new(Line::new(Arc::new(job))), Arc::new(plan))
 }

@@ -216,7 +216,8 @@ impl<D: Data> Course<D> {
     }
 
     pub fn ends_graph_file(&self, now: Duration, orders: &Orders) -> bool {
-        now >= self.graph_file_began + GRAPH_TURN && self.due_upload(now, orders).is_some()
+        now >= self.graph_file_began + GRAPH_TURN
+            && (orders.graph_gives_way || self.due_upload(now, orders).is_some())
     }
 
     /// Makes a path this writer's alone. A log that has lost its tail gives out an attempt's number again, but never under
@@ -266,7 +267,7 @@ impl<D: Data> Course<D> {
 
     /// In these stages the task that runs has all that it needs, and no later one counts on an earlier checkpoint.
     pub fn may_shed(&self) -> bool {
-        matches!(self.stage, Stage::Restoring | Stage::Superstep | Stage::Snapshot)
+        matches!(self.stage, Stage::Restoring | Stage::Superstep | Stage::Snapshot | Stage::Checkpoint)
     }
 
     /// Whether no task of this attempt will read the spools again.

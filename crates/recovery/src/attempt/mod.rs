@@ -17,6 +17,7 @@
 mod acquire;
 mod checkpoints;
 mod moves;
+mod segments;
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -68,6 +69,8 @@ pub struct Course<D: Data> {
     upload_cost: Duration,
     /// When the uploader was given its latest file of the graph.
     graph_file_began: Duration,
+    /// When the members last wrote segments, or else when the supersteps began.
+    checkpoint_at: Duration,
     data: PhantomData<D>,
 }
 
@@ -86,6 +89,8 @@ enum Stage {
     /// The task to restore has been given, and has its states.
     Restoring,
     Superstep,
+    Checkpoint,
+    ConcludeCheckpoint(Outcome),
     SpillForSnapshot(CheckpointId),
     Snapshot,
     /// The members settle whether the store gets the snapshot before they copy it, so that the upload never waits for the copy.
@@ -168,6 +173,7 @@ impl<D: Data> Course<D> {
             uploading: None,
             upload_cost: Duration::ZERO,
             graph_file_began: Duration::ZERO,
+            checkpoint_at: Duration::ZERO,
             data: PhantomData,
         }
     }
@@ -265,8 +271,13 @@ impl<D: Data> Course<D> {
                     ..Outcome::default()
                 })
             }
-            Stage::Conclude(_, outcome) => Task::Conclude(outcome.clone()),
-            &Stage::AwaitLastCheckpoint { id, deadline } if orders.complete != Some(id) && now < deadline => {
+            Stage::Checkpoint => Task::Checkpoint(self.segment()),
+            Stage::Conclude(_, outcome) | Stage::ConcludeCheckpoint(outcome) => {
+                Task::Conclude(outcome.clone())
+            }
+            &Stage::AwaitLastCheckpoint { id, deadline }
+                if orders.complete.max(orders.safe) != Some(id) && now < deadline =>
+            {
                 return Next::Wait(Some(deadline));
             }
             Stage::AwaitLastCheckpoint { .. } | Stage::Write => {
@@ -298,6 +309,10 @@ impl<D: Data> Course<D> {
         let remaining = pace_micros
             .zip(supersteps_left)
             .map(|(pace, left)| Duration::from_micros(pace.saturating_mul(left)));
+        if self.plan.keeps_segments {
+            return self.is_checkpoint_due(now, (superstep, remaining), orders, kept)
+                || self.pending_stop(orders, kept).is_some();
+        }
         let is_due = kept.snapshots.is_due_by_interval(superstep);
         let for_peers =
             !self.holders.is_empty() && is_due.unwrap_or_else(|| kept.schedule.is_due(now, remaining));
@@ -368,6 +383,7 @@ impl<D: Data> Course<D> {
                         }
                         self.copy(Purpose::Checkpoint(taken), [taken.id], kept)
                     }
+                    Stage::ConcludeCheckpoint(_) => self.follow_segments(now, outcome, orders, kept),
                     Stage::Conclude(copying, _) => self.conclude(now, copying, outcome, orders, kept),
                     _ => unreachable!("an event ends the task that was given"),
                 };
@@ -386,7 +402,8 @@ impl<D: Data> Course<D> {
             Event::Restored(position) => {
                 kept.final_checkpoint = self.resumed_from().filter(|_| position.finished);
                 self.snapshot_times = [now; 2];
-                let is_copied = kept.progress.peer_checkpoint.is_some();
+                self.checkpoint_at = now;
+                let is_copied = kept.progress.peer_checkpoint.is_some() || self.plan.resume_from.is_some();
                 let carried_on = kept.snapshots.last_for_store();
                 self.queued = carried_on.map(|id| (Taken { id, cost: Duration::ZERO }, now));
                 kept.schedule.begin_attempt(now, orders.rollbacks, is_copied);
@@ -399,13 +416,14 @@ impl<D: Data> Course<D> {
             Event::Stepped { position, is_unanimous } => {
                 self.reach(position, kept);
                 kept.prune(orders.complete);
+                let checkpoint = if self.plan.keeps_segments { Stage::Checkpoint } else { Stage::Snapshot };
                 self.stage = match position.finished {
-                    false if is_unanimous => Stage::Snapshot,
+                    false if is_unanimous => checkpoint,
                     false => Stage::Superstep,
                     // The finished computation is saved too, so that a loss while writing costs no superstep.
                     true if kept.snapshots.saves_anything() => {
                         kept.announce();
-                        Stage::Snapshot
+                        checkpoint
                     }
                     true => Stage::Write,
                 };
@@ -419,6 +437,9 @@ impl<D: Data> Course<D> {
                     true => self.copy(Purpose::Checkpoint(taken), [id], kept),
                     false => Stage::OfferToStore(taken),
                 };
+            }
+            Event::CheckpointWritten => {
+                self.stage = Stage::ConcludeCheckpoint(self.review_segment(now, orders, kept))
             }
             Event::SpoolsDropped => self.has_dropped_spools = true,
             Event::Staged(staged) => {

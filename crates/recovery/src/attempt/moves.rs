@@ -36,6 +36,25 @@ impl<D: Data> Course<D> {
         self.hand_over(Purpose::HandOverState(id, stopping.clone()), items, stopping, kept)
     }
 
+    /// The workers keep the state, so members that are leaving hand over only their partitions.
+    pub(super) fn stop_after_segments(
+        &mut self,
+        now: Duration,
+        stopping: &Stopping,
+        kept: &mut Kept<D>,
+    ) -> Stage {
+        self.last_stop = Some(stopping.id);
+        match stopping.leavers.is_empty() {
+            true => self.await_move(now, kept),
+            false => self.hand_over(
+                Purpose::HandOverGraph,
+                self.own.iter().copied().map(Item::Graph),
+                stopping,
+                kept,
+            ),
+        }
+    }
+
     fn hand_over(
         &self,
         purpose: Purpose,

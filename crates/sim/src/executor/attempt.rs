@@ -121,6 +121,7 @@ impl Executor {
                 let id = CheckpointId { attempt: assignment.plan.attempt, superstep: state.superstep };
                 Event::SnapshotTaken(assignment.line.holdings.new_snapshot(id, state.clone()))
             }
+            Task::Checkpoint(_) => unreachable!("no simulated job keeps segments"),
             Task::DropSpools => Event::SpoolsDropped,
             Task::Write => {
                 self.world.see(Seen::MemberWriting);

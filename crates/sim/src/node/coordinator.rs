@@ -43,6 +43,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         max_queued_jobs: world.scenario.max_queued_jobs,
         max_store_transfers: world.scenario.max_store_transfers,
         store_bytes_per_second: world.scenario.store_bytes_per_second,
+        keeps_segments: false,
         retention: RETENTION,
         ephemeral: None,
         unix_time_at_zero: Default::default(),

@@ -1,28 +1,32 @@
 //! What goes out to each worker: its duty as soon as that changes, and otherwise a sign of life now and then.
 
-use lockstep_protocol::{Assignment, Attempt, Directive, Duty, FromCoordinator, Incarnation, JobKey, Orders};
+use lockstep_protocol::{
+    Assignment, Attempt, Directive, Duty, FileOrders, FromCoordinator, Incarnation, JobKey, KeptFiles, Orders,
+};
 
 use super::{Contact, Membership};
 use crate::coordinator::{Action, Outbox};
 use crate::periods::{heartbeat_interval, stall_time};
 use crate::{ConnectionId, Tick};
 
-#[derive(Clone, Copy)]
 pub(super) struct Told {
     at: Tick,
     duty: Option<Duty>,
     in_doubt: bool,
+    files: FileOrders,
+    /// The attempt whose assignment has been sent on this connection.
+    assigned: Option<(JobKey, Attempt)>,
 }
 
 impl Told {
     /// A worker gives its permit up by itself, so the lack of one is no news.
-    fn covers(self, duty: Option<Duty>, in_doubt: bool) -> bool {
+    fn covers(&self, duty: Option<Duty>, in_doubt: bool, files: &FileOrders) -> bool {
         let gist = |duty: Duty| (duty.job, Orders { permit: None, ..duty.orders });
         let is_same = match duty.and_then(|duty| duty.orders.permit) {
             Some(_) => self.duty == duty,
             None => self.duty.map(gist) == duty.map(gist),
         };
-        is_same && self.in_doubt == in_doubt
+        is_same && self.in_doubt == in_doubt && self.files == *files
     }
 }
 
@@ -32,8 +36,9 @@ impl Membership {
         let now = self.io.now();
         let interval = heartbeat_interval(self.failure_timeout, self.contacts.len() as u32);
         for (connection, contact) in &mut self.contacts {
-            if contact.told.is_none_or(|told| now - told.at >= interval) {
-                contact.told = Some(Told { at: now, duty: None, in_doubt: false });
+            if contact.told.as_ref().is_none_or(|told| now - told.at >= interval) {
+                let files = FileOrders::default();
+                contact.told = Some(Told { at: now, duty: None, in_doubt: false, files, assigned: None });
                 outbox.push_back(Action::Send(*connection, FromCoordinator::Standby));
             }
         }
@@ -44,7 +49,7 @@ impl Membership {
         &mut self,
         only: Option<&[Incarnation]>,
         in_doubt: bool,
-        duty_of: impl Fn(Incarnation) -> Option<Duty>,
+        orders_for: impl Fn(Incarnation, &KeptFiles) -> (Option<Duty>, FileOrders),
         lender_of: impl Fn(Incarnation) -> Option<JobKey>,
         assignment_of: impl Fn(Incarnation) -> Option<Assignment>,
         outbox: &mut Outbox,
@@ -57,8 +62,16 @@ impl Membership {
             duty.map(|duty| (duty.job, duty.orders.attempt))
         };
         let mut tell = |connection: ConnectionId, contact: &mut Contact| {
-            let duty = duty_of(contact.worker.incarnation);
-            if contact.told.is_some_and(|told| told.covers(duty, in_doubt) && now - told.at < interval) {
+            let (duty, files) = orders_for(contact.worker.incarnation, &contact.files);
+            let assigned = contact
+                .told
+                .as_ref()
+                .and_then(|told| told.assigned)
+                .filter(|&it| Some(it) == attempt_of(duty));
+            let is_unassigned = duty.is_some() && assigned.is_none();
+            let assignment = is_unassigned.then(|| assignment_of(contact.worker.incarnation)).flatten();
+            let is_known = |told: &Told| told.covers(duty, in_doubt, &files) && now - told.at < interval;
+            if assignment.is_none() && contact.told.as_ref().is_some_and(is_known) {
                 return;
             }
             // The first directive on a connection says nothing about a silence on the one before it.
@@ -66,9 +79,8 @@ impl Membership {
                 && contact.following == Some(term)
                 && now - contact.heard_at >= stall_time(failure_timeout, workers);
             let predecessors = if contact.told.is_none() { self.predecessors.clone() } else { Vec::new() };
-            let before = contact.told.replace(Told { at: now, duty, in_doubt }).and_then(|told| told.duty);
-            let is_new_attempt = attempt_of(before) != attempt_of(duty);
-            let assignment = is_new_attempt.then(|| assignment_of(contact.worker.incarnation)).flatten();
+            let assigned = assigned.or(assignment.as_ref().and(attempt_of(duty)));
+            contact.told = Some(Told { at: now, duty, in_doubt, files: files.clone(), assigned });
             let directive = Directive {
                 term,
                 log: self.log,
@@ -83,7 +95,7 @@ impl Membership {
                 duty,
                 lender: lender_of(contact.worker.incarnation)
                     .filter(|&job| duty.is_some_and(|it| it.job != job)),
-                files: Default::default(),
+                files,
             };
             outbox.push_back(Action::Send(connection, FromCoordinator::Directive(directive)));
         };

@@ -18,7 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Build, CoordinatorId, FromCoordinator, Incarnation, JobId, JobKey, LogEnd, Report, Term, WorkerInfo,
+    Build, CoordinatorId, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, LogEnd, Report, Term,
+    WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -108,6 +109,9 @@ struct Contact {
     is_leaving: bool,
     only_job: Option<JobId>,
     working_on: Option<JobKey>,
+    zone: Option<String>,
+    /// As of its last report to this leader.
+    files: KeptFiles,
     told: Option<Told>,
 }
 
@@ -212,6 +216,8 @@ impl Membership {
                 is_leaving: false,
                 only_job: None,
                 working_on: None,
+                zone: None,
+                files: KeptFiles::default(),
                 told: None,
             },
         };
@@ -259,6 +265,11 @@ impl Membership {
             self.io.step_shortly();
         }
         if report.is_leaving && !std::mem::replace(&mut contact.is_leaving, true) {
+            self.io.step_shortly();
+        }
+        contact.zone.clone_from(&report.zone);
+        if let Some(files) = report.files.as_deref().filter(|&files| *files != contact.files) {
+            contact.files.clone_from(files);
             self.io.step_shortly();
         }
         let working_on = report.work.as_ref().map(|work| work.job);
@@ -361,6 +372,13 @@ impl Membership {
             .map(|contact| &contact.worker)
     }
 
+    /// Returns each of [`Self::joined`] with its zone and the files that it keeps.
+    pub fn keepers(&self) -> impl Iterator<Item = (&WorkerInfo, Option<&str>, &KeptFiles)> {
+        let present =
+            self.by_name.values().map(|id| &self.contacts[id]).filter(|contact| contact.is_present());
+        present.map(|contact| (&contact.worker, contact.zone.as_deref(), &contact.files))
+    }
+
     /// Those of [`Self::joined`] that [may serve](Self::may_serve) the job.
     pub fn joined_for(&self, job: &JobRecord) -> impl Iterator<Item = &WorkerInfo> {
         self.joined().filter(move |worker| self.may_serve(worker, job))
@@ -413,9 +431,11 @@ impl Membership {
         self.io.has_reached((self.last_arrival + gap).min(self.wave_began + LONGEST_WAVE))
     }
 
-    /// Whether a worker within reach still has an executor for this job.
+    /// Whether a worker within reach still has an executor for this job, or uploads one of its segments.
     pub fn anyone_works_on(&self, job: JobKey) -> bool {
-        self.contacts.values().any(|contact| contact.is_present() && contact.working_on == Some(job))
+        let uploads =
+            |it: &Contact| it.files.upload.is_some_and(|(segment, _)| segment.checkpoint.job == job);
+        self.contacts.values().any(|it| it.is_present() && (it.working_on == Some(job) || uploads(it)))
     }
 
     /// See [`lockstep_protocol::Beacon::workers`]. A worker that hears no coordinator knocks at every standby,

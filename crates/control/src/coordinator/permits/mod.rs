@@ -14,13 +14,32 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::bound::Bound;
 use crate::Tick;
 
-/// One member's wish for one permit. A loss or a new attempt ends it, and so frees the permit.
+/// A worker and its executor use the store independently, each for one transfer at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Requester {
+    Worker(Incarnation),
+    Executor(Incarnation),
+}
+
+/// One wish for one permit. A loss ends it, and so frees the permit. A new attempt ends an executor's too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Transfer {
-    pub worker: Incarnation,
-    pub job: JobKey,
-    pub attempt: Attempt,
-    pub number: u32,
+pub(crate) enum Transfer {
+    Segment(Incarnation),
+    OfMember { worker: Incarnation, job: JobKey, attempt: Attempt, number: u32 },
+}
+
+impl Transfer {
+    pub fn worker(self) -> Incarnation {
+        let (Transfer::Segment(worker) | Transfer::OfMember { worker, .. }) = self;
+        worker
+    }
+
+    fn requester(self) -> Requester {
+        match self {
+            Transfer::Segment(worker) => Requester::Worker(worker),
+            Transfer::OfMember { worker, .. } => Requester::Executor(worker),
+        }
+    }
 }
 
 /// With the permit that the member says it has, perhaps from another leader.
@@ -31,7 +50,7 @@ pub(super) struct Permits {
     /// How many the running jobs had at the last grant.
     members: usize,
     bytes_per_second: Option<u64>,
-    wishes: FxHashMap<Incarnation, Transfer>,
+    wishes: FxHashMap<Requester, Transfer>,
     holders: BTreeMap<Transfer, Held>,
     /// Those that have ended or been met since they joined it are passed over.
     queue: VecDeque<Transfer>,
@@ -59,10 +78,10 @@ impl Permits {
     }
 
     /// Takes in a worker's report, which has its present wish and the bytes of the last transfer that it ended.
-    pub fn hear(&mut self, now: Tick, worker: Incarnation, wish: Option<Wish>, last_transfer_bytes: u64) {
+    pub fn hear(&mut self, now: Tick, requester: Requester, wish: Option<Wish>, last_transfer_bytes: u64) {
         // A wish that has merely not been granted yet is no sign that the bound is reached.
         let others_wait = self.wishes.len() > self.holders.len().max(self.limit());
-        if let Some(Held { granted_at: Some(granted_at), .. }) = self.note(worker, wish)
+        if let Some(Held { granted_at: Some(granted_at), .. }) = self.note(requester, wish)
             && others_wait
         {
             self.bound.measure(granted_at, now, last_transfer_bytes, self.members);
@@ -70,11 +89,11 @@ impl Permits {
     }
 
     /// Gives the permit that the worker no longer holds, if there is one.
-    fn note(&mut self, worker: Incarnation, wish: Option<Wish>) -> Option<Held> {
+    fn note(&mut self, requester: Requester, wish: Option<Wish>) -> Option<Held> {
         let transfer = wish.map(|(transfer, _)| transfer);
         let before = match transfer {
-            Some(transfer) => self.wishes.insert(worker, transfer),
-            None => self.wishes.remove(&worker),
+            Some(transfer) => self.wishes.insert(requester, transfer),
+            None => self.wishes.remove(&requester),
         };
         if let Some((transfer, Some(permit))) = wish {
             self.holders.entry(transfer).or_insert(Held { permit, granted_at: None }).permit = permit;
@@ -90,11 +109,11 @@ impl Permits {
     pub fn update(&mut self, wishes: impl Iterator<Item = Wish>) {
         let mut current = FxHashSet::default();
         for wish @ (transfer, _) in wishes {
-            self.note(transfer.worker, Some(wish));
-            current.insert(transfer.worker);
+            self.note(transfer.requester(), Some(wish));
+            current.insert(transfer.requester());
         }
-        self.wishes.retain(|worker, _| current.contains(worker));
-        self.holders.retain(|transfer, _| current.contains(&transfer.worker));
+        self.wishes.retain(|requester, _| current.contains(requester));
+        self.holders.retain(|transfer, _| current.contains(&transfer.requester()));
     }
 
     /// Gives the new holders. A transfer keeps its rate to the end, so each gets the share that holds if
@@ -106,18 +125,25 @@ impl Permits {
         while self.has_room_for(share)
             && let Some(transfer) = self.queue.pop_front()
         {
-            if self.wishes.get(&transfer.worker) == Some(&transfer) && !self.holders.contains_key(&transfer) {
+            if self.wishes.get(&transfer.requester()) == Some(&transfer)
+                && !self.holders.contains_key(&transfer)
+            {
                 let permit = Permit { bytes_per_second: share };
                 self.holders.insert(transfer, Held { permit, granted_at: Some(now) });
-                granted.push(transfer.worker);
+                granted.push(transfer.worker());
             }
         }
         self.peak_holders = self.peak_holders.max(self.holders.len());
         granted
     }
 
-    pub fn holders(&self) -> impl Iterator<Item = Incarnation> {
-        self.holders.keys().map(|transfer| transfer.worker)
+    pub fn holders(&self) -> impl Iterator<Item = Transfer> {
+        self.holders.keys().copied()
+    }
+
+    /// Returns how many workers have a segment to upload. They need not be members of any job.
+    pub fn uploaders(&self) -> usize {
+        self.wishes.keys().filter(|requester| matches!(requester, Requester::Worker(_))).count()
     }
 
     pub fn held_for(&self, transfer: Transfer) -> Option<Permit> {
@@ -150,18 +176,19 @@ mod tests {
     fn members_that_all_fit_within_the_bound_never_lower_it() {
         const MEMBERS: usize = 32;
         let (mut permits, mut now) = (Permits::new(None, None), Tick::default());
-        let wish =
-            |worker, number| Some((Transfer { worker, job: JobKey(1), attempt: Attempt(1), number }, None));
+        let wish = |worker, number| {
+            Some((Transfer::OfMember { worker, job: JobKey(1), attempt: Attempt(1), number }, None))
+        };
         let (one, other) = (Incarnation(1), Incarnation(2));
         // One transfer always ends just after another member has asked, and before the next grant.
         for number in 0..200 {
-            permits.hear(now, one, wish(one, number), 1000);
+            permits.hear(now, Requester::Executor(one), wish(one, number), 1000);
             permits.grant(now, MEMBERS);
             now = now + Duration::from_secs(1);
-            permits.hear(now, other, wish(other, number), 1000);
-            permits.hear(now, one, None, 1000);
+            permits.hear(now, Requester::Executor(other), wish(other, number), 1000);
+            permits.hear(now, Requester::Executor(one), None, 1000);
             permits.grant(now, MEMBERS);
-            permits.hear(now, other, None, 1000);
+            permits.hear(now, Requester::Executor(other), None, 1000);
             assert_eq!(permits.limit(), MEMBERS);
         }
     }

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_net::Routes;
-use lockstep_protocol::{AttemptPlan, Checkpoint, Exchange, Rank, SavedFile, WorkerInfo};
+use lockstep_protocol::{
+    AttemptPlan, Checkpoint, Exchange, PartitionId, Rank, ResumeFrom, SavedFile, SegmentToRead, Sources,
+    WorkerInfo,
+};
 
 use crate::ledger::{Plan, Seat};
 
@@ -15,6 +18,9 @@ pub(super) struct Briefing {
     pub machines: Arc<[u32]>,
     graph: Readers,
     checkpoint: Readers,
+    pub keeps_segments: bool,
+    /// Where the workers have each segment of the checkpoint to resume from. This is empty until the leader has looked.
+    pub sources: Vec<Sources>,
 }
 
 impl Briefing {
@@ -26,8 +32,33 @@ impl Briefing {
             machines,
             graph: Readers::of(&plan.graph, &plan.owners, members),
             checkpoint: Readers::of(checkpoint_files, &plan.owners, members),
+            keeps_segments: false,
+            sources: Vec::new(),
             plan,
         }
+    }
+
+    /// Whether each segment of the checkpoint to resume from is known to be somewhere.
+    pub fn has_all_sources(&self) -> bool {
+        self.plan.resume_from.is_none()
+            || (!self.sources.is_empty()
+                && (self.plan.restore.is_some() || !self.sources.iter().any(Sources::is_empty)))
+    }
+
+    fn resume_from(&self, reader: Rank) -> Option<ResumeFrom> {
+        let (checkpoint, taker) = self.plan.resume_from.as_ref()?;
+        let mut by_writer = BTreeMap::<Rank, Vec<PartitionId>>::new();
+        for (partition, _) in (0..).map(PartitionId).zip(&*self.plan.owners).filter(|(_, it)| **it == reader)
+        {
+            by_writer.entry(taker.owners[partition.index()]).or_default().push(partition);
+        }
+        let to_read = |(rank, partitions): (Rank, _)| {
+            // A stored checkpoint has its files in the order of their ranks.
+            let stored = self.plan.restore.as_ref().map(|stored| stored.files[rank.index()].path.clone());
+            let sources = Sources { stored, ..self.sources.get(rank.index()).cloned().unwrap_or_default() };
+            SegmentToRead { rank, partitions, sources }
+        };
+        Some(ResumeFrom { checkpoint: *checkpoint, segments: by_writer.into_iter().map(to_read).collect() })
     }
 
     pub fn plan_for(&self, rank: Rank, seats: &[Seat]) -> AttemptPlan {
@@ -47,6 +78,8 @@ impl Briefing {
             graph: self.graph.files_for(rank, &self.plan.graph),
             restore: self.plan.restore.as_ref().map(own_part),
             may_ask_for_donors: self.plan.may_ask_for_donors,
+            keeps_segments: self.keeps_segments,
+            resume_from: self.resume_from(rank),
         }
     }
 }

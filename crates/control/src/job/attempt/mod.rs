@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use lockstep_net::Routes;
 use lockstep_protocol::{
-    Assignment, Attempt, CheckpointId, Duty, Incarnation, JobSetup, Orders, Part, Permit, Phase, Progress,
-    Rank, Salvage, SavedFile, Stop, Trouble, Wait, Work, WorkerInfo, count_owners,
+    Assignment, Attempt, CheckpointId, CheckpointName, Duty, Incarnation, JobSetup, Orders, Part, Permit,
+    Phase, Progress, Rank, Salvage, SavedFile, Sources, Stop, Trouble, Wait, Work, WorkerInfo, count_owners,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -42,6 +42,9 @@ pub(crate) struct LiveAttempt {
     heard: Vec<Option<Heard>>,
     orders: Orders,
     stop: Option<StopOrder>,
+    /// The newest checkpoint that the workers have all of, and the superstep of the newest that is protected.
+    local: Option<CheckpointId>,
+    protected: Option<u64>,
     /// See [`Self::lone_snapshot`].
     lone_snapshot: Option<u64>,
     /// The members that have notice and are needed no more. They get no duty, and so exit.
@@ -109,17 +112,17 @@ impl LiveAttempt {
             partitions: start.partitions,
             failure_timeout: config.failure_timeout,
         };
+        let exchange = record.spec.exchange.or(logged.plan.exchange);
+        let mut briefing = Briefing::new(logged.plan.clone(), &logged.seats, start.estimated_edges, exchange);
+        briefing.keeps_segments = start.keeps_segments;
         LiveAttempt {
             io: io.clone(),
             setup: Arc::new(setup),
             plan: logged.plan.clone(),
             shown: record.shown_attempt(logged.plan.attempt),
-            briefing: Briefing::new(
-                logged.plan.clone(),
-                &logged.seats,
-                start.estimated_edges,
-                record.spec.exchange.or(logged.plan.exchange),
-            ),
+            briefing,
+            local: None,
+            protected: None,
             seats: logged.seats.clone(),
             owner_count: count_owners(&logged.plan.owners),
             ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
@@ -147,7 +150,10 @@ impl LiveAttempt {
         else {
             return;
         };
-        if self.seats.len() == 1 && self.setup.spec.checkpoint_every != Some(0) {
+        if self.seats.len() == 1
+            && !self.briefing.keeps_segments
+            && self.setup.spec.checkpoint_every != Some(0)
+        {
             self.lone_snapshot = self.lone_snapshot.max(work.progress.stopped.map(|it| it.superstep));
         }
         let now = self.io.now();
@@ -204,8 +210,12 @@ impl LiveAttempt {
         &self.seats
     }
 
+    /// A new leader holds this back for a while, until it has heard where the checkpoint's segments are.
     pub fn assignment(&self, worker: Incarnation) -> Option<Assignment> {
         let rank = *self.ranks.get(&worker)?;
+        if !self.briefing.has_all_sources() && self.io.now() < self.known_since + self.setup.failure_timeout {
+            return None;
+        }
         let member_since = self.seats[rank.index()].since;
         let plan = Arc::new(self.briefing.plan_for(rank, &self.seats));
         let needs_its_executor = self.counted_on.contains(&worker);
@@ -250,7 +260,7 @@ impl LiveAttempt {
 
     fn transfer(&self, rank: Rank, number: u32) -> Transfer {
         let worker = self.worker(rank).incarnation;
-        Transfer { worker, job: self.setup.key, attempt: self.plan.attempt, number }
+        Transfer::OfMember { worker, job: self.setup.key, attempt: self.plan.attempt, number }
     }
 
     pub(super) fn order(
@@ -261,6 +271,23 @@ impl LiveAttempt {
     ) {
         let rollbacks = self.shown.0 - 1;
         self.orders = Orders { complete, is_graph_saved, checkpoint_due, rollbacks, ..self.orders };
+    }
+
+    pub(super) fn order_checkpoints(
+        &mut self,
+        safe: Option<CheckpointId>,
+        longest_interval: Option<Duration>,
+        graph_gives_way: bool,
+    ) {
+        self.orders = Orders { safe, longest_interval, graph_gives_way, ..self.orders };
+    }
+
+    pub(super) fn note_levels(&mut self, local: Option<CheckpointId>, protected: Option<u64>) {
+        (self.local, self.protected) = (local, protected);
+    }
+
+    pub(super) fn set_sources(&mut self, sources: Vec<Sources>) {
+        self.briefing.sources = sources;
     }
 
     pub(super) fn hurry_upload(&mut self, hurries: bool) {
@@ -322,6 +349,24 @@ impl LiveAttempt {
 impl LiveAttempt {
     pub(super) fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    pub(super) fn keeps_segments(&self) -> bool {
+        self.briefing.keeps_segments
+    }
+
+    /// Returns the checkpoint that the attempt resumes from, until the members have all read it.
+    pub(super) fn checkpoint_being_restored(&self) -> Option<CheckpointName> {
+        self.plan.resumed_name().filter(|_| self.furthest().is_none() && !self.is_halted())
+    }
+
+    pub(super) fn has_local_checkpoint(&self) -> bool {
+        self.local.is_some()
+    }
+
+    /// Whether all members have carried out the present order to stop, and the workers have that checkpoint.
+    pub(super) fn has_stopped(&self) -> bool {
+        self.stop.as_ref().is_some_and(|order| self.stopped_at(order.id).is_some())
     }
 
     /// The members whose saved files keep being missing while another's are not, as when they see an old copy of the store.
@@ -556,7 +601,7 @@ impl LiveAttempt {
 
     /// As [`Self::peer_checkpoint`], unless a member has let go of some of that, so that one loss may take it.
     pub(super) fn whole_peer_checkpoint(&self) -> Option<u64> {
-        self.peer_checkpoint().filter(|_| !self.has_shed_copies())
+        self.protected.or(self.peer_checkpoint().filter(|_| !self.has_shed_copies()))
     }
 
     fn has_shed_copies(&self) -> bool {
@@ -575,7 +620,7 @@ impl LiveAttempt {
 
     /// Whether it is certain that no partition's state has lost both its owner and its holder.
     pub(super) fn has_all_copies(&self, membership: &Membership) -> bool {
-        self.has_all_copies_without(|rank| self.is_lost(rank, membership))
+        self.keeps_segments() || self.has_all_copies_without(|rank| self.is_lost(rank, membership))
     }
 
     /// Whether the members may have a newer checkpoint than the store has, and may lose it without those that are gone.
@@ -584,6 +629,9 @@ impl LiveAttempt {
         record: &JobRecord,
         is_gone: impl Fn(Rank) -> bool,
     ) -> bool {
+        if self.keeps_segments() {
+            return false;
+        }
         let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
         let has_gathered = self.has_gathered();
         let is_gone = |rank| is_gone(rank) && !(has_gathered && self.is_donor(rank));
@@ -670,7 +718,9 @@ impl LiveAttempt {
     pub(super) fn stopped_at(&self, id: u64) -> Option<u64> {
         let stop_of = |rank| self.progress(rank)?.stopped.filter(|stopped| stopped.id == id);
         let first = stop_of(Rank(0))?;
-        self.ranks().all(|rank| stop_of(rank) == Some(first)).then_some(first.superstep)
+        let checkpoint = CheckpointId { attempt: self.plan.attempt, superstep: first.superstep };
+        let is_kept = !self.keeps_segments() || self.local == Some(checkpoint);
+        (is_kept && self.ranks().all(|rank| stop_of(rank) == Some(first))).then_some(first.superstep)
     }
 
     /// Whether the members have yet to find that they can do without those that this attempt has left out.

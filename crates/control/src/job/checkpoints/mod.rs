@@ -27,6 +27,7 @@ use crate::ledger::{JobEvent, JobRecord};
 pub(super) fn news(
     record: &JobRecord,
     attempt: &LiveAttempt,
+    uploaded: Option<Checkpoint>,
     is_over: bool,
     is_damaged: bool,
 ) -> Vec<JobEvent> {
@@ -41,7 +42,7 @@ pub(super) fn news(
     if !unlogged.is_empty() && (is_over || graph_is_saved()) {
         events.push(JobEvent::GraphSaved(unlogged.iter().copied().cloned().collect()));
     }
-    if let Some(checkpoint) = salvage::salvaged(record, attempt) {
+    if let Some(checkpoint) = uploaded.or_else(|| salvage::salvaged(record, attempt)) {
         events.push(JobEvent::CheckpointComplete(checkpoint));
     } else if let Some(checkpoint) = unlogged_checkpoint(record, attempt)
         && hold_all(partitions, &checkpoint.files)

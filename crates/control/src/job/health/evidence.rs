@@ -123,9 +123,10 @@ impl Evidence {
             }
             // The diagnosis looks for these files, and so knows whether the member is at fault.
             Trouble::CheckpointMissing(why) => format!("found the checkpoint damaged: {why}"),
+            Trouble::SegmentUnreadable(why) => format!("cannot read the checkpoint: {why}"),
             Trouble::CodeMissing { why, .. } => format!("broke down: {why}"),
             Trouble::CheckpointDamaged(why) => {
-                has_broken_down = attempt.plan().restore.is_none();
+                has_broken_down = attempt.plan().restore.is_none() && attempt.plan().resume_from.is_none();
                 format!("found the checkpoint damaged: {why}")
             }
             Trouble::OutOfMemory(footprint) => {

@@ -79,6 +79,22 @@ impl Handover {
         else {
             return;
         };
+        if record.keeps_segments() {
+            let superstep_time = attempt.mean_superstep().or(pace.usual()).unwrap_or_default();
+            let (phase, is_in_time) = (attempt.furthest_phase(), superstep_time <= LONGEST_WAIT);
+            // An attempt that a move has begun is about to compute, whereas any other may load for long.
+            let has_barrier_ahead =
+                phase == Phase::Running || (phase == Phase::Loading && record.moved_at().is_some());
+            let is_by_move = has_barrier_ahead && prospects.can_move_without(&leavers);
+            let wants_snapshot = has_barrier_ahead && !is_by_move && record.spec.checkpoint_every != Some(0);
+            let is_worth_waiting = phase >= Phase::Halted
+                || (is_in_time && (is_by_move || (wants_snapshot && !attempt.has_stopped())));
+            *self = match is_worth_waiting && !io.has_reached(since + LONGEST_WAIT) {
+                true => Handover::Waiting { since, supersteps, is_by_move, wants_snapshot },
+                false => Handover::Over,
+            };
+            return;
+        }
         // An attempt that a move has begun is about to compute, whereas any other may load for long. That is still
         // worth waiting for if the leavers may have the only copies of a checkpoint.
         // Until the members have agreed where to resume, that may be one which they never reported.

@@ -33,7 +33,7 @@ impl SingleCopies {
     /// This is for an attempt that is sound. It gives the reason to end it, if that is due.
     pub fn examine(&mut self, io: &Io, prospects: &Prospects) -> Option<String> {
         let Prospects { attempt, context, .. } = *prospects;
-        if attempt.furthest_phase() < Phase::Writing {
+        if attempt.furthest_phase() < Phase::Writing || attempt.keeps_segments() {
             return None;
         }
         let began = *self.writing_since.get_or_insert(io.now());

@@ -22,7 +22,7 @@ pub(super) use self::placement::{cut_to_fit, more_threads_bytes, needed_bytes};
 pub(super) use self::reserves::Reserves;
 use self::shortage::Shortage;
 use self::team::Team;
-pub(super) use self::vacancies::Vacancies;
+pub(super) use self::vacancies::{Vacancies, stake};
 use super::{Context, LiveAttempt};
 use crate::coordinator::membership::Standing;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
@@ -31,6 +31,8 @@ pub(super) enum Staffing {
     Ready(Roster),
     /// As `Ready`, but the attempt is to have the footprint and the exchange with which the members last computed.
     FallBack(Roster),
+    /// As `FallBack`, but the attempt is to start from superstep 0.
+    Afresh(Roster),
     /// The job could go on, but does better to wait for this.
     Wait(String),
     /// With what the job needs.

@@ -126,7 +126,8 @@ impl Reserves {
         // Members that have no checkpoint yet load and compute on while the attempt is being logged, and may have one by then.
         let has_stopped = attempt.is_halted() || attempt.ran_out_of_memory();
         let may_get_one = record.spec.checkpoint_every != Some(0) && !has_stopped;
-        let are_needed = may_get_one || attempt.risks_checkpoint_without(record, |_| true);
+        let are_needed =
+            !record.keeps_segments() && (may_get_one || attempt.risks_checkpoint_without(record, |_| true));
         let last_attempt = attempt.plan().attempt;
         let members = record.seats().iter().filter(|_| are_needed);
         let members = members.map(|it| Reserve { seat: prospects.next_seat(&it.worker), last_attempt });

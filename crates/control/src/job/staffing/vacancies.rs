@@ -17,7 +17,7 @@ use crate::io::{Io, Task};
 use crate::job::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::status::Meter;
-use crate::ledger::{Roster, Seat};
+use crate::ledger::{JobRecord, Roster, Seat};
 
 /// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
 const TRICKLE_GAP: Duration = Duration::from_secs(2);
@@ -82,7 +82,7 @@ impl Vacancies {
                         return Staffing::Ready(roster);
                     }
                     if let Some(roster) = self.start_afresh(io, prospects, meter, pace) {
-                        return Staffing::FallBack(roster);
+                        return Staffing::Afresh(roster);
                     }
                     let is_patient = !self.have_lasted(io, ABSENTEE_PATIENCE);
                     return shortage.explain(prospects, is_too_large(prospects, meter), is_patient);
@@ -117,7 +117,13 @@ impl Vacancies {
         reserves.recall(&mut roster, prospects);
         donors::seat(&mut roster, prospects, reserves, has_given_leavers_up);
         roster.reserves = reserves.beside(&roster.seats, prospects);
-        match self.awaited_holder(io, prospects, reserves, &roster, stake(prospects, meter, pace)) {
+        match self.awaited_holder(
+            io,
+            prospects,
+            reserves,
+            &roster,
+            stake(prospects, meter, pace, stored_superstep(record)),
+        ) {
             Some(name) => Staffing::Wait(format!(
                 "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
             )),
@@ -208,7 +214,7 @@ impl Vacancies {
         let prospects = Prospects { footprint: Some(meter.fitted()?.0), ..*prospects };
         let team = best_team(io, &prospects, |_| true).ok().filter(|team| team.len() >= workers)?;
         let members = team.iter().map(|(worker, _)| worker.incarnation).collect();
-        if !self.have_lasted(io, stake(&prospects, meter, pace))
+        if !self.have_lasted(io, stake(&prospects, meter, pace, stored_superstep(record)))
             || *self.fresh_starts.get_mut(&members)?.get_or_insert(next) != next
         {
             return None;
@@ -320,9 +326,18 @@ fn is_too_large(prospects: &Prospects, meter: &Meter) -> bool {
     }
 }
 
-/// Gives the time that going back to the store's checkpoint would cost.
-fn stake(Prospects { record, attempt, .. }: &Prospects, meter: &Meter, pace: &Pace) -> Duration {
-    let (status, stored) = (meter.counters(), record.newest_checkpoint().map(|id| id.superstep));
+fn stored_superstep(record: &JobRecord) -> Option<u64> {
+    record.newest_checkpoint().map(|id| id.superstep)
+}
+
+/// Returns the time that going back to the checkpoint of this superstep would cost, or to the start if there is none.
+pub(in crate::job) fn stake(
+    Prospects { record, attempt, .. }: &Prospects,
+    meter: &Meter,
+    pace: &Pace,
+    stored: Option<u64>,
+) -> Duration {
+    let status = meter.counters();
     // Until the members have resumed, the status has only the superstep that the log was certain of.
     let reached = status.superstep.max(meter.tally().rolled_back_from.unwrap_or(0));
     let supersteps = reached.saturating_sub(stored.unwrap_or(0));

@@ -131,7 +131,7 @@ impl Meter {
             let reached = std::mem::replace(&mut status.superstep, logged.first_superstep());
             self.tally.rolled_back_from.get_or_insert(reached);
             self.superstep_at_rollback = Some(reached);
-            if !self.tally.has_peer_checkpoints || logged.moved.is_some() {
+            if !self.tally.has_peer_checkpoints || logged.moved.is_some() || record.keeps_segments() {
                 self.count_rollback(logged.first_superstep());
             }
         }
@@ -200,6 +200,7 @@ impl Meter {
         // What an earlier attempt left may have gone with its members, so only this attempt's word counts.
         let on_peers = attempt.whole_peer_checkpoint();
         self.tally.has_peer_checkpoints |= attempt.peer_checkpoint().or(attempt.lone_snapshot()).is_some();
+        self.tally.has_peer_checkpoints |= attempt.has_local_checkpoint();
         let on_peers = on_peers.filter(|_| attempt.has_all_copies(membership));
         status.peer_checkpoint_superstep = on_peers.map(|superstep| shown(superstep, status));
         status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();

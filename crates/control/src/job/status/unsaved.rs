@@ -30,13 +30,13 @@ impl Unsaved {
         job: &JobId,
         attempt: &LiveAttempt,
         failure_timeout: Duration,
-        log_obstacle: Option<&String>,
+        other_obstacle: Option<&String>,
     ) {
         let notable_silence = failure_timeout * NOTABLE_SILENCE_TIMEOUTS;
         let of_member = attempt.reports().find_map(|(rank, work)| {
             Some(format!("worker {}: {}", attempt.name(rank), hindrance(&work.progress, notable_silence)?))
         });
-        self.obstacle = of_member.or_else(|| log_obstacle.cloned());
+        self.obstacle = of_member.or_else(|| other_obstacle.cloned());
         match &self.obstacle {
             Some(why) if self.warned_at.is_none_or(|at| io.has_reached(at + REMINDER_INTERVAL)) => {
                 tracing::warn!("job {job} is saving no checkpoints, so a failure would cost more: {why}");

@@ -89,6 +89,7 @@ impl World {
             max_queued_jobs: 2,
             max_store_transfers: Some(2),
             store_bytes_per_second: Some(1000),
+            keeps_segments: false,
             retention: 30 * DAY,
             ephemeral: None,
             unix_time_at_zero: UNIX_TIME_AT_ZERO,

@@ -1,0 +1,65 @@
+//! The one wait of a recovery: for absent workers whose files would make a newer checkpoint whole.
+//!
+//! The job waits for as long as going on without them would cost, and never beyond a cap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lockstep_protocol::{Incarnation, WorkerInfo};
+
+use crate::Tick;
+use crate::coordinator::membership::await_closed_port;
+use crate::io::{Io, Task};
+use crate::job::Context;
+
+/// A worker that is silent, and not known to be dead, is waited for this many failure timeouts, however little is at stake.
+const LEAST_TIMEOUTS: u32 = 2;
+const MOST_TIMEOUTS: u32 = 12;
+
+/// It serves one change of attempt.
+#[derive(Default)]
+pub(super) struct Absentees {
+    waiting_since: Option<Tick>,
+    /// Each of these ends when that worker proves to be dead.
+    probes: BTreeMap<Incarnation, Task<()>>,
+}
+
+impl Absentees {
+    /// Returns the name of one of the `holders` that is absent, while the wait for it is worth the `stake`.
+    pub fn await_any<'a>(
+        &mut self,
+        io: &Io,
+        holders: impl Iterator<Item = &'a WorkerInfo>,
+        stake: Duration,
+        Context { membership, config, .. }: &Context,
+    ) -> Option<String> {
+        let scanned = membership.keepers().filter(|(.., files)| !files.is_scanning);
+        // A worker of the same name has brought back whatever is left on that disk.
+        let present = BTreeSet::from_iter(scanned.map(|(worker, ..)| &worker.name));
+        let joined = BTreeSet::from_iter(membership.joined().map(|worker| &worker.name));
+        let absent = Vec::from_iter(holders.filter(|worker| !present.contains(&worker.name)));
+        let mut is_dead = |worker: &WorkerInfo| {
+            let probe = || Task::start(io, |io| await_closed_port(io, worker.address.clone()));
+            membership.has_just_died(worker.incarnation)
+                || self.probes.entry(worker.incarnation).or_insert_with(probe).poll().is_some()
+        };
+        let silent = Vec::from_iter(absent.iter().filter(|it| joined.contains(&it.name) || !is_dead(it)));
+        let (least, most) = (LEAST_TIMEOUTS * config.failure_timeout, MOST_TIMEOUTS * config.failure_timeout);
+        let (awaited, patience) = match silent.first() {
+            // A standby may reach them, and needs a few timeouts to find that out and take over.
+            Some(&silent) if membership.has_named_standbys() => (silent, most),
+            Some(&silent) => (silent, stake.clamp(least, most)),
+            None => (absent.first()?, stake.min(most)),
+        };
+        self.lasts(io, patience).then(|| awaited.name.clone())
+    }
+
+    /// Returns whether the job is still to wait for workers that are cut off from their peers to pass their files on.
+    pub fn await_cut_off(&mut self, io: &Io, stake: Duration, failure_timeout: Duration) -> bool {
+        self.lasts(io, stake.min(MOST_TIMEOUTS * failure_timeout))
+    }
+
+    fn lasts(&mut self, io: &Io, patience: Duration) -> bool {
+        !io.has_reached(*self.waiting_since.get_or_insert(io.now()) + patience)
+    }
+}

@@ -1,0 +1,90 @@
+//! What the live workers report of one job's checkpoints.
+
+use std::collections::BTreeSet;
+
+use lockstep_checkpoint::{Census, Placement, Site};
+use lockstep_protocol::{CheckpointId, CheckpointName, KeptFiles, WorkerInfo};
+
+use crate::coordinator::membership::{Membership, Standing};
+use crate::ledger::JobRecord;
+
+/// What a worker is good for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Excluded,
+    /// It is only read from.
+    Source,
+    /// It also takes fragments, unless it is leaving or cannot keep them.
+    Keeper,
+}
+
+/// A function of the log and of the workers' latest reports.
+pub(super) struct Catalogue<'a> {
+    pub record: &'a JobRecord,
+    /// A [`Census`] names workers by their positions in these two lists.
+    pub workers: Vec<&'a WorkerInfo>,
+    pub sites: Vec<Site<'a>>,
+    placement: Placement<'a>,
+}
+
+impl<'a> Catalogue<'a> {
+    pub fn new(
+        record: &'a JobRecord,
+        membership: &'a Membership,
+        role_of: impl Fn(&WorkerInfo) -> Role,
+    ) -> Catalogue<'a> {
+        let (mut workers, mut sites) = (Vec::new(), Vec::new());
+        for (worker, zone, files) in membership.keepers() {
+            let role = role_of(worker);
+            if role == Role::Excluded || worker.build != record.started().build {
+                continue;
+            }
+            let is_staying = role == Role::Keeper
+                && files.cannot_keep.is_none()
+                && membership.may_serve(worker, record)
+                && membership.standing(worker) != Standing::Leaving;
+            sites.push(Site { address: &worker.address, machine: &worker.machine, zone, is_staying, files });
+            workers.push(worker);
+        }
+        Catalogue { record, workers, placement: Placement::new(sites.clone()), sites }
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = (&'a WorkerInfo, &'a KeptFiles)> {
+        self.workers.iter().zip(&self.sites).map(|(&worker, site)| (worker, site.files))
+    }
+
+    /// Returns the checkpoints in the job's lineage of which any worker has a file.
+    pub fn checkpoints(&self) -> BTreeSet<CheckpointName> {
+        let names = self.reports().flat_map(|(_, files)| &files.checkpoints).map(|kept| kept.name);
+        let mut names = BTreeSet::from_iter(names);
+        names.retain(|&name| self.record.ancestor_of(name).is_some());
+        names
+    }
+
+    /// Returns `None` for a checkpoint that is not in the job's lineage.
+    pub fn census(&self, name: CheckpointName) -> Option<Census<'_>> {
+        Some(Census::take(&self.placement, name, self.record.ancestor_of(name)?.members))
+    }
+
+    pub fn is_readable(&self, name: CheckpointName) -> bool {
+        self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_readable(rank)))
+    }
+
+    /// Whether the workers that stay would have all of a checkpoint after losing [`Self::tolerance`] machines.
+    pub fn is_protected(&self, name: CheckpointName) -> bool {
+        self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_protected(rank)))
+    }
+
+    pub fn has_fragments(&self, name: CheckpointName) -> bool {
+        self.reports().any(|(_, files)| files.of(name).is_some_and(|kept| !kept.fragments.is_empty()))
+    }
+
+    pub fn tolerance(&self) -> usize {
+        self.placement.tolerance()
+    }
+
+    /// Returns the newest checkpoint in the store.
+    pub fn stored(&self) -> Option<CheckpointName> {
+        self.record.newest_checkpoint().and_then(|id: CheckpointId| self.record.name_of(id))
+    }
+}

@@ -1,0 +1,405 @@
+//! The leader's decisions about a job's checkpoints: which to protect, upload and release, and which to resume from.
+//!
+//! A checkpoint is a set of files on the workers' disks, so none of this depends on who is a member of which attempt. It runs
+//! alike while the job loads, computes, writes or is paused, and a new leader takes it over from one round of reports.
+//!
+//! | Level | The checkpoint survives | Reached by |
+//! |---|---|---|
+//! | Local | The loss of any processes | The members, which write their segments at a barrier |
+//! | Protected | The loss of some machines, disks included | `protection` |
+//! | Stored | The loss of all workers | `upload`, and an entry in the log |
+//!
+//! Invariant: a checkpoint is released only when the log has abandoned it, or a later one has reached its level on the workers.
+//! A released checkpoint is never chosen, and one that has been chosen is not released.
+
+mod absentees;
+mod catalogue;
+mod hurry;
+mod protection;
+mod retention;
+mod upload;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Checkpoint, CheckpointName, FileOrders, Incarnation, KeptFiles, Phase, Sources, Trouble, WorkerInfo,
+};
+use rustc_hash::FxHashMap;
+
+use self::absentees::Absentees;
+use self::catalogue::{Catalogue, Role};
+use self::hurry::Hurry;
+use self::protection::Protection;
+use self::retention::Retention;
+use self::upload::Uploader;
+use super::staffing::Bars;
+use super::{Context, LiveAttempt};
+use crate::Tick;
+use crate::coordinator::membership::Standing;
+use crate::io::Io;
+use crate::ledger::{JobRecord, Roster, Stage};
+use crate::periods::review_gap;
+
+/// A new leader releases nothing for this many failure timeouts, unless it has found a protected checkpoint. Until it has
+/// heard all workers, it cannot tell which checkpoint an earlier leader has protected.
+const TAKEOVER_TIMEOUTS: u32 = 4;
+
+/// A checkpoint is passed over once so many attempts could not read it from workers that report it.
+const MOST_FAILED_READS: u32 = 3;
+
+/// The newest checkpoint at each level on the live workers.
+#[derive(Clone, Copy, Default)]
+struct Levels {
+    local: Option<CheckpointName>,
+    protected: Option<CheckpointName>,
+    /// How many machines may be lost without that one. It is 0 if at most one worker stays.
+    tolerance: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Urgency {
+    Routine,
+    /// The next checkpoint is not to wait for its interval.
+    Soon,
+    /// No newer checkpoint will come for now, so work on an older one is dropped.
+    Final,
+}
+
+/// Where the next attempt resumes.
+pub(super) enum Resumption {
+    /// `None` is superstep 0.
+    From(Option<CheckpointName>),
+    /// The job does better to wait, for this reason.
+    Wait(String),
+}
+
+pub(super) struct Durability {
+    io: Io,
+    /// When this leader took the job over, if another had started it.
+    inherited_at: Option<Tick>,
+    next_review: Tick,
+    levels: Levels,
+    /// The newest checkpoint that has been protected, and the workers that then had its files. It may have lost some since.
+    last_protected: Option<(CheckpointName, Vec<WorkerInfo>)>,
+    /// The checkpoints that entries on their way to the log may name.
+    proposed: BTreeSet<Option<CheckpointName>>,
+    failed_reads: BTreeMap<CheckpointName, u32>,
+    retention: Retention,
+    protection: Protection,
+    uploader: Uploader,
+    hurry: Hurry,
+    absentees: Absentees,
+    is_waiting: bool,
+    is_finished: bool,
+    orders: FxHashMap<Incarnation, FileOrders>,
+}
+
+impl Durability {
+    pub fn new(io: &Io, record: &JobRecord) -> Durability {
+        Durability {
+            io: io.clone(),
+            inherited_at: record.start.is_some().then(|| io.now()),
+            next_review: io.now(),
+            levels: Levels::default(),
+            last_protected: None,
+            proposed: BTreeSet::new(),
+            failed_reads: BTreeMap::new(),
+            retention: Retention::default(),
+            protection: Protection::default(),
+            uploader: Uploader::default(),
+            hurry: Hurry::default(),
+            absentees: Absentees::default(),
+            is_waiting: false,
+            is_finished: false,
+            orders: FxHashMap::default(),
+        }
+    }
+
+    /// An upload in these orders still lacks its permit.
+    pub fn orders(&self, worker: Incarnation) -> Option<&FileOrders> {
+        self.orders.get(&worker)
+    }
+
+    /// Returns the workers whose uploads have ended since the last call, each with the bytes that it has moved.
+    pub fn take_ended_uploads(&mut self) -> Vec<(Incarnation, u64)> {
+        self.uploader.take_ended()
+    }
+
+    /// Returns the checkpoint that is to be logged as stored, and the time that its upload has taken.
+    pub fn uploaded(&self, record: &JobRecord) -> Option<(Checkpoint, Duration)> {
+        self.uploader.complete(record)
+    }
+
+    pub fn lose_files(&mut self, paths: &[String]) {
+        self.uploader.lose_files(paths);
+    }
+
+    pub fn upload_obstacle(&self) -> Option<&String> {
+        self.uploader.obstacle(self.io.now())
+    }
+
+    /// Whether the job could go on, but waits for workers that have part of its checkpoint.
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting
+    }
+
+    /// Keeps the checkpoint at which the members have stopped, for a move that is about to be logged.
+    pub fn propose_move(&mut self) {
+        self.proposed.insert(self.levels.local);
+    }
+
+    pub fn begin_attempt(&mut self, record: &JobRecord, over: Option<&LiveAttempt>) {
+        let logged = record.attempt.as_ref().expect("the job has an attempt");
+        if logged.moved.is_none() {
+            self.hurry.roll_back(logged.first_superstep());
+        }
+        if let Some(name) = over.and_then(unreadable_checkpoint) {
+            *self.failed_reads.entry(name).or_default() += 1;
+        }
+        self.failed_reads.retain(|&name, _| Some(name) == logged.plan.resumed_name());
+        self.last_protected.take_if(|(name, _)| record.ancestor_of(*name).is_none());
+        (self.proposed, self.absentees, self.is_finished) = Default::default();
+        self.next_review = self.io.now();
+    }
+
+    /// Works out the workers' orders from their latest reports, and tells the `attempt` what its members need to know.
+    pub fn step(
+        &mut self,
+        record: &JobRecord,
+        mut attempt: Option<&mut LiveAttempt>,
+        bars: &Bars,
+        job_age: Duration,
+        context: &Context,
+    ) {
+        let was_waiting = std::mem::take(&mut self.is_waiting);
+        if !self.io.has_reached(self.next_review) {
+            return;
+        }
+        let catalogue = Catalogue::new(record, context.membership, |worker| {
+            let is_cut_off = bars.is_cut_off(worker) || self.protection.avoids(&worker.address);
+            if is_cut_off { Role::Source } else { Role::Keeper }
+        });
+        self.next_review = self.io.now() + review_gap(catalogue.workers.len() as u32);
+        let checkpoints = self.unreleased(&catalogue);
+        self.measure(&catalogue, &checkpoints);
+        self.orders.clear();
+        if record.spec.checkpoint_every != Some(0) {
+            self.order_transfers(&catalogue, attempt.as_deref(), was_waiting, job_age, context);
+        }
+        let resumed_from = attempt.as_deref().and_then(LiveAttempt::checkpoint_being_restored);
+        self.release(&catalogue, &checkpoints, resumed_from, context);
+        for (worker, files) in catalogue.reports() {
+            let orders = self.orders.remove(&worker.incarnation).unwrap_or_default();
+            let names = files.checkpoints.iter().map(|kept| kept.name);
+            let release =
+                names.filter(|&name| self.has_released(name, record, context.is_in_doubt)).collect();
+            let is_needed = self.needs(worker, files, &catalogue, resumed_from, context);
+            self.orders.insert(worker.incarnation, FileOrders { release, is_needed, ..orders });
+        }
+        if let Some(attempt) = attempt.as_mut() {
+            self.brief(attempt, record, bars, context);
+        }
+    }
+
+    /// Returns them oldest first.
+    fn unreleased(&self, catalogue: &Catalogue) -> Vec<CheckpointName> {
+        catalogue.checkpoints().into_iter().filter(|&name| !self.retention.has_released(name)).collect()
+    }
+
+    fn measure(&mut self, catalogue: &Catalogue, checkpoints: &[CheckpointName]) {
+        let tolerance = catalogue.tolerance();
+        let local = checkpoints.iter().copied().rfind(|&name| catalogue.is_readable(name));
+        let may_be_protected =
+            |name| Some(name) <= local && (tolerance == 0 || catalogue.has_fragments(name));
+        let protected =
+            checkpoints.iter().copied().rfind(|&it| may_be_protected(it) && catalogue.is_protected(it));
+        self.levels = Levels { local, protected, tolerance };
+        if let Some(name) = protected.filter(|&name| tolerance > 0 && Some(name) > self.last_protected()) {
+            let holders = catalogue.reports().filter(|(_, files)| files.of(name).is_some());
+            self.last_protected = Some((name, holders.map(|(worker, _)| worker.clone()).collect()));
+        }
+    }
+
+    fn last_protected(&self) -> Option<CheckpointName> {
+        self.last_protected.as_ref().map(|(name, _)| *name)
+    }
+
+    fn order_transfers(
+        &mut self,
+        catalogue: &Catalogue,
+        attempt: Option<&LiveAttempt>,
+        is_waiting: bool,
+        job_age: Duration,
+        context: &Context,
+    ) {
+        let (record, levels, now) = (catalogue.record, self.levels, self.io.now());
+        let longest_interval = match record.spec.checkpoint_every {
+            Some(_) => Duration::ZERO,
+            None => self.hurry.longest_interval().unwrap_or(Duration::MAX),
+        };
+        let is_leaving = |worker| context.membership.standing(worker) == Standing::Leaving;
+        let has_leavers = catalogue.workers.iter().copied().any(is_leaving);
+        let is_finished = attempt.is_some_and(|it| it.furthest_phase() >= Phase::Halted);
+        if is_finished && !std::mem::replace(&mut self.is_finished, true) {
+            self.uploader.defer(now);
+        }
+        let is_paused = attempt.is_none_or(LiveAttempt::is_halted);
+        let urgency =
+            match is_paused || is_waiting || is_finished || attempt.is_some_and(LiveAttempt::has_stopped) {
+                true => Urgency::Final,
+                false if has_leavers => Urgency::Soon,
+                false => Urgency::Routine,
+            };
+        self.protection.note_failures(now, catalogue, context.config.failure_timeout);
+        for (worker, order) in self.protection.step(&self.io, catalogue, levels, urgency, longest_interval) {
+            self.orders.entry(worker).or_default().protect.push(order);
+        }
+        // The log takes no checkpoint of a committed job, whose workers keep the last one until the output is whole.
+        if record.stage == Stage::Active {
+            // An upload is dropped for a newer one only if the workers cannot be relied on to keep that.
+            let is_exposed = levels.tolerance == 0 || is_waiting || (is_paused && has_leavers);
+            let urgency = if is_exposed { urgency } else { Urgency::Routine };
+            let uploads =
+                self.uploader.step(&self.io, catalogue, (levels, urgency), (job_age, longest_interval));
+            for (worker, order) in uploads {
+                self.orders.entry(worker).or_default().upload = Some(order);
+            }
+        }
+    }
+
+    fn release(
+        &mut self,
+        catalogue: &Catalogue,
+        checkpoints: &[CheckpointName],
+        resumed_from: Option<CheckpointName>,
+        context: &Context,
+    ) {
+        let takeover_ends =
+            self.inherited_at.map(|at| at + TAKEOVER_TIMEOUTS * context.config.failure_timeout);
+        let knows_levels =
+            self.last_protected.is_some() || takeover_ends.is_none_or(|at| self.io.now() >= at);
+        let Some(local) = self.levels.local.filter(|_| knows_levels) else { return };
+        // A checkpoint that has fragments may be protected for all that the leader knows, if some workers are silent.
+        let last_protected = self.last_protected();
+        let coded =
+            checkpoints.iter().filter(|&&it| Some(it) > last_protected && catalogue.has_fragments(it));
+        let in_use = [last_protected, self.protection.target(), self.uploader.target(), resumed_from];
+        let wanted = in_use.iter().chain(&self.proposed).flatten().chain(coded);
+        self.retention.advance(local, wanted.copied());
+    }
+
+    /// A leader that may have been deposed leaves alone what later attempts have written.
+    fn has_released(&self, name: CheckpointName, record: &JobRecord, is_in_doubt: bool) -> bool {
+        name.job == record.key
+            && match record.ancestor_of(name) {
+                Some(_) => self.retention.has_released(name),
+                None => name.attempt <= record.last_attempt || !is_in_doubt,
+            }
+    }
+
+    /// Whether a worker should stay for its files if it has notice. Until the leader knows of the notice, the worker's own
+    /// files count towards the levels.
+    fn needs(
+        &self,
+        worker: &WorkerInfo,
+        files: &KeptFiles,
+        catalogue: &Catalogue,
+        resumed_from: Option<CheckpointName>,
+        context: &Context,
+    ) -> bool {
+        let record = catalogue.record;
+        let is_leaving = context.membership.standing(worker) == Standing::Leaving;
+        let is_needed = |name: CheckpointName| {
+            let is_safe = record.spec.checkpoint_every == Some(0)
+                || Some(name) <= self.levels.protected.max(catalogue.stored());
+            let is_readable_or_awaited = Some(name) <= self.levels.local || self.levels.local.is_none();
+            !is_leaving
+                || Some(name) == resumed_from
+                || self.proposed.contains(&Some(name))
+                || (!is_safe && is_readable_or_awaited)
+        };
+        let names = files.checkpoints.iter().map(|kept| kept.name);
+        names
+            .filter(|&it| record.ancestor_of(it).is_some() && !self.retention.has_released(it))
+            .any(is_needed)
+    }
+
+    fn brief(&mut self, attempt: &mut LiveAttempt, record: &JobRecord, bars: &Bars, context: &Context) {
+        // The next attempt goes back to what its entry names, whatever has been protected since.
+        let is_chosen = |name: &CheckpointName| self.proposed.iter().all(|&it| it >= Some(*name));
+        let protected = self.levels.protected.filter(|name| self.levels.tolerance > 0 && is_chosen(name));
+        let safe = protected.map(CheckpointName::id).max(record.newest_checkpoint());
+        self.hurry.observe(self.io.now(), attempt, protected.or(self.levels.local));
+        attempt.note_levels(self.levels.local.map(CheckpointName::id), protected.map(|name| name.superstep));
+        attempt.order_checkpoints(safe, self.hurry.longest_interval(), self.uploader.target().is_some());
+        if let Some(name) = attempt.checkpoint_being_restored() {
+            let role_of = |it: &WorkerInfo| if bars.is_cut_off(it) { Role::Excluded } else { Role::Source };
+            let catalogue = Catalogue::new(record, context.membership, role_of);
+            let census = catalogue.census(name).filter(|_| !self.retention.has_released(name));
+            let sources: Vec<Sources> =
+                census.iter().flat_map(|it| it.ranks().map(|rank| it.sources(rank))).collect();
+            attempt.set_sources(sources);
+        }
+    }
+
+    /// Chooses the newest checkpoint of the job's lineage that the members of `roster` can read. `stored` is the store's
+    /// newest once the entry is logged, and `stake` gives the time that it takes to redo the work since a superstep.
+    pub fn choose(
+        &mut self,
+        (record, attempt): (&JobRecord, &LiveAttempt),
+        (roster, bars): (&Roster, &Bars),
+        (stored, is_damaged): (Option<CheckpointName>, bool),
+        stake: impl Fn(Option<u64>) -> Duration,
+        context: &Context,
+    ) -> Resumption {
+        let is_seated = |worker: &WorkerInfo| roster.seats.iter().any(|seat| seat.worker == *worker);
+        let role_of =
+            |it: &_| if bars.is_cut_off(it) && !is_seated(it) { Role::Excluded } else { Role::Source };
+        let catalogue = Catalogue::new(record, context.membership, role_of);
+        let is_passed_over = |name| {
+            let failed_reads = self.failed_reads.get(&name).unwrap_or(&0);
+            (is_damaged && attempt.plan().resumed_name() == Some(name))
+                || (unreadable_checkpoint(attempt) == Some(name) && failed_reads + 1 >= MOST_FAILED_READS)
+        };
+        let mut candidates = self.unreleased(&catalogue).into_iter().filter(|&name| !is_passed_over(name));
+        let on_workers = candidates.rfind(|&name| catalogue.is_readable(name));
+        let choice = on_workers.max(stored);
+        let is_for_cut_off = choice < self.levels.local.filter(|&name| !is_passed_over(name));
+        // Without a protected checkpoint to go by, any that the members had may be newer than the choice.
+        let expected =
+            self.last_protected().or(attempt.plan().resumed_name()).filter(|&it| !is_passed_over(it));
+        let may_have_more = self.last_protected.is_none()
+            && on_workers.is_none()
+            && record.spec.checkpoint_every != Some(0)
+            && (self.inherited_at.is_some() || attempt.furthest().is_some());
+
+        let stake = stake(choice.map(|name| name.superstep));
+        let holders = self.last_protected.iter().flat_map(|(_, holders)| holders);
+        let holders = attempt.seats().iter().map(|seat| &seat.worker).chain(holders);
+        let awaited = match choice < expected || may_have_more {
+            true => self.absentees.await_any(&self.io, holders, stake, context),
+            false => None,
+        };
+        let wait = if let Some(name) = awaited {
+            format!(
+                "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
+            )
+        } else if is_for_cut_off
+            && self.absentees.await_cut_off(&self.io, stake, context.config.failure_timeout)
+        {
+            "waiting a moment for the workers that are cut off to pass the newest checkpoint on".to_owned()
+        } else {
+            self.proposed.extend(context.is_log_ready.then_some(choice));
+            return Resumption::From(choice);
+        };
+        self.is_waiting = true;
+        Resumption::Wait(wait)
+    }
+}
+
+/// Returns the checkpoint that the attempt was to resume from, if a member could not get it from the workers.
+fn unreadable_checkpoint(attempt: &LiveAttempt) -> Option<CheckpointName> {
+    let has_failed = attempt.troubles().any(|(_, trouble)| matches!(trouble, Trouble::SegmentUnreadable(_)));
+    attempt.plan().resumed_name().filter(|_| has_failed)
+}

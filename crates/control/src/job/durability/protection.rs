@@ -1,0 +1,91 @@
+//! Which checkpoint the workers are to erasure-code across their machines, and when.
+//!
+//! One checkpoint is protected at a time. The work is finished even if newer ones arrive meanwhile, and whatever happens to the
+//! attempt. Repair after a loss is the same work, since the orders name only the fragments that are missing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{CheckpointName, Incarnation, Protect, TransferFailure};
+
+use super::catalogue::Catalogue;
+use super::{Levels, Urgency};
+use crate::Tick;
+use crate::io::Io;
+
+/// Fragments share the links with the supersteps' messages, so a protection is followed by a rest this many times as long.
+const REST_FACTOR: u32 = 3;
+
+/// A worker that its peers fail to deliver to for this many failure timeouts gets no fragments. By then a sender that is
+/// itself cut off has been evicted.
+const UNDELIVERED_TIMEOUTS: u32 = 2;
+
+/// Such a worker is tried again after this many failure timeouts.
+const AVOIDED_TIMEOUTS: u32 = 12;
+
+#[derive(Default)]
+pub(super) struct Protection {
+    /// The checkpoint that is being protected, and since when.
+    target: Option<(CheckpointName, Tick)>,
+    rest_ends: Tick,
+    /// By address, since when deliveries have failed.
+    failing_since: BTreeMap<String, Tick>,
+    /// By address, until when a worker gets no fragments.
+    avoided_until: BTreeMap<String, Tick>,
+}
+
+impl Protection {
+    pub fn target(&self) -> Option<CheckpointName> {
+        self.target.map(|(name, _)| name)
+    }
+
+    pub fn avoids(&self, address: &str) -> bool {
+        self.avoided_until.contains_key(address)
+    }
+
+    /// Returns each order with the worker that is to get it.
+    pub fn step(
+        &mut self,
+        io: &Io,
+        catalogue: &Catalogue,
+        levels: Levels,
+        urgency: Urgency,
+        longest_rest: Duration,
+    ) -> Vec<(Incarnation, Protect)> {
+        if let Some((_, began)) = self.target.take_if(|(name, _)| Some(*name) <= levels.protected) {
+            self.rest_ends = io.now() + ((io.now() - began) * REST_FACTOR).min(longest_rest);
+        }
+        let is_overtaken = |name| urgency == Urgency::Final && Some(name) < levels.local;
+        self.target.take_if(|&mut (name, _)| is_overtaken(name) || !catalogue.is_readable(name));
+        if self.target.is_none()
+            && levels.local > levels.protected
+            && (urgency != Urgency::Routine || levels.protected.is_none() || io.has_reached(self.rest_ends))
+        {
+            self.target = levels.local.map(|name| (name, io.now()));
+        }
+        let Some(census) = self.target().and_then(|name| catalogue.census(name)) else { return Vec::new() };
+        let orders = census.ranks().filter_map(|rank| census.protection(rank));
+        orders.map(|(site, order)| (catalogue.workers[site].incarnation, order)).collect()
+    }
+
+    pub fn note_failures(&mut self, now: Tick, catalogue: &Catalogue, failure_timeout: Duration) {
+        let failures = catalogue.reports().flat_map(|(_, files)| &files.failures);
+        let undelivered = failures.flat_map(|(segment, failure)| match failure {
+            TransferFailure::Undelivered(addresses) if Some(segment.checkpoint) == self.target() => {
+                &addresses[..]
+            }
+            _ => &[],
+        });
+        let since = |address: &String| (address.clone(), *self.failing_since.get(address).unwrap_or(&now));
+        self.failing_since = undelivered.map(since).collect();
+        self.avoided_until.retain(|_, until| now < *until);
+        let has_lasted =
+            |_: &String, since: &mut Tick| now - *since >= UNDELIVERED_TIMEOUTS * failure_timeout;
+        for (address, _) in self.failing_since.extract_if(.., has_lasted) {
+            tracing::warn!(
+                "the worker at {address} gets no fragments for now, since its peers cannot deliver them"
+            );
+            self.avoided_until.insert(address, now + AVOIDED_TIMEOUTS * failure_timeout);
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Which checkpoint the workers are to copy to the store, when, and who uploads each segment.
+//!
+//! One checkpoint is uploaded at a time, and the work outlasts attempts. Any worker can upload any segment, so a loss costs
+//! only the lost worker's own transfer.
+//!
+//! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
+//! failures is taken to be a third of the job's age. The interval counts from the start of the last upload, so a slow store
+//! gets one checkpoint after another, and lags by two uploads at most.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lockstep_checkpoint::Census;
+use lockstep_protocol::{
+    Checkpoint, CheckpointName, Incarnation, Permit, Rank, SavedFile, SegmentName, Sources, TransferFailure,
+    Upload,
+};
+
+use super::catalogue::Catalogue;
+use super::{Levels, Urgency};
+use crate::Tick;
+use crate::io::Io;
+use crate::ledger::JobRecord;
+
+const ASSUMED_FAILURES: u32 = 3;
+
+/// An upload runs behind the computation, and is taken to cost the job this share of its duration.
+const COST_SHARE: f64 = 0.03;
+
+/// Each stored checkpoint also takes an entry in the log, syncs and deletions, which would swamp a tiny job.
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A worker whose upload has failed gives its permit back for this long, so that others can read the store meanwhile.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+/// Failures that last for less than this are not worth telling users about.
+const NOTABLE_OUTAGE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Uploader {
+    target: Option<Target>,
+    due_at: Tick,
+    /// Whether a loss has taken the last target, so that the next had better be a protected one.
+    was_interrupted: bool,
+    paused_until: BTreeMap<Incarnation, Tick>,
+    /// The latest failure, and when the first came, if no upload has succeeded since.
+    failure: Option<(String, Tick)>,
+    /// The uploads that have ended since the leader last asked, each with its size.
+    ended: Vec<(Incarnation, u64)>,
+}
+
+struct Target {
+    name: CheckpointName,
+    began: Tick,
+    /// When the last file was reported.
+    ended: Tick,
+    files: BTreeMap<Rank, SavedFile>,
+    uploaders: BTreeMap<Rank, Incarnation>,
+    /// The workers whose uploads have failed, or have not stayed in the store.
+    failed: BTreeSet<Incarnation>,
+    lost_paths: BTreeSet<String>,
+}
+
+impl Uploader {
+    pub fn target(&self) -> Option<CheckpointName> {
+        self.target.as_ref().map(|target| target.name)
+    }
+
+    pub fn obstacle(&self, now: Tick) -> Option<&String> {
+        self.failure.as_ref().filter(|(_, since)| now - *since > NOTABLE_OUTAGE).map(|(why, _)| why)
+    }
+
+    pub fn take_ended(&mut self) -> Vec<(Incarnation, u64)> {
+        std::mem::take(&mut self.ended)
+    }
+
+    /// Returns the checkpoint to log once all of its segments are in the store, and the time that this has taken.
+    pub fn complete(&self, record: &JobRecord) -> Option<(Checkpoint, Duration)> {
+        let target = self.target.as_ref().filter(|it| it.is_complete(record))?;
+        let checkpoint = Checkpoint { id: target.name.id(), files: target.files.values().cloned().collect() };
+        (Some(checkpoint.id) > record.last_stored).then_some((checkpoint, target.ended - target.began))
+    }
+
+    /// Has other workers upload the files at these paths, which the store no longer has.
+    pub fn lose_files(&mut self, paths: &[String]) {
+        let Some(target) = &mut self.target else { return };
+        for (rank, file) in target.files.extract_if(.., |_, file| paths.contains(&file.path)) {
+            target.failed.extend(target.uploaders.remove(&rank));
+            target.lost_paths.insert(file.path);
+        }
+    }
+
+    /// Keeps the store free for the output for a moment.
+    pub fn defer(&mut self, now: Tick) {
+        self.due_at = self.due_at.max(now + SHORTEST_INTERVAL);
+    }
+
+    /// Returns at most one order for each worker. An order still lacks its permit.
+    pub fn step(
+        &mut self,
+        io: &Io,
+        catalogue: &Catalogue,
+        (levels, urgency): (Levels, Urgency),
+        (job_age, longest_interval): (Duration, Duration),
+    ) -> BTreeMap<Incarnation, Upload> {
+        let (record, now) = (catalogue.record, io.now());
+        if let Some(done) = self.target.take_if(|it| Some(it.name.id()) <= record.last_stored) {
+            self.due_at = done.began + interval(done.ended - done.began, job_age).min(longest_interval);
+            self.was_interrupted = false;
+        }
+        self.hear(now, catalogue);
+        let is_overtaken = |it: &mut Target| {
+            let is_stuck = self.failure.is_some() && (it.files.is_empty() || !it.lost_paths.is_empty());
+            Some(it.name) < levels.local && !it.is_complete(record) && (urgency == Urgency::Final || is_stuck)
+        };
+        self.target.take_if(is_overtaken);
+        self.was_interrupted |= self.target.take_if(|it| !it.can_be_finished(catalogue)).is_some();
+        if self.target.is_none() {
+            self.target = self.choose(io, catalogue, levels, urgency).map(|name| Target::new(name, now));
+            self.hear(now, catalogue);
+        }
+        self.paused_until.retain(|_, until| !io.has_reached(*until));
+        let mut orders = self.target.as_mut().map(|target| target.orders(catalogue)).unwrap_or_default();
+        orders.retain(|worker, _| !self.paused_until.contains_key(worker));
+        orders
+    }
+
+    fn choose(
+        &self,
+        io: &Io,
+        catalogue: &Catalogue,
+        levels: Levels,
+        urgency: Urgency,
+    ) -> Option<CheckpointName> {
+        let is_new = |name: &CheckpointName| Some(name.id()) > catalogue.record.last_stored;
+        let newest = levels.local.filter(is_new)?;
+        if urgency == Urgency::Final {
+            return Some(newest);
+        }
+        // An earlier leader may have ordered an upload.
+        let running = catalogue.reports().filter_map(|(_, files)| Some(files.upload?.0.checkpoint));
+        let inherited = running.filter(is_new).max().filter(|&name| catalogue.is_readable(name));
+        let protected = levels.protected.filter(|name| self.was_interrupted && is_new(name));
+        inherited.or(io.has_reached(self.due_at).then(|| protected.unwrap_or(newest)))
+    }
+
+    fn hear(&mut self, now: Tick, catalogue: &Catalogue) {
+        let Some(target) = &mut self.target else { return };
+        for (worker, files) in catalogue.reports() {
+            for &(rank, bytes) in files.of(target.name).iter().flat_map(|kept| &kept.uploaded) {
+                if target.add_file(catalogue.record, rank, worker.incarnation, bytes) {
+                    (target.ended, self.failure) = (now, None);
+                    self.ended.push((worker.incarnation, bytes));
+                }
+            }
+            for (segment, failure) in &files.failures {
+                let (TransferFailure::Store(why) | TransferFailure::Unavailable(why)) = failure else {
+                    continue;
+                };
+                if segment.checkpoint == target.name
+                    && target.uploaders.get(&segment.rank) == Some(&worker.incarnation)
+                    && files.upload.is_none()
+                {
+                    target.failed.insert(worker.incarnation);
+                    self.paused_until.entry(worker.incarnation).or_insert(now + PAUSE_AFTER_FAILURE);
+                    let since = self.failure.as_ref().map_or(now, |(_, since)| *since);
+                    self.failure = Some((format!("worker {}: {why}", worker.name), since));
+                }
+            }
+        }
+    }
+}
+
+impl Target {
+    fn new(name: CheckpointName, now: Tick) -> Target {
+        let (files, uploaders, failed, lost_paths) = Default::default();
+        Target { name, began: now, ended: now, files, uploaders, failed, lost_paths }
+    }
+
+    fn is_complete(&self, record: &JobRecord) -> bool {
+        record.ancestor_of(self.name).is_some_and(|ancestor| ancestor.members as usize == self.files.len())
+    }
+
+    fn missing(&self, census: &Census) -> impl Iterator<Item = Rank> {
+        census.ranks().filter(|rank| !self.files.contains_key(rank))
+    }
+
+    fn can_be_finished(&self, catalogue: &Catalogue) -> bool {
+        let census = catalogue.census(self.name);
+        census.is_some_and(|census| self.missing(&census).all(|rank| census.is_readable(rank)))
+    }
+
+    /// Returns whether the file is news.
+    fn add_file(&mut self, record: &JobRecord, rank: Rank, worker: Incarnation, bytes: u64) -> bool {
+        let is_missing = |members: u32| rank.0 < members && !self.files.contains_key(&rank);
+        let Some(ancestor) = record.ancestor_of(self.name).filter(|it| is_missing(it.members)) else {
+            return false;
+        };
+        let path = path(record, self.name.segment(rank), worker);
+        if self.lost_paths.contains(&path) {
+            return false;
+        }
+        self.files.insert(rank, SavedFile { path, partitions: ancestor.partitions_of(rank), bytes });
+        self.uploaders.insert(rank, worker);
+        true
+    }
+
+    /// A segment goes to a worker that has it, or else to the least loaded. It leaves a worker that fails only if the store
+    /// has taken another's, since nobody does better in an outage.
+    fn orders(&mut self, catalogue: &Catalogue) -> BTreeMap<Incarnation, Upload> {
+        let Some(census) = catalogue.census(self.name) else { return BTreeMap::new() };
+        let incarnation = |site: usize| catalogue.workers[site].incarnation;
+        let sites = BTreeMap::from_iter((0..catalogue.workers.len()).map(|site| (incarnation(site), site)));
+        let store_works = !self.files.is_empty() || !self.lost_paths.is_empty();
+        let can_avoid_failed = store_works && sites.keys().any(|worker| !self.failed.contains(worker));
+        let is_able = |site: &usize| !can_avoid_failed || !self.failed.contains(&incarnation(*site));
+        let (mut orders, mut loads) = (BTreeMap::new(), vec![0; sites.len()]);
+        let mut missing = Vec::from_iter(self.missing(&census));
+        missing.sort_by_key(|&rank| census.holders(rank).is_empty());
+        for rank in missing {
+            let assigned = self.uploaders.get(&rank).and_then(|worker| sites.get(worker)).copied();
+            let least_loaded = || {
+                (0..loads.len())
+                    .filter(is_able)
+                    .min_by_key(|&it| (!catalogue.sites[it].is_staying, loads[it]))
+            };
+            let mut preferred = assigned.into_iter().chain(census.holders(rank).iter().copied());
+            let Some(site) = preferred.find(is_able).or_else(least_loaded) else { continue };
+            let (worker, segment) = (incarnation(site), self.name.segment(rank));
+            loads[site] += 1;
+            self.uploaders.insert(rank, worker);
+            let has_it = census.holders(rank).contains(&site);
+            let order = || Upload {
+                segment,
+                sources: if has_it { Sources::default() } else { census.sources(rank) },
+                path: path(catalogue.record, segment, worker),
+                permit: Permit::default(),
+            };
+            // An order for another segment would replace the upload that is running.
+            if catalogue.sites[site].files.upload.is_some_and(|(running, _)| running == segment) {
+                orders.insert(worker, order());
+            } else {
+                orders.entry(worker).or_insert_with(order);
+            }
+        }
+        orders
+    }
+}
+
+/// No two workers write one path, and neither do two histories of a log that has lost its tail.
+fn path(record: &JobRecord, SegmentName { checkpoint, rank }: SegmentName, worker: Incarnation) -> String {
+    let (folder, writer) =
+        (checkpoint.id().folder(&record.folder()), (worker.0 ^ checkpoint.author.0) as u32);
+    record.key.mark(&format!("{folder}/{}-{rank}.{writer}", checkpoint.attempt))
+}
+
+fn interval(upload_time: Duration, job_age: Duration) -> Duration {
+    let (cost, between_failures) = (upload_time.mul_f64(COST_SHARE), job_age / ASSUMED_FAILURES);
+    let young = Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
+    young.max(SHORTEST_INTERVAL)
+}
