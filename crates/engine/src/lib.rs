@@ -46,6 +46,7 @@ pub use spill::pager::{Page, PageBuffer, PageKind, Pager, Reservation};
 pub use spill::read_ahead::ReadAhead;
 pub use spill::scratch::{Extent, SCRATCH_CALLS, Scratch};
 pub use spill::sorter::Spill;
+pub use spill::usage::SCRATCH_USAGE;
 
 #[cfg(test)]
 mod tests;

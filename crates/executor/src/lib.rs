@@ -31,7 +31,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use lockstep_engine::{AnyProgram, Traits};
-use lockstep_engine::{Chore, Error, Watched, erase};
+use lockstep_engine::{Chore, Error, SCRATCH_USAGE, Watched, erase};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources, Trouble};
 pub use member::whereabouts::Whereabouts;
@@ -59,6 +59,7 @@ pub fn serve(
     let succession = succession::take()?;
     let is_users_binary = succession.is_some();
     let (line, job, resources) = Line::open(worker, succession)?;
+    SCRATCH_USAGE.set_limit(resources.scratch_bytes);
     // A store that cannot be opened is reported with the first attempt.
     if let Ok(store) = storage::open_store(&resources) {
         probe::start(line.clone(), store, &job)?;

@@ -1,4 +1,4 @@
-//! Gives a full scratch disk to the messages, which the job cannot do without.
+//! Gives a full scratch disk to the pages and the messages, which the job cannot do without.
 //!
 //! Spools, copies, and snapshots that share the runs of past supersteps only make a recovery cheaper. A member lets go of
 //! them when its disk is full. It also watches the disk for that, since the member that needs the room may be another.
@@ -12,10 +12,10 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_engine::{Error, MakeRoom, Result, Scratch};
+use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE, Scratch};
 use lockstep_protocol::{Progress, Trouble};
 
-use crate::load::SpoolMap;
+use crate::load::{SpoolMap, evict_spool};
 use crate::member::Assignment;
 
 const POLL_GAP: Duration = Duration::from_millis(50);
@@ -42,6 +42,32 @@ fn margin_bytes(disk_bytes: u64) -> u64 {
 /// A disk that does not tell its size has room until a write fails.
 pub fn has_room_for_spools(folder: &Path) -> bool {
     !Scratch::disk_bytes(folder).is_ok_and(|(free, all)| free < margin_bytes(all))
+}
+
+/// Refuses a stage whose pages need more `bytes` than the disk has for this process. All that it has there now can give way.
+pub fn admit(folder: &Path, bytes: u64) -> Result<()> {
+    if bytes == 0 {
+        return Ok(());
+    }
+    match Scratch::disk_bytes(folder).map(|(free, _)| free + SCRATCH_USAGE.bytes()) {
+        Ok(room_bytes) if room_bytes < bytes => Err(Error::Trouble(Trouble::Overflow(format!(
+            "the graph needs {}MiB in {}, which has room for {}MiB; make room, or raise --memory by the difference",
+            bytes.div_ceil(1 << 20),
+            folder.display(),
+            room_bytes >> 20
+        )))),
+        _ => Ok(()),
+    }
+}
+
+/// Makes room for pages by evicting spools.
+pub struct SpoolEvictor(pub SpoolMap);
+
+impl MakeRoom for SpoolEvictor {
+    fn make_room(&self, _: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
+        while evict_spool(&self.0) && !write() {}
+        Ok(())
+    }
 }
 
 /// A write that fails takes its file with it, so the disk need not look full afterwards.

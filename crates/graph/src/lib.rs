@@ -22,7 +22,7 @@ pub use cut::cuts::Cuts;
 pub use cut::hubs::Hubs;
 pub use cut::sample::{Sample, Sampler};
 pub use layout::block::{BLOCK_SENDERS, Block, RowShape, Rows};
-pub use layout::build::{BuildError, Builder};
+pub use layout::build::{BuildError, Builder, Pages};
 pub use layout::by_sender::OutEdges;
 pub use layout::names::{Names, Renumbering};
 pub use layout::partition::Partition;

@@ -27,6 +27,12 @@ pub(crate) fn machine_memory_bytes() -> u64 {
     cgroups.lines().flat_map(cgroup_limits).chain(physical).min().unwrap_or(u64::MAX)
 }
 
+/// Returns the size of the disk that holds a folder. A disk that does not tell has no known limit.
+pub(crate) fn disk_bytes(folder: &Path) -> u64 {
+    let bytes = rustix::fs::statvfs(folder).ok().map(|disk| disk.f_blocks.saturating_mul(disk.f_frsize));
+    bytes.filter(|&bytes| bytes > 0).unwrap_or(u64::MAX)
+}
+
 /// The limits on the cgroup in one line of `/proc/self/cgroup`, and on those above it.
 fn cgroup_limits(line: &str) -> Vec<u64> {
     let (root, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {

@@ -149,5 +149,10 @@ function totals(job) {
     ["Edges", count(job.edges), `${count(job.vertices)} vertices`],
     ["Messages", count(job.messages_sent), `${bytes(job.spilled_bytes)} spilled`],
     ["Network", bytes(job.network_bytes), `among ${plural(job.workers.length, "worker")}`],
+    [
+      "On scratch",
+      bytes(job.workers.reduce((sum, worker) => sum + worker.scratch_bytes, 0)),
+      job.bottleneck ? `supersteps wait for the ${job.bottleneck}` : "",
+    ],
   );
 }

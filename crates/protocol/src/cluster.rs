@@ -99,6 +99,8 @@ pub struct WorkerInfo {
     pub machine: String,
     pub threads: u32,
     pub memory_bytes: u64,
+    /// Its `--scratch-limit`, or the size of its scratch disk if that is less.
+    pub scratch_bytes: u64,
     pub build: Build,
 }
 

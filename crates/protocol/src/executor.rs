@@ -75,6 +75,8 @@ pub struct Resources {
     /// The limit for the worker and its executor together.
     pub memory_bytes: u64,
     pub scratch: PathBuf,
+    /// The most that the executor may have on scratch.
+    pub scratch_bytes: u64,
     pub build: Build,
 }
 

@@ -217,6 +217,9 @@ pub struct Share {
     /// Resident, now and at most. The executor's own; the worker adds its part on the way.
     pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
+    /// What the executor has on scratch, now and at most.
+    pub scratch_bytes: u64,
+    pub peak_scratch_bytes: u64,
     /// Time in this attempt's supersteps that was not spent waiting for peers.
     pub busy: Duration,
     /// What that time was spent on, in units of about one edge, comparable between members.
@@ -231,16 +234,58 @@ pub struct Share {
     pub timing: Timing,
 }
 
-/// A worker that holds `n` of a job's partitions needs `fixed_bytes + n * partition_bytes`.
+/// What a worker needs to hold `n` of a job's partitions: `fixed_bytes + n * partition_bytes` of memory, and room for
+/// `n * page_bytes` in the rest of its memory or on scratch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Footprint {
     pub fixed_bytes: u64,
     pub partition_bytes: u64,
+    pub page_bytes: u64,
+    /// A later stage may find that `partition_bytes` is up to this much too low. Only advice to the user counts it.
+    pub doubt_bytes: u64,
 }
 
 impl Footprint {
     /// What a thread reads, routes, plans, merges or encodes with. The fixed bytes include this for each thread.
     pub const THREAD_BYTES: u64 = 8 << 20;
+
+    pub const fn in_memory(fixed_bytes: u64, partition_bytes: u64) -> Footprint {
+        Footprint { fixed_bytes, partition_bytes, page_bytes: 0, doubt_bytes: 0 }
+    }
+
+    /// Returns the least memory for so many `partitions`.
+    pub fn memory_bytes(self, partitions: u64) -> u64 {
+        self.fixed_bytes.saturating_add(self.partition_bytes.saturating_mul(partitions))
+    }
+
+    /// Returns the scratch space that so many `partitions` need on a worker with `memory_bytes`.
+    pub fn scratch_bytes(self, partitions: u64, memory_bytes: u64) -> u64 {
+        let spare_bytes = memory_bytes.saturating_sub(self.memory_bytes(partitions));
+        self.page_bytes.saturating_mul(partitions).saturating_sub(spare_bytes)
+    }
+
+    /// Returns the most partitions that a worker with so much memory and scratch space can hold.
+    pub fn capacity(self, memory_bytes: u64, scratch_bytes: u64) -> u64 {
+        let room_bytes = memory_bytes.saturating_sub(self.fixed_bytes);
+        let all_bytes = self.partition_bytes.saturating_add(self.page_bytes);
+        (room_bytes / self.partition_bytes.max(1))
+            .min(room_bytes.saturating_add(scratch_bytes) / all_bytes.max(1))
+    }
+
+    /// Returns a footprint that is enough for both.
+    pub fn max(self, other: Footprint) -> Footprint {
+        let partition_bytes = self.partition_bytes.max(other.partition_bytes);
+        let with = |more: fn(Footprint) -> u64| {
+            [self, other].map(|it| it.partition_bytes.saturating_add(more(it))).into_iter().fold(0, u64::max)
+                - partition_bytes
+        };
+        Footprint {
+            fixed_bytes: self.fixed_bytes.max(other.fixed_bytes),
+            partition_bytes,
+            page_bytes: with(|it| it.page_bytes),
+            doubt_bytes: with(|it| it.doubt_bytes),
+        }
+    }
 
     /// Gives how many of its `threads` a worker uses: no more than leave most of its memory to the graph.
     pub fn threads_used(memory_bytes: u64, threads: u32) -> u64 {
@@ -296,7 +341,7 @@ pub enum Trouble {
     CheckpointMissing(String),
     /// The same for the program's code, at this path in the store. If that is gone, fail the job.
     CodeMissing { path: String, why: String },
-    /// This member's partitions do not fit its memory. Deal them anew, pause, or fail.
+    /// This member's partitions do not fit its memory and scratch space. Deal them anew, pause, or fail.
     OutOfMemory(Footprint),
     /// This machine cannot do its part: its scratch disk is full, say. Go on without it.
     Unfit(String),

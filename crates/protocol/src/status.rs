@@ -172,6 +172,8 @@ pub struct JobStatus {
     #[serde(default)]
     pub network_bytes_between_machines: u64,
     pub spilled_bytes: u64,
+    /// What the supersteps of the latest attempt mostly wait for. It is `None` until one has been timed.
+    pub bottleneck: Option<Bottleneck>,
     /// How the workers of the present or last attempt reach each other. It is `None` until the job starts.
     #[serde(default)]
     pub exchange: Option<Exchange>,
@@ -187,6 +189,14 @@ pub struct JobStatus {
     pub build: Option<Build>,
     /// What a checkup has found, once it has begun.
     pub checkup: Option<Box<CheckupStatus>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Bottleneck {
+    Cores,
+    Disk,
+    Network,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -239,4 +249,9 @@ pub struct MemberStatus {
     pub superstep_seconds: f64,
     /// User-mode CPU time, as a mean over the computing threads: no waiting, and no work of the kernel.
     pub computing_seconds: f64,
+    /// The time spent reading and writing the graph's pages on scratch, as such a mean.
+    pub disk_seconds: f64,
+    /// What its executor has on scratch, now and at most.
+    pub scratch_bytes: u64,
+    pub peak_scratch_bytes: u64,
 }

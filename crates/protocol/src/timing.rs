@@ -30,6 +30,8 @@ pub struct Timing {
     pub supersteps: u64,
     pub superstep_micros: u64,
     pub computing_micros: u64,
+    /// Spent reading and writing pages on scratch.
+    pub disk_micros: u64,
 }
 
 /// Seconds, over all attempts. Within an attempt a phase ends when its last member ends it, so waiting

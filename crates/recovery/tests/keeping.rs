@@ -284,7 +284,7 @@ impl Team {
     }
 }
 
-const OUT_OF_MEMORY: Trouble = Trouble::OutOfMemory(Footprint { fixed_bytes: 1, partition_bytes: 1 });
+const OUT_OF_MEMORY: Trouble = Trouble::OutOfMemory(Footprint::in_memory(1, 1));
 
 #[test]
 fn the_last_upload_waits_for_the_output_unless_it_is_hurried() {

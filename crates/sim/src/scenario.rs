@@ -18,7 +18,7 @@ const INNER: &str = "/out/0/inner";
 pub const STORES: [&str; 2] = ["/first", "/second"];
 
 /// So a worker of n + 1 MiB holds n partitions. A small job has 16 for each of its workers.
-pub const FOOTPRINT: Footprint = Footprint { fixed_bytes: 1 << 20, partition_bytes: 1 << 20 };
+pub const FOOTPRINT: Footprint = Footprint::in_memory(1 << 20, 1 << 20);
 pub const AMPLE_MEMORY_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

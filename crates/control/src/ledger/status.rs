@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use lockstep_protocol::{
-    AggregatorValue, Attempt, Build, CheckupStatus, Exchange, JobId, JobState, JobStatus, MemberStatus,
-    MissingIds, OptionValue, Phases, Reading, Saving, Seconds,
+    AggregatorValue, Attempt, Bottleneck, Build, CheckupStatus, Exchange, JobId, JobState, JobStatus,
+    MemberStatus, MissingIds, OptionValue, Phases, Reading, Saving, Seconds,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -51,6 +51,7 @@ pub(super) struct StoredStatus {
     network_bytes: u64,
     network_bytes_between_machines: u64,
     spilled_bytes: u64,
+    bottleneck: Option<Bottleneck>,
     exchange: Option<Exchange>,
     exchange_rows: u32,
     #[serde(with = "StoredSeconds")]
@@ -120,6 +121,9 @@ struct StoredMember {
     supersteps: u64,
     superstep_seconds: f64,
     computing_seconds: f64,
+    disk_seconds: f64,
+    scratch_bytes: u64,
+    peak_scratch_bytes: u64,
 }
 
 /// A remote definition does not reach into a list without this.

@@ -49,6 +49,8 @@ pub struct Config {
     pub threads: u32,
     pub memory_bytes: u64,
     pub scratch: PathBuf,
+    /// See [`WorkerInfo::scratch_bytes`].
+    pub scratch_bytes: u64,
     pub build: Build,
     /// The worker is gone within this time after it is given notice.
     pub notice: Duration,
@@ -127,6 +129,7 @@ impl Worker {
             threads,
             memory_bytes,
             scratch,
+            scratch_bytes,
             build,
             only_job,
         } = config;
@@ -138,6 +141,7 @@ impl Worker {
             machine,
             threads,
             memory_bytes,
+            scratch_bytes,
             build,
         };
         Worker {
@@ -148,7 +152,16 @@ impl Worker {
                 Report { only_job, zone, ..Report::default() },
             ),
             keeper: Keeper::default(),
-            resources: Resources { worker, local_address, store_url, threads, memory_bytes, scratch, build },
+            resources: Resources {
+                worker,
+                local_address,
+                store_url,
+                threads,
+                memory_bytes,
+                scratch,
+                scratch_bytes,
+                build,
+            },
             post: None,
             parked: None,
             directed_at: io.now(),

@@ -43,7 +43,7 @@ fn one_workers_breakdowns_do_not_fail_a_job_whose_only_spare_is_too_small_and_on
     for follows_partition in [false, true] {
         let mut world = World::on_machines(1, 2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
         world.add_worker_with(|config| config.memory_bytes = 20 << 20);
-        let footprint = Some(Footprint { fixed_bytes: 0, partition_bytes: 5 << 20 });
+        let footprint = Some(Footprint::in_memory(0, 5 << 20));
         world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = footprint);
         world.checkpoint_on_peers(7);
         if follows_partition {
@@ -67,7 +67,7 @@ fn beside_a_small_spare_neither_a_neighbours_one_breakdown_nor_one_small_disk_fa
     for is_overflow in [false, true] {
         let mut world = World::on_machines(1, 2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
         world.add_worker_with(|config| config.memory_bytes = 20 << 20);
-        let footprint = Some(Footprint { fixed_bytes: 0, partition_bytes: 5 << 20 });
+        let footprint = Some(Footprint::in_memory(0, 5 << 20));
         world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = footprint);
         world.checkpoint_on_peers(7);
         if is_overflow {
@@ -189,7 +189,7 @@ fn a_program_that_always_crashes_fails_its_job_although_no_other_machine_has_roo
         let spec = JobSpec { min_workers: Some(large + 1), ..spec("out", large + 1) };
         world.submit("job", spec);
         world.checkpoint(7);
-        let footprint = Footprint { fixed_bytes: 0, partition_bytes: 2 << 20 };
+        let footprint = Footprint::in_memory(0, 2 << 20);
         for _ in 0..100 {
             for (&worker, executor) in &mut world.executors {
                 let partitions = executor.partitions();

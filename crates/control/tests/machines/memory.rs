@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use lockstep_control::worker::ExecutorId;
-use lockstep_protocol::JobState::{Paused, Queued, Running};
+use lockstep_protocol::JobState::{Failed, Paused, Queued, Running};
 use lockstep_protocol::{Exchange, Footprint, JobSpec, Phase, Trouble};
 
 use crate::world::*;
 
 /// Workers have 100 MiB, and 16 partitions each.
 fn footprint(fixed_mebibytes: u64, partition_mebibytes: u64) -> Footprint {
-    Footprint { fixed_bytes: fixed_mebibytes << 20, partition_bytes: partition_mebibytes << 20 }
+    Footprint::in_memory(fixed_mebibytes << 20, partition_mebibytes << 20)
 }
 
 /// Four members on four machines have no memory to spare. The next attempt has the spare, which is on this machine, and
@@ -137,4 +137,34 @@ fn a_short_team_that_finds_no_room_to_build_the_graph_again_keeps_its_checkpoint
     let mut world = rebuilding_after_a_loss(0);
     assert_eq!(find_no_room_to_rebuild(&mut world).len(), 1);
     assert_eq!(world.status().state, Paused);
+}
+
+#[test]
+fn a_refusal_names_memory_and_scratch_space_that_are_enough_for_any_later_stage() {
+    // Workers have 100 MiB of scratch space too.
+    for (partition_mebibytes, doubt_mebibytes, page_mebibytes, advice) in [
+        (7, 1, 5, "--memory 138MiB and 80MiB of scratch space each"),
+        (5, 0, 20, "--memory 100MiB and 310MiB of scratch space each"),
+    ] {
+        let mut world = World::running(2, spec("out", 2));
+        let (page_bytes, doubt_bytes) = (page_mebibytes << 20, doubt_mebibytes << 20);
+        let need = Footprint { page_bytes, doubt_bytes, ..footprint(10, partition_mebibytes) };
+        world.complain(0, Trouble::OutOfMemory(need));
+        world.run(MOMENT);
+        world.assert_job(Failed, 1, advice);
+    }
+}
+
+#[test]
+fn a_job_pauses_while_the_scratch_space_of_the_survivors_cannot_hold_its_pages() {
+    let mut world = World::running(2, spec("out", 2));
+    let need = Some(Footprint { page_bytes: 9 << 20, ..footprint(0, 1) });
+    world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = need);
+    world.advance_to(5);
+    world.kill_worker(1);
+    world.run(100 * SECOND);
+    world.assert_job(Paused, 1, "20 of 32 partitions");
+    world.add_worker();
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
 }

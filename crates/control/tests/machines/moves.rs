@@ -234,7 +234,7 @@ fn a_hundred_noisy_machines_of_different_speeds_are_balanced_by_very_few_moves()
 #[test]
 fn relief_stays_within_the_memory_of_the_others() {
     let mut job = ComputingJob::new(4, spec("out", 4));
-    job.footprint = Some(Footprint { fixed_bytes: 4 << 20, partition_bytes: 5 << 20 });
+    job.footprint = Some(Footprint::in_memory(4 << 20, 5 << 20));
     job.slownesses.insert(1, 2.0);
     job.run(30 * SECOND);
     assert_eq!([0, 1, 2, 3].map(|worker| job.share(worker)), [17, 13, 17, 17]);
@@ -341,7 +341,7 @@ fn a_joiner_stands_by_if_the_job_is_too_near_its_end_or_it_has_no_room() {
         [(8, 100 << 20, 0), (1000, 1 << 20, 0), (1000, 100 << 20, 1)]
     {
         let mut job = halved();
-        job.footprint = Some(Footprint { fixed_bytes: 1 << 20, partition_bytes: 1 << 20 });
+        job.footprint = Some(Footprint::in_memory(1 << 20, 1 << 20));
         job.last_superstep = Some(job.world.status().superstep + supersteps_left);
         job.run(SECOND / 10);
         job.world.add_worker_with(|config| config.memory_bytes = memory_bytes);

@@ -560,7 +560,7 @@ fn a_donor_that_is_too_small_to_take_the_place_of_an_owner_which_cannot_reach_it
         world.run(SECOND);
         world.kill_worker(1);
         world.run(SECOND);
-        let footprint = Some(Footprint { fixed_bytes: 30 << 20, partition_bytes: 1 });
+        let footprint = Some(Footprint::in_memory(30 << 20, 1));
         world.executor(0).progress.own.footprint = footprint;
         world.checkpoint_on_peers(50);
         world.complain(4, Trouble::Unfit("its scratch disk is full".into()));

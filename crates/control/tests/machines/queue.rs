@@ -224,7 +224,7 @@ fn an_older_job_does_not_wait_for_ever_if_the_store_refuses_the_heir_too() {
 
 #[test]
 fn a_job_that_is_paused_for_memory_gets_the_workers_that_fitted_back_from_a_younger_paused_job() {
-    let footprint = |mebibytes: u64| Footprint { fixed_bytes: 0, partition_bytes: mebibytes << 20 };
+    let footprint = |mebibytes: u64| Footprint::in_memory(0, mebibytes << 20);
     let mut world = World::running(3, all_of("out", 2));
     world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = Some(footprint(6)));
     world.checkpoint(5);

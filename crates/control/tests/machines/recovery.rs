@@ -11,7 +11,7 @@ fn partitions_of_each(plan: &AttemptPlan) -> Vec<usize> {
 
 /// Workers have 100 MiB.
 fn footprint(partition_mebibytes: u64) -> Footprint {
-    Footprint { fixed_bytes: 0, partition_bytes: partition_mebibytes << 20 }
+    Footprint::in_memory(0, partition_mebibytes << 20)
 }
 
 #[test]

@@ -192,7 +192,7 @@ fn a_reserve_that_has_missed_two_attempts_hands_on_although_their_members_are_lo
     let reserve = world.executor(1).id;
     world.complain(1, Trouble::Refused("the store is read-only".into()));
     world.run(SECOND);
-    world.complain(0, Trouble::OutOfMemory(Footprint { fixed_bytes: 1, partition_bytes: 1 }));
+    world.complain(0, Trouble::OutOfMemory(Footprint::in_memory(1, 1)));
     world.run(TIMEOUT);
     let (attempt, kept) = (world.executor(0).progress.attempt, world.executor(1));
     assert_eq!((attempt.0, kept.id, kept.progress.attempt.0), (3, reserve, 1));

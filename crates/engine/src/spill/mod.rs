@@ -5,3 +5,4 @@ pub mod pager;
 pub mod read_ahead;
 pub mod scratch;
 pub mod sorter;
+pub mod usage;

@@ -7,13 +7,12 @@
 //! cycle, for which keeping a fixed subset is best, and evicting the least recently used would keep nothing.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use bytemuck::Pod;
-use lockstep_protocol::Trouble;
 use parking_lot::Mutex;
 
 use super::folder::{Folder, MakeRoom};
@@ -44,7 +43,6 @@ pub struct Pager {
     folder: Folder,
     allowance_bytes: AtomicU64,
     held_bytes: AtomicU64,
-    scratch_limit_bytes: AtomicU64,
     scratch_bytes: AtomicU64,
     serials: AtomicU64,
     /// The pages that are in memory, in the order in which they are evicted.
@@ -112,7 +110,6 @@ impl Pager {
             folder: Folder::new(folder, "the graph's pages"),
             allowance_bytes: u64::MAX.into(),
             held_bytes: 0.into(),
-            scratch_limit_bytes: u64::MAX.into(),
             scratch_bytes: 0.into(),
             serials: 0.into(),
             held: Mutex::default(),
@@ -127,13 +124,12 @@ impl Pager {
         Ok(())
     }
 
-    /// Sets how much scratch space the pages may take. Writing a page beyond that is an error.
-    pub fn limit_scratch(&self, bytes: u64) {
-        self.scratch_limit_bytes.store(bytes, Relaxed);
-    }
-
     pub fn when_full(&self, maker: Arc<dyn MakeRoom>) {
         self.folder.when_full(maker);
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
     }
 
     pub fn allowance_bytes(&self) -> u64 {
@@ -187,14 +183,7 @@ impl Pager {
 
     fn append(&self, kind: PageKind, bytes: &[u8]) -> Result<Place> {
         let mut file = Caller::waiting(|| self.files[kind as usize].lock());
-        let (own_bytes, limit_bytes) = (self.scratch_bytes(), self.scratch_limit_bytes.load(Relaxed));
-        if own_bytes + bytes.len() as u64 > limit_bytes {
-            return Err(Error::Trouble(Trouble::Unfit(format!(
-                "the graph's pages need more than the {} MiB that they may take in {}",
-                limit_bytes >> 20,
-                self.folder.path().display()
-            ))));
-        }
+        let own_bytes = self.scratch_bytes();
         file.take_if(|file| file.bytes() >= LEAST_FILE_BYTES.max(own_bytes / FILE_SHARE));
         let extent = self.folder.write(&mut file, own_bytes, |file| file.append_uncached(bytes))?;
         self.scratch_bytes.fetch_add(bytes.len() as u64, Relaxed);
@@ -304,6 +293,8 @@ impl Page {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_protocol::Trouble;
+
     use super::PageKind::*;
     use super::*;
 
@@ -363,13 +354,14 @@ mod tests {
 
     #[test]
     fn a_page_that_scratch_has_no_room_for_stays_in_memory_until_there_is() {
-        let (pager, _folder) = pager(100);
+        // No scratch file can be made while a file stands in the place of the folder.
+        let (pager, folder) = pager(100);
+        std::fs::remove_dir(folder.path()).and_then(|()| std::fs::write(folder.path(), "")).unwrap();
         let page = pager.keep(Tape, vec![1u8; 100]).unwrap();
-        pager.limit_scratch(99);
         assert!(
             matches!(pager.allow(0), Err(Error::Trouble(Trouble::Unfit(_)))) && contents(&page) == [1; 100]
         );
-        pager.limit_scratch(100);
+        std::fs::remove_file(folder.path()).unwrap();
         assert!(pager.allow(0).is_ok() && page.is_on_scratch());
     }
 }

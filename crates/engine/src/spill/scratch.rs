@@ -6,13 +6,13 @@ use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use lockstep_store::calls::Calls;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Caller;
+use crate::{Caller, SCRATCH_USAGE};
 
 /// The calls to scratch files that this process has under way.
 pub static SCRATCH_CALLS: Calls = Calls::new();
@@ -45,16 +45,30 @@ struct OpenFile {
     file: Option<File>,
     /// Whether a read of it has failed.
     is_spoilt: AtomicBool,
+    /// What it counts for in [`SCRATCH_USAGE`].
+    charged_bytes: AtomicU64,
 }
 
 impl OpenFile {
     fn new(folder: Arc<str>, file: File) -> OpenFile {
-        OpenFile { folder, file: Some(file), is_spoilt: false.into() }
+        OpenFile { folder, file: Some(file), is_spoilt: false.into(), charged_bytes: 0.into() }
     }
 
     fn call<T>(&self, call: impl FnOnce(&File) -> T) -> T {
         let _call = SCRATCH_CALLS.begin(&self.folder);
         call(self.file.as_ref().expect("it is open until it is dropped"))
+    }
+
+    fn refund(&self, bytes: u64) {
+        self.charged_bytes.fetch_sub(bytes, Relaxed);
+        SCRATCH_USAGE.refund(bytes);
+    }
+
+    fn punch_hole(&self, offset: u64, bytes: u64) {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        if self.call(|file| fallocate(file, punch, offset, bytes)).is_ok() {
+            self.refund(bytes);
+        }
     }
 
     /// Advice changes no content, so it does not matter if the file system ignores it.
@@ -78,15 +92,16 @@ impl Drop for OpenFile {
             let _call = SCRATCH_CALLS.begin(&self.folder);
             drop(self.file.take());
         });
+        self.refund(self.charged_bytes.load(Relaxed));
     }
 }
 
 impl Scratch {
-    /// Returns what is free on the folder's disk, and that disk's size.
+    /// Returns what is free on the folder's disk, and that disk's size, both within the limit of [`SCRATCH_USAGE`].
     pub fn disk_bytes(folder: &Path) -> io::Result<(u64, u64)> {
         let _call = SCRATCH_CALLS.begin(&folder.to_string_lossy().into());
         let disk = rustix::fs::statvfs(folder)?;
-        Ok((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
+        Ok(SCRATCH_USAGE.within_limit((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize)))
     }
 
     pub fn create(folder: &Path) -> io::Result<Scratch> {
@@ -97,16 +112,25 @@ impl Scratch {
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<Extent> {
+        self.append_within(bytes, bytes.len() as u64)
+    }
+
+    /// The extent takes `disk_bytes` of the file, of which the rest is padding.
+    fn append_within(&mut self, bytes: &[u8], disk_bytes: u64) -> io::Result<Extent> {
         let offset = self.bytes;
-        self.file.call(|file| file.write_all_at(bytes, offset))?;
-        self.bytes += bytes.len() as u64;
+        SCRATCH_USAGE.charge(disk_bytes)?;
+        self.file.charged_bytes.fetch_add(disk_bytes, Relaxed);
+        self.file
+            .call(|file| file.write_all_at(bytes, offset))
+            .inspect_err(|_| self.file.refund(disk_bytes))?;
+        self.bytes += disk_bytes;
         Ok(Extent { file: self.file.clone(), offset, bytes: bytes.len(), checksum: xxh3_64(bytes) })
     }
 
     /// Appends an extent that shares no block with another, and that does not stay in the page cache.
     pub(super) fn append_uncached(&mut self, bytes: &[u8]) -> io::Result<Extent> {
-        let extent = self.append(bytes)?;
-        self.bytes = self.bytes.next_multiple_of(BLOCK_BYTES);
+        let disk_bytes = (bytes.len() as u64).next_multiple_of(BLOCK_BYTES);
+        let extent = SCRATCH_USAGE.wait_for(|| self.append_within(bytes, disk_bytes))?;
         if extent.offset / WRITE_BEHIND_BYTES < self.bytes / WRITE_BEHIND_BYTES {
             let start = extent.offset.saturating_sub(WRITE_BEHIND_STEPS * WRITE_BEHIND_BYTES);
             self.file.advise(start, self.bytes - start, Advice::DontNeed);
@@ -128,7 +152,8 @@ impl Extent {
 
     /// Fills `into`, which has the extent's length, and drops the extent from the page cache.
     pub(super) fn read_uncached(&self, into: &mut [u8]) -> io::Result<()> {
-        self.read_exactly(into)
+        SCRATCH_USAGE
+            .wait_for(|| self.read_exactly(into))
             .inspect(|()| self.file.advise(self.offset, self.disk_bytes(), Advice::DontNeed))
     }
 
@@ -142,8 +167,16 @@ impl Extent {
 
     /// Frees the blocks of an extent from [`Scratch::append_uncached`]. If that fails, they go with their file.
     pub(super) fn free(self) {
-        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.file.call(|file| fallocate(file, punch, self.offset, self.disk_bytes())).ok();
+        self.file.punch_hole(self.offset, self.disk_bytes());
+    }
+
+    /// Frees the blocks of extents from [`Scratch::append`] at once, and not only when their files go.
+    pub fn free_all(extents: Vec<Extent>) {
+        let follows =
+            |a: &Extent, b: &Extent| Arc::ptr_eq(&a.file, &b.file) && a.offset + a.bytes as u64 == b.offset;
+        for run in extents.chunk_by(follows) {
+            run[0].file.punch_hole(run[0].offset, run.iter().map(|extent| extent.bytes as u64).sum());
+        }
     }
 
     fn disk_bytes(&self) -> u64 {
@@ -195,6 +228,17 @@ mod tests {
         scratch.file.call(|file| file.write_all_at(b"x", 3)).unwrap();
         assert!(first.read(&mut Vec::new()).is_ok() && !first.is_spoilt());
         assert!(second.read(&mut Vec::new()).is_err() && first.is_spoilt());
+    }
+
+    #[test]
+    fn freeing_some_extents_gives_their_room_back_and_leaves_their_neighbours_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut scratch = Scratch::create(folder.path()).unwrap();
+        let [before, one, two, between, three] =
+            [1u8, 2, 3, 4, 5].map(|it| scratch.append(&[it; 10_001]).unwrap());
+        Extent::free_all(vec![one, two, three]);
+        assert_eq!(scratch.file.charged_bytes.load(Relaxed), 20_002);
+        assert!(before.read(&mut Vec::new()).is_ok() && between.read(&mut Vec::new()).is_ok());
     }
 
     /// A socket that lingers over bytes which nobody reads stands in for a file on a frozen disk.

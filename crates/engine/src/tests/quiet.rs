@@ -57,7 +57,7 @@ impl<const TIMES: u64> Program for Murmur<TIMES> {
     }
 }
 
-const CRAMPED: Cluster = Cluster { index: Err(Footprint { fixed_bytes: 0, partition_bytes: 0 }), ..THREE };
+const CRAMPED: Cluster = Cluster { index: Err(Footprint::in_memory(0, 0)), ..THREE };
 
 #[test]
 fn a_few_hubs_and_others_that_send_match_a_serial_run() {

@@ -7,6 +7,7 @@
 
 use std::time::{Duration, Instant};
 
+use lockstep_engine::SCRATCH_USAGE;
 use lockstep_protocol::Timing;
 
 /// Reading the CPU clocks wakes every thread, which a short superstep would feel.
@@ -16,12 +17,19 @@ const LAP: Duration = Duration::from_millis(100);
 pub struct Stopwatch {
     began: Instant,
     user_micros: u64,
+    /// All threads together have waited this long for pages.
+    disk_time: Duration,
     supersteps: u64,
 }
 
 impl Stopwatch {
     pub fn start() -> Stopwatch {
-        Stopwatch { user_micros: mean_user_micros(), began: Instant::now(), supersteps: 0 }
+        Stopwatch {
+            user_micros: mean_user_micros(),
+            disk_time: SCRATCH_USAGE.waited(),
+            began: Instant::now(),
+            supersteps: 0,
+        }
     }
 
     pub fn count_superstep(&mut self) {
@@ -36,10 +44,12 @@ impl Stopwatch {
     pub fn lap(&mut self) -> impl FnOnce(&mut Timing) + use<> {
         let lap = std::mem::replace(self, Stopwatch::start());
         let (wall, user_micros) = (self.began - lap.began, self.user_micros - lap.user_micros);
+        let disk_time = (self.disk_time - lap.disk_time) / rayon::current_num_threads() as u32;
         move |timing| {
             timing.supersteps += lap.supersteps;
             timing.superstep_micros += wall.as_micros() as u64;
             timing.computing_micros += user_micros;
+            timing.disk_micros += disk_time.as_micros() as u64;
         }
     }
 }

@@ -8,8 +8,8 @@ use lockstep_engine::{Error, Result, parallel_map_on};
 use lockstep_graph::{BuildError, Builder, Cuts, Names, Partition, Strings};
 use lockstep_protocol::PartitionId;
 
+use super::arrivals::{Arrivals, Unbuilt};
 use super::progress::{BUILDING, Stretch};
-use super::shuffle::Pages;
 use crate::member::Assignment;
 
 /// What some partitions keep so that the output has the user's ids.
@@ -25,7 +25,7 @@ pub fn run(
     assignment: &Assignment,
     cuts: &Cuts,
     builders: usize,
-    pages: Vec<(PartitionId, [Pages; 2])>,
+    pages: Vec<(PartitionId, [Arrivals; 2])>,
     UsersIds { mut names, mut strings }: UsersIds,
     keep: impl Fn(PartitionId, Partition) + Sync,
 ) -> Result<()> {
@@ -33,8 +33,9 @@ pub fn run(
     let parts = pages.into_iter().map(|(id, pages)| (id, pages, names.remove(&id), strings.remove(&id)));
     parallel_map_on(builders, parts, |builder: &mut Builder, (id, pages, names, strings)| {
         let mut partition = builder.build(cuts, pages).map_err(|error| match error {
-            BuildError::Malformed => Error::malformed_frame(),
-            BuildError::TooManyEdges => {
+            Unbuilt::Scratch(error) => error,
+            Unbuilt::Edges(BuildError::Malformed) => Error::malformed_frame(),
+            Unbuilt::Edges(BuildError::TooManyEdges) => {
                 Error::fatal(format!("partition {id} has 2^32 edges or more; use more workers"))
             }
         })?;

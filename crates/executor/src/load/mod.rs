@@ -8,6 +8,7 @@
 //! Invariant: once the partitions are loaded, all members have the same survey. The state machine is told whenever
 //! a member's survey changes, and drops the partitions of another numbering.
 
+mod arrivals;
 mod build;
 pub mod initial;
 mod prepared;
@@ -32,7 +33,7 @@ use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
 
 use self::build::UsersIds;
-pub use self::read::SpoolMap;
+pub use self::read::{SpoolMap, evict_spool};
 use self::read::{Spools, StringNumbers};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
@@ -42,6 +43,7 @@ use crate::member::{Assignment, Event, Task};
 use crate::memory::{Budget, Stranded};
 use crate::replicas::{self, Replica};
 use crate::save;
+use crate::scratch::SpoolEvictor;
 
 pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
 
@@ -72,6 +74,7 @@ impl Loader {
         let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
         let spools =
             Spools::new(job.clone(), store.clone(), scratch.clone(), weights, layout.both_ways, budget);
+        budget.pager.when_full(Arc::new(SpoolEvictor(spools.by_split())));
         Loader { job, store, scratch, budget, layout, supersteps, uses_prepared: false, spools, survey: None }
     }
 
@@ -211,14 +214,17 @@ impl Loader {
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
         let demand = Demand::new(&survey.cuts, &wanted);
         // The spools' bounds say nothing of the ids that strings or a renumbering have been given since.
-        let replay = move |split, take: TakeChunk| match &renumbered {
-            Some(renumbered) => renumbered.replay(split, take),
-            None if spools.input().has_string_ids => (share.replay)(split, take),
-            None => spools.replay(assignment, split, Some(&demand), &mut |chunk| take(chunk)),
+        let replay = move |split, take: TakeChunk| {
+            match &renumbered {
+                Some(renumbered) => renumbered.replay(split, take),
+                None if spools.input().has_string_ids => (share.replay)(split, take),
+                None => spools.replay(assignment, split, Some(&demand), &mut |chunk| take(chunk)),
+            }
+            .inspect(|()| spools.mark_shuffled(split))
         };
         let share = Share { replay: &replay, ..share };
         let missing: Vec<PartitionId> = assignment.partitions().filter(|id| wanted[id.index()]).collect();
-        let pages = shuffle::run(assignment, budget, &room, share, &survey.cuts, &wanted, &missing)?;
+        let pages = shuffle::run(assignment, budget.pager, &room, share, &survey.cuts, &wanted, &missing)?;
         // Building needs their memory.
         drop(replay);
         drop(numbers);
@@ -341,6 +347,7 @@ mod tests {
             store_url: String::new(),
             threads: 1,
             memory_bytes: 1 << 40,
+            scratch_bytes: 1 << 40,
             scratch: PathBuf::new(),
             build: Default::default(),
         };

@@ -1,51 +1,40 @@
 //! Sends each spooled edge of a wanted partition to that partition's owner.
 //!
-//! A frame is a series of `bin, length, chunk`. The receiver keeps the chunks coded as they come.
+//! A frame is a series of `bin, length, chunk`. The receiver keeps the chunks coded as they come, in pages that
+//! go to scratch if memory is short.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
 
-use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_engine::{Error, Pager, Result, parallel_map};
 use lockstep_graph::bytes::{take_bytes, take_count};
 use lockstep_graph::{Bin, Cuts, Router};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
 use super::Share;
+use super::arrivals::Arrivals;
 use super::progress::{SHUFFLING, Stretch};
 use crate::member::Assignment;
-use crate::memory::{Budget, LoadingRoom};
+use crate::memory::LoadingRoom;
 use crate::post::Frames;
 
-/// Large enough to go straight back to the system when the builder frees it, and for threads seldom to
-/// queue for the address space. What is not written takes no memory.
-const PAGE_BYTES: usize = 4 << 20;
-
-pub type Pages = Vec<Vec<u8>>;
-
-/// Gives the pages of each of this member's `missing` partitions.
+/// Returns the edges of each of this member's `missing` partitions.
 pub fn run(
     assignment: &Assignment,
-    budget: &Budget,
+    pager: &Arc<Pager>,
     room: &LoadingRoom,
     Share { splits, replay }: Share,
     cuts: &Cuts,
     wanted: &[bool],
     missing: &[PartitionId],
-) -> Result<Vec<(PartitionId, [Pages; 2])>> {
-    let received: Vec<Mutex<[Pages; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
-    let take_chunk = |input: &mut &[u8]| {
-        let (bin, length) = (Bin(take_count(input)?), take_count(input)? as usize);
-        let index = missing.binary_search(&bin.partition()).ok()?;
-        append(&mut received[index].lock()[bin.side()], take_bytes(input, length)?);
-        Some(())
-    };
-    let received_bytes = AtomicU64::new(0);
+) -> Result<Vec<(PartitionId, [Arrivals; 2])>> {
+    let received: Vec<Mutex<[Arrivals; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
     let receive = |_, _, frame: Vec<u8>| -> Result<()> {
-        let bytes = received_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
-        budget.admit_chunks(assignment, bytes, room.lent_bytes)?;
         let mut input = &frame[..];
         while !input.is_empty() {
-            take_chunk(&mut input).ok_or_else(Error::malformed_frame)?;
+            let (bin, chunk) = take_chunk(&mut input).ok_or_else(Error::malformed_frame)?;
+            let index = missing.binary_search(&bin.partition()).map_err(|_| Error::malformed_frame())?;
+            received[index].lock()[bin.side()].append(chunk, pager, room.page_bytes)?;
         }
         Ok(())
     };
@@ -69,12 +58,13 @@ pub fn run(
         frames.finish()
     })?;
     round.finish()?;
+    for bins in &received {
+        bins.lock().iter_mut().try_for_each(|bin| bin.close_page(pager))?;
+    }
     Ok(missing.iter().copied().zip(received.into_iter().map(Mutex::into_inner)).collect())
 }
 
-fn append(pages: &mut Pages, chunk: &[u8]) {
-    if pages.last().is_none_or(|page| page.capacity() - page.len() < chunk.len()) {
-        pages.push(Vec::with_capacity(PAGE_BYTES.max(chunk.len())));
-    }
-    pages.last_mut().expect("just made sure").extend_from_slice(chunk);
+fn take_chunk<'a>(input: &mut &'a [u8]) -> Option<(Bin, &'a [u8])> {
+    let (bin, length) = (Bin(take_count(input)?), take_count(input)? as usize);
+    Some((bin, take_bytes(input, length)?))
 }

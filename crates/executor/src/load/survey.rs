@@ -63,11 +63,6 @@ impl Survey {
     }
 }
 
-/// About what this member will receive, of a shuffle of `chunk_bytes` in all.
-pub fn own_chunk_bytes(assignment: &Assignment, chunk_bytes: u64) -> u64 {
-    chunk_bytes / assignment.plan.owners.len() as u64 * assignment.partitions().count() as u64
-}
-
 /// All members make the same surveys together, each from its `share` of the `spools`.
 pub struct Surveyor<'a> {
     pub assignment: &'a Assignment,
@@ -144,8 +139,8 @@ impl Surveyor<'_> {
 
     fn cut(&self, all: Counts, ids: IdType, share: Share, sample: &Sample, stride: u64) -> Result<Survey> {
         let resample: Resample<Error> = &|stride| {
-            let own_bytes = own_chunk_bytes(self.assignment, all.chunk_bytes);
-            self.budget.admit_chunks(self.assignment, own_bytes, 0)?;
+            let own_edges = self.spools.counts(share.splits).edges;
+            self.budget.admit_more(self.assignment, Budget::sample_bytes(own_edges / stride))?;
             sample_each(share, |split| self.replay(share, split, Sampler::of_edges(stride, split)))
         };
         let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));

@@ -10,7 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lockstep_engine::{Error, SCRATCH_CALLS};
+use lockstep_engine::{Error, SCRATCH_CALLS, SCRATCH_USAGE};
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
     Activity, Attempt, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources,
@@ -337,6 +337,8 @@ impl Line {
             let last_words = last_words.or_else(|| FOLDER_CALLS.loss().map(Trouble::Unfit));
             progress.trouble = last_words.clone().or(progress.trouble);
             [progress.own.memory_bytes, progress.own.peak_memory_bytes] = memory::resident_and_peak_bytes();
+            (progress.own.scratch_bytes, progress.own.peak_scratch_bytes) =
+                (SCRATCH_USAGE.bytes(), SCRATCH_USAGE.peak_bytes());
             let _writing = self.writing.lock();
             channel::send(worker, &progress)?;
             if last_words.is_some() {

@@ -1,13 +1,21 @@
-//! A worker's memory: what each stage will take (`budget.rs`), and what the process has (`system.rs`).
+//! A worker's memory: its limit (`budget.rs`), what loading and computing may take of that (`loading.rs`, `computing.rs`,
+//! `need.rs`), and what the process has (`system.rs`).
 
 mod asker;
 mod budget;
+mod computing;
 mod decoders;
+mod loading;
+mod need;
+mod stranded;
 mod system;
 
 pub use self::asker::Asker;
-pub use self::budget::{Budget, LoadingRoom, Room, Stranded, lend_to_links, no_room_for_messages, threads};
+pub use self::budget::{Budget, lend_to_links, threads};
+pub use self::computing::Room;
 pub use self::decoders::Decoders;
+pub use self::loading::LoadingRoom;
+pub use self::stranded::{Stranded, no_room_for_messages};
 pub use self::system::{
     allowing_huge_pages, decline_huge_pages, free_eagerly, keep_freed_memory, private_resident_bytes,
     resident_and_peak_bytes, return_code_pages,

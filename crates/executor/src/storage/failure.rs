@@ -54,7 +54,7 @@ pub fn of_input(error: lockstep_formats::Error) -> Error {
         lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
         lockstep_formats::Error::NoRoom { why, needed_bytes, .. } => {
             tracing::warn!("{why}");
-            Error::Trouble(Trouble::OutOfMemory(Footprint { fixed_bytes: needed_bytes, partition_bytes: 1 }))
+            Error::Trouble(Trouble::OutOfMemory(Footprint::in_memory(needed_bytes, 1)))
         }
     }
 }

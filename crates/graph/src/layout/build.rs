@@ -23,6 +23,27 @@ pub enum BuildError {
     TooManyEdges,
 }
 
+/// The encoded chunks of one bin, in pages that each hold whole chunks.
+pub trait Pages {
+    type Error: From<BuildError>;
+
+    fn bytes(&self) -> u64;
+    /// Hands each page to `take`, and frees it as soon as that returns.
+    fn drain(self, take: impl FnMut(&[u8]) -> Result<(), BuildError>) -> Result<(), Self::Error>;
+}
+
+impl Pages for Vec<Vec<u8>> {
+    type Error = BuildError;
+
+    fn bytes(&self) -> u64 {
+        self.iter().map(|page| page.len() as u64).sum()
+    }
+
+    fn drain(self, mut take: impl FnMut(&[u8]) -> Result<(), BuildError>) -> Result<(), BuildError> {
+        self.into_iter().try_for_each(|page| take(&page))
+    }
+}
+
 /// Working memory, reused from one partition to the next.
 #[derive(Default)]
 pub struct Builder {
@@ -45,13 +66,8 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// Takes the pages of the partition's two [bins](crate::Bin). Each holds whole encoded chunks, and is
-    /// freed as soon as it has been read.
-    pub fn build(
-        &mut self,
-        cuts: &Cuts,
-        [own, from_hubs]: [Vec<Vec<u8>>; 2],
-    ) -> Result<Partition, BuildError> {
+    /// Takes the pages of the partition's two [bins](crate::Bin).
+    pub fn build<P: Pages>(&mut self, cuts: &Cuts, [own, from_hubs]: [P; 2]) -> Result<Partition, P::Error> {
         self.read(cuts, own, false)?;
         self.numbering.number(&self.vertices);
         let listed = Packed::new(&self.numbering.distinct);
@@ -59,7 +75,7 @@ impl Builder {
         let (senders, degrees) = self.order_senders();
         let blocks = self.blocks(&degrees);
 
-        let mut hub_degrees = vec![0; if from_hubs.is_empty() { 0 } else { cuts.hubs().ids().len() }];
+        let mut hub_degrees = vec![0; if from_hubs.bytes() == 0 { 0 } else { cuts.hubs().ids().len() }];
         self.read(cuts, from_hubs, true)?;
         for (&hub, &length) in self.senders.places.iter().zip(&self.run_lengths) {
             *hub_degrees.get_mut(hub as usize).ok_or(BuildError::Malformed)? += length;
@@ -79,33 +95,42 @@ impl Builder {
     }
 
     /// The places of senders `from_hubs` are the hubs' numbers.
-    fn read(&mut self, cuts: &Cuts, pages: Vec<Vec<u8>>, from_hubs: bool) -> Result<(), BuildError> {
-        let window = window_of(cuts, &pages);
+    fn read<P: Pages>(&mut self, cuts: &Cuts, pages: P, from_hubs: bool) -> Result<(), P::Error> {
+        let (bytes, mut is_first) = (pages.bytes(), true);
+        self.begin(cuts, 0..0, from_hubs);
+        pages.drain(|page| {
+            if std::mem::take(&mut is_first) {
+                self.begin(cuts, window_of(cuts, page, bytes), from_hubs);
+            }
+            self.add(page, from_hubs)
+        })?;
+        let is_sound = [0, self.targets.places.len()].contains(&self.weights.len());
+        Ok(is_sound.then_some(()).ok_or(BuildError::Malformed)?)
+    }
+
+    fn begin(&mut self, cuts: &Cuts, window: Range<u64>, from_hubs: bool) {
         self.senders.begin(if from_hubs { 0..cuts.hubs().ids().len() as u64 } else { window.clone() });
         self.targets.begin(window);
         self.run_lengths.clear();
         self.weights.clear();
         self.vertices.clear();
-        for page in pages {
-            let mut input = &page[..];
-            while !input.is_empty() {
-                self.chunk.clear();
-                coding::decode(&mut input, from_hubs, &mut self.chunk).ok_or(BuildError::Malformed)?;
-                if self.targets.places.len() + self.vertices.len() + self.chunk.len() > MOST_EDGES {
-                    return Err(BuildError::TooManyEdges);
-                }
-                collapse_runs(&mut self.chunk.sources, &mut self.chunk_run_lengths);
-                self.senders.add(&self.chunk.sources);
-                self.run_lengths.extend_from_slice(&self.chunk_run_lengths);
-                self.targets.add(&self.chunk.targets);
-                self.weights.extend_from_slice(&self.chunk.weights);
-                self.vertices.extend_from_slice(&self.chunk.vertices);
+    }
+
+    fn add(&mut self, mut page: &[u8], from_hubs: bool) -> Result<(), BuildError> {
+        while !page.is_empty() {
+            self.chunk.clear();
+            coding::decode(&mut page, from_hubs, &mut self.chunk).ok_or(BuildError::Malformed)?;
+            if self.targets.places.len() + self.vertices.len() + self.chunk.len() > MOST_EDGES {
+                return Err(BuildError::TooManyEdges);
             }
+            collapse_runs(&mut self.chunk.sources, &mut self.chunk_run_lengths);
+            self.senders.add(&self.chunk.sources);
+            self.run_lengths.extend_from_slice(&self.chunk_run_lengths);
+            self.targets.add(&self.chunk.targets);
+            self.weights.extend_from_slice(&self.chunk.weights);
+            self.vertices.extend_from_slice(&self.chunk.vertices);
         }
-        [0, self.targets.places.len()]
-            .contains(&self.weights.len())
-            .then_some(())
-            .ok_or(BuildError::Malformed)
+        Ok(())
     }
 
     /// Lays out the edges that were read, once their senders are numbered.
@@ -184,13 +209,13 @@ impl Builder {
     }
 }
 
-/// The range of the partition that the `pages` are for, if it has few ids beside their edges. Otherwise it is empty.
-fn window_of(cuts: &Cuts, pages: &[Vec<u8>]) -> Range<u64> {
+/// Returns the range of the partition that a `page` is for, if it has few ids beside its edges, which take so many
+/// `bytes` in all. Otherwise the range is empty.
+fn window_of(cuts: &Cuts, page: &[u8], bytes: u64) -> Range<u64> {
     let range = || {
-        let partition = cuts.partition_of(coding::least_holder(pages.first()?)?);
+        let partition = cuts.partition_of(coding::least_holder(page)?);
         let (range, edges) =
             (cuts.start_of(partition)..cuts.end_of(partition)?, cuts.edges()[partition.index()]);
-        let bytes = pages.iter().map(|page| page.len() as u64).sum::<u64>();
         (range.end - range.start <= edges.min(bytes).min(LONGEST_WINDOW)).then_some(range)
     };
     range().unwrap_or_default()

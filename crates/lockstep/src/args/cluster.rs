@@ -120,12 +120,17 @@ pub struct ResourceArgs {
     /// Threads that compute [default: its share of the cores]
     #[arg(long, value_name = "T", value_parser = values::count)]
     pub threads: Option<u32>,
-    /// The limit on its resident memory [default: its share of the machine]
+    /// The limit on its resident memory [default: its share of 7/8 of the machine]
     #[arg(long = "memory", value_name = "SIZE", value_parser = values::size_bytes)]
     pub memory_bytes: Option<u64>,
     /// Where it spills what does not fit [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
+    /// The most that a job may keep there [default: what the disk has free]
+    // A limit keeps room for the disk's other users, and lets the coordinator deal each worker only what it can hold. Set
+    // it if workers share a disk. It is off because no size suits every disk. See journal/larger-than-memory.md.
+    #[arg(long = "scratch-limit", value_name = "SIZE", value_parser = values::size_bytes)]
+    pub scratch_limit_bytes: Option<u64>,
     /// When its links to other workers are encrypted [default: auto, if they leave the machine]
     // `always` also encrypts links within a machine; turn it on if policy asks for that. It is off because
     // such a link never reaches the network, and encrypting it added 9 to 11% to the main job (16 one-core
@@ -187,6 +192,7 @@ impl ResourceArgs {
             ("--threads", self.threads.map(word)),
             ("--memory", self.memory_bytes.map(word)),
             ("--scratch", self.scratch.clone().map(PathBuf::into_os_string)),
+            ("--scratch-limit", self.scratch_limit_bytes.map(word)),
             ("--tls", self.tls.map(|tls| word(format!("{tls:?}").to_lowercase()))),
         ])
     }

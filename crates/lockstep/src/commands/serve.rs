@@ -48,6 +48,7 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         threads: args.resources.threads,
         memory_bytes: args.resources.memory_bytes,
         scratch: args.resources.scratch,
+        scratch_limit_bytes: args.resources.scratch_limit_bytes,
         tls: args.resources.tls.unwrap_or_default(),
         only_job: args.only_job,
         ignore_fstab: args.fstab.is_ignored,

@@ -1,7 +1,7 @@
 //! A job's or a cluster's status, as text.
 
 use indicatif::{HumanBytes, HumanCount};
-use lockstep_protocol::{ClusterStatus, Exchange, JobStatus, OptionValue, Seconds};
+use lockstep_protocol::{ClusterStatus, Exchange, JobStatus, MemberStatus, OptionValue, Seconds};
 
 use super::{moment, state_and_reason, superstep, table, unsaved};
 
@@ -114,6 +114,11 @@ fn facts(status: &JobStatus) -> Vec<String> {
     }
     facts.push(format!("write\t{write:.2} s"));
     facts.push(format!("memory\t{peak} at the peak, over {} workers", status.workers.len()));
+    let on_scratch = |bytes: fn(&MemberStatus) -> u64| HumanBytes(status.workers.iter().map(bytes).sum());
+    let (scratch, peak) = (on_scratch(|it| it.scratch_bytes), on_scratch(|it| it.peak_scratch_bytes));
+    let now = if status.state.has_ended() { String::new() } else { format!(", {scratch} now") };
+    facts.push(format!("scratch\t{peak} at the peak{now}"));
+    facts.extend(status.bottleneck.map(|it| format!("bottleneck\tthe {}", format!("{it:?}").to_lowercase())));
     if status.spilled_bytes > 0 {
         facts.push(format!("spilled\t{}", HumanBytes(status.spilled_bytes)));
     }

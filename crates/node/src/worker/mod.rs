@@ -51,6 +51,8 @@ pub struct WorkerOptions {
     pub is_ephemeral: bool,
     /// It is gone within this time after SIGTERM.
     pub notice: Duration,
+    /// By default the size of the scratch disk.
+    pub scratch_limit_bytes: Option<u64>,
     pub tls: Tls,
     /// The one job to serve, if not any.
     pub only_job: Option<JobId>,
@@ -85,6 +87,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         zone: options.zone,
         threads: options.threads.unwrap_or_else(cores),
         memory_bytes: options.memory_bytes.unwrap_or_else(host::default_memory_bytes),
+        scratch_bytes: host::disk_bytes(&scratch).min(options.scratch_limit_bytes.unwrap_or(u64::MAX)),
         scratch,
         build: options.build,
         only_job: options.only_job,

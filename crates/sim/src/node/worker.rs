@@ -51,6 +51,7 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
         notice: lockstep_control::GRACE,
         threads: 1,
         memory_bytes,
+        scratch_bytes: u64::MAX,
         scratch,
         build,
         only_job,

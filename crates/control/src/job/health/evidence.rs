@@ -7,7 +7,6 @@ use super::handover::Handover;
 use super::links::Complaint;
 use crate::coordinator::membership::{Membership, Standing};
 use crate::job::LiveAttempt;
-use crate::job::staffing::needed_bytes;
 
 #[derive(Default)]
 pub(super) struct Evidence {
@@ -130,10 +129,16 @@ impl Evidence {
                 format!("found the checkpoint damaged: {why}")
             }
             Trouble::OutOfMemory(footprint) => {
-                let held = attempt.plan().owners.iter().filter(|owner| **owner == rank).count() as u32;
+                let held = attempt.plan().owners.iter().filter(|owner| **owner == rank).count() as u64;
+                let worker = attempt.worker(rank);
                 // If by its own figures it has room, no other placement follows from them.
-                has_broken_down = needed_bytes(*footprint, held) <= attempt.worker(rank).memory_bytes;
-                format!("has too little memory for {held} partitions")
+                has_broken_down = held <= footprint.capacity(worker.memory_bytes, worker.scratch_bytes);
+                let lacking = if footprint.memory_bytes(held) > worker.memory_bytes || has_broken_down {
+                    "memory"
+                } else {
+                    "scratch space"
+                };
+                format!("has too little {lacking} for {held} partitions")
             }
             Trouble::Unfit(why) => {
                 self.unfit.push((rank, format!("is unfit: {why}")));

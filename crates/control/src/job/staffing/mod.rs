@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use lockstep_protocol::{Attempt, Footprint, Incarnation, Rank, WorkerInfo};
 
 pub(super) use self::bars::{Bars, Crowding};
-pub(super) use self::placement::{cut_to_fit, more_threads_bytes, needed_bytes};
+pub(super) use self::placement::{cut_to_fit, more_threads_bytes};
 pub(super) use self::reserves::Reserves;
 use self::shortage::Shortage;
 use self::team::Team;
@@ -92,7 +92,8 @@ impl<'a> Prospects<'a> {
 
     /// Gives the most partitions that a move may leave a worker with. A move is optional, so it leaves some slack.
     pub fn room_of(&self, worker: &WorkerInfo) -> u32 {
-        placement::capacity(self.footprint, placement::usable_bytes(worker) - worker.memory_bytes / 10)
+        let memory_bytes = placement::usable_bytes(worker) - worker.memory_bytes / 10;
+        placement::capacity_within(self.footprint, memory_bytes, worker.scratch_bytes / 10 * 9)
     }
 
     /// Gives a worker's seat in the next attempt.

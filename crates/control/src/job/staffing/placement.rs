@@ -18,12 +18,8 @@ pub(super) struct Candidate {
     pub held: Vec<PartitionId>,
     /// The partitions of lost members of which it has copies.
     pub copies: Vec<PartitionId>,
-    /// The most partitions that fit its memory; at least 1.
+    /// The most partitions that fit its memory and scratch space; at least 1.
     pub capacity: u32,
-}
-
-pub(crate) fn needed_bytes(footprint: Footprint, partitions: u32) -> u64 {
-    footprint.fixed_bytes.saturating_add(footprint.partition_bytes.saturating_mul(partitions.into()))
 }
 
 /// A job's footprint is that on one thread, since workers differ in their threads. This gives what the others take.
@@ -44,14 +40,19 @@ pub(crate) fn cut_to_fit(mut footprint: Footprint, attempt: &LiveAttempt) -> Foo
         footprint.fixed_bytes = footprint.fixed_bytes.min(memory_bytes.saturating_sub(held));
         footprint.partition_bytes =
             footprint.partition_bytes.min((memory_bytes - footprint.fixed_bytes) / held);
+        let room_bytes =
+            (memory_bytes - footprint.memory_bytes(held)).saturating_add(seat.worker.scratch_bytes);
+        footprint.page_bytes = footprint.page_bytes.min(room_bytes / held);
     }
     footprint
 }
 
-pub(super) fn capacity(footprint: Option<Footprint>, memory_bytes: u64) -> u32 {
-    let Some(footprint) = footprint else { return u32::MAX };
-    let room_bytes = memory_bytes.saturating_sub(footprint.fixed_bytes);
-    u32::try_from(room_bytes / footprint.partition_bytes.max(1)).unwrap_or(u32::MAX)
+pub(super) fn capacity(footprint: Option<Footprint>, worker: &WorkerInfo) -> u32 {
+    capacity_within(footprint, usable_bytes(worker), worker.scratch_bytes)
+}
+
+pub(super) fn capacity_within(footprint: Option<Footprint>, memory_bytes: u64, scratch_bytes: u64) -> u32 {
+    footprint.and_then(|it| it.capacity(memory_bytes, scratch_bytes).try_into().ok()).unwrap_or(u32::MAX)
 }
 
 /// A worker that has room for no partition is no member.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use lockstep_protocol::{Footprint, WorkerInfo};
 
-use super::placement::{are_enough, capacity, needed_bytes, usable_bytes};
+use super::placement::{are_enough, capacity, usable_bytes};
 use super::{Prospects, Staffing};
 use crate::job::{Context, LiveAttempt};
 use crate::ledger::{JobRecord, Start};
@@ -44,12 +44,11 @@ impl Shortage {
                 // The best team that the job could hope for, if those that it lacks are as large as the largest.
                 let most = if prospects.may_grow() { known.len().min(start.partitions as usize) } else { 0 };
                 known.resize(most.max(start.workers as usize), known[0]);
-                let need = memory_need(start, footprint, known[0]);
-                let capacities = known.iter().map(|worker| capacity(Some(footprint), usable_bytes(worker)));
+                let need = describe_need(start, footprint, known[0]);
+                let capacities = known.iter().map(|worker| capacity(Some(footprint), worker));
                 if is_too_large && !are_enough(start, capacities) && !awaits_absentees {
-                    // Each stage of loading knows more than the last, and the first to find no room ends it.
                     return Staffing::Impossible(format!(
-                        "the graph does not fit in memory: it needs {need}; that is the least, so allow half as much again"
+                        "the graph does not fit in memory: it needs {need}"
                     ));
                 }
                 let partitions = u64::from(start.partitions);
@@ -91,19 +90,29 @@ fn known_workers<'a>(
     workers
 }
 
-fn memory_need(start: &Start, footprint: Footprint, largest: &WorkerInfo) -> String {
+/// Gives figures that are enough, whatever later stages of loading may find.
+fn describe_need(start: &Start, footprint: Footprint, largest: &WorkerInfo) -> String {
     let mebibytes = |bytes: u64| bytes.div_ceil(1 << 20);
-    let usable = needed_bytes(footprint, start.partitions.div_ceil(start.workers));
+    let partition_bytes = footprint.partition_bytes.saturating_add(footprint.doubt_bytes);
+    let (footprint, each) =
+        (Footprint { partition_bytes, ..footprint }, start.partitions.div_ceil(start.workers).into());
+    let usable = footprint.memory_bytes(each);
+    // Where scratch space is short, the memory that the workers have beyond the least lowers what they need of it.
+    let lacks_scratch = footprint.scratch_bytes(each, usable) > largest.scratch_bytes;
+    let usable = if lacks_scratch { usable.max(usable_bytes(largest)) } else { usable };
     // A worker with more memory uses more of its threads.
     let mut enough = WorkerInfo { memory_bytes: usable, ..largest.clone() };
     while usable_bytes(&enough) < usable && enough.memory_bytes < u64::MAX {
         enough.memory_bytes = enough.memory_bytes.saturating_add(usable - usable_bytes(&enough));
     }
-    let each = mebibytes(enough.memory_bytes);
-    let more_memory = format!("{} workers with --memory {each}MiB", start.workers);
-    let capacity = capacity(Some(footprint), usable_bytes(largest));
+    let mut more_room =
+        format!("{} workers with --memory {}MiB", start.workers, mebibytes(enough.memory_bytes));
+    if let scratch_bytes @ 1.. = footprint.scratch_bytes(each, usable_bytes(&enough)) {
+        more_room += &format!(" and {}MiB of scratch space each", mebibytes(scratch_bytes));
+    }
+    let capacity = capacity(Some(footprint), largest);
     match start.partitions.div_ceil(capacity.max(1)).max(start.min_workers) {
-        workers if capacity == 0 || workers == start.workers => more_memory,
-        workers => format!("{more_memory}, or about {workers} with {}MiB", mebibytes(largest.memory_bytes)),
+        workers if capacity == 0 || workers == start.workers => more_room,
+        workers => format!("{more_room}, or about {workers} with {}MiB", mebibytes(largest.memory_bytes)),
     }
 }

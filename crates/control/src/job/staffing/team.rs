@@ -72,14 +72,13 @@ pub(super) fn assemble<'a>(
 ) -> Result<Team<'a>, Shortage> {
     let candidate = |worker: &WorkerInfo, old: Option<&OldRank>| {
         let held = old.map_or(Vec::new(), |old| old.partitions.clone());
-        let is_proven =
-            old.is_some_and(|old| old.did_fit && usable_bytes(worker) >= usable_bytes(old.worker));
+        let is_proven = old.is_some_and(|old| {
+            old.did_fit
+                && usable_bytes(worker) >= usable_bytes(old.worker)
+                && worker.scratch_bytes >= old.worker.scratch_bytes
+        });
         let proven = if is_proven { held.len() as u32 } else { 0 };
-        Candidate {
-            held,
-            copies: Vec::new(),
-            capacity: capacity(footprint, usable_bytes(worker)).max(proven),
-        }
+        Candidate { held, copies: Vec::new(), capacity: capacity(footprint, worker).max(proven) }
     };
     spares.retain(|spare| spare.build == start.build && is_eligible(spare));
     let mut namesakes: BTreeMap<&str, &WorkerInfo> =
@@ -207,7 +206,7 @@ fn trade_up<'a>(
     while !are_enough(start, team.iter().map(|(_, candidate)| candidate.capacity)) {
         let (worker, smallest) =
             team.iter_mut().min_by_key(|(_, candidate)| candidate.capacity).expect("not empty");
-        match spares.pop_front().map(|spare| (spare, capacity(footprint, usable_bytes(spare)))) {
+        match spares.pop_front().map(|spare| (spare, capacity(footprint, spare))) {
             Some((spare, capacity)) if capacity > smallest.capacity => {
                 (*worker, smallest.capacity) = (spare, capacity)
             }

@@ -221,12 +221,13 @@ impl Meter {
                 fixed_bytes: it.fixed_bytes.saturating_sub(more_threads_bytes(attempt.worker(rank))),
                 ..it
             });
-            self.tally.footprint = self.tally.footprint.into_iter().chain(footprint).reduce(larger);
+            self.tally.footprint = self.tally.footprint.into_iter().chain(footprint).reduce(Footprint::max);
         }
         if attempt.furthest().is_some() && !attempt.ran_out_of_memory() {
             self.tally.fitted =
                 self.tally.footprint.map(|it| (cut_to_fit(it, attempt), attempt.routes().exchange()));
         }
+        status.bottleneck = super::bottleneck::of(attempt.reports().map(|(_, work)| &work.progress.own));
         self.has_halted = attempt.furthest_phase() >= Phase::Halted;
         self.is_publishing = attempt.common_phase() == Phase::Finished;
         if self.is_publishing {
@@ -476,13 +477,6 @@ fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
     }
 }
 
-fn larger(a: Footprint, b: Footprint) -> Footprint {
-    Footprint {
-        fixed_bytes: a.fixed_bytes.max(b.fixed_bytes),
-        partition_bytes: a.partition_bytes.max(b.partition_bytes),
-    }
-}
-
 /// Those that hold part of the job: the living, and any that wrote their part of the output first. Donors hold none.
 fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> {
     let has_finished =
@@ -501,6 +495,9 @@ fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> 
             supersteps: own.timing.supersteps,
             superstep_seconds: seconds(own.timing.superstep_micros),
             computing_seconds: seconds(own.timing.computing_micros),
+            disk_seconds: seconds(own.timing.disk_micros),
+            scratch_bytes: own.scratch_bytes,
+            peak_scratch_bytes: own.peak_scratch_bytes,
         }
     };
     attempt

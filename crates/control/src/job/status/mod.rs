@@ -1,6 +1,7 @@
 //! What users are told of a job while it lasts. Nothing here decides anything.
 
 mod age;
+mod bottleneck;
 mod description;
 mod holdup;
 mod meter;

@@ -109,6 +109,7 @@ impl World {
             address: format!("worker {index}"),
             threads: 1,
             memory_bytes: 100 << 20,
+            scratch_bytes: 100 << 20,
             scratch: "/scratch".into(),
             build: Build::default(),
             local_address: String::new(),

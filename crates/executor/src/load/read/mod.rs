@@ -9,6 +9,5 @@ mod string_ids;
 
 pub use self::deal::splits_for;
 pub use self::input::{has_undirected_program, read_listing};
-pub use self::spool::SpoolMap;
-pub use self::spool::{Counts, Spools};
+pub use self::spool::{Counts, SpoolMap, Spools, evict_spool};
 pub use self::string_ids::StringNumbers;

@@ -2,13 +2,14 @@
 //!
 //! A spool lets the cuts be chosen before any edge is sent, without parsing twice or holding the edges
 //! twice. After a loss it also lets a survivor send its edges again without going back to the input.
-//! It is only a cache: if scratch is full or spoilt, the split is read from the input again.
+//! It is only a cache: if scratch is full or spoilt, or the spool has been [evicted](evict_spool), the split is read from
+//! the input again.
 
 use std::collections::BTreeMap;
 use std::iter::Sum;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
 use lockstep_graph::{Chunk, Demand, Sample, Sampler, SourceBounds, SpoolCoder};
@@ -55,7 +56,9 @@ pub struct Spool {
     /// At the guessed stride, unless that took too much.
     sample: Option<Sample>,
     /// The first chunks of the split: all of them, unless scratch ran out.
-    extents: Vec<(Extent, SourceBounds)>,
+    extents: Mutex<Vec<(Extent, SourceBounds)>>,
+    /// Whether the latest shuffle has sent its edges.
+    is_shuffled: AtomicBool,
     chunks: usize,
     pub strings: SpooledStrings,
 }
@@ -89,12 +92,23 @@ impl Spool {
         self.weights = self.weights.max(InputWeights::of(&chunk.weights));
         self.counts.listed += chunk.vertices.len() as u64;
         self.counts.chunk_bytes += bytes.len() as u64;
-        if self.extents.len() == self.chunks {
+        let extents = self.extents.get_mut();
+        if extents.len() == self.chunks {
             let extent = scratch.and_then(|scratch| scratch.append(bytes).ok());
-            self.extents.extend(extent.map(|extent| (extent, SourceBounds::of(chunk))));
+            extents.extend(extent.map(|extent| (extent, SourceBounds::of(chunk))));
         }
         self.chunks += 1;
     }
+}
+
+/// Frees the scratch space of one of the `spools`, and returns whether any had some. Those that the shuffle is done with
+/// go first, and then those that it would come to last. Any thread may call this at any time.
+pub fn evict_spool(spools: &SpoolMap) -> bool {
+    let all = Vec::from_iter(spools.lock().values().cloned());
+    let on_scratch = all.into_iter().filter(|spool| !spool.extents.lock().is_empty());
+    let victim = on_scratch.max_by_key(|spool| spool.is_shuffled.load(Ordering::Relaxed));
+    let extents = victim.map(|spool| std::mem::take(&mut *spool.extents.lock()));
+    extents.map(|extents| Extent::free_all(extents.into_iter().map(|(extent, _)| extent).collect())).is_some()
 }
 
 impl Spools {
@@ -133,6 +147,7 @@ impl Spools {
             let open = || Input::open(&self.store, &self.job, self.budget, self.weights, self.both_ways);
             self.input = Some(assignment.retry(Need::Essential, open)?);
         }
+        self.by_split.lock().values().for_each(|spool| spool.is_shuffled.store(false, Ordering::Relaxed));
         let splits = deal::splits_for(assignment.mesh.rank(), &self.input().split_costs(), spooled);
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
@@ -141,6 +156,16 @@ impl Spools {
             false => self.read_all(assignment, unread)?,
         }
         Ok(splits)
+    }
+
+    /// Notes that the shuffle has sent a split's edges, so that its spool is among the first to be evicted.
+    pub fn mark_shuffled(&self, split: usize) {
+        self.of(split).is_shuffled.store(true, Ordering::Relaxed);
+        // The arriving edges must not take the part of the disk that spools leave free while any spool is left.
+        while self.budget.pager.scratch_bytes() > 0
+            && !has_room_for_spools(&self.scratch)
+            && evict_spool(&self.by_split)
+        {}
     }
 
     pub fn input(&self) -> &Input {
@@ -192,7 +217,7 @@ impl Spools {
                     scratch.as_mut().filter(|_| has_room_for_spools(&self.scratch)),
                 );
             }
-            if spool.extents.len() < spool.chunks {
+            if spool.extents.get_mut().len() < spool.chunks {
                 tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());
             }
             spool.sample = sampler.map(Sampler::finish);
@@ -268,11 +293,15 @@ impl Spools {
     ) -> Result<()> {
         let spool = self.of(split);
         let (mut bytes, mut chunk, mut replayed) = (Vec::new(), Chunk::default(), 0);
-        for (extent, bounds) in &spool.extents {
+        loop {
+            // The lock is not held while a chunk is used, since that may need the spool's room.
+            let extents = spool.extents.lock();
+            let Some((extent, bounds)) = extents.get(replayed) else { break };
             if demand.is_none_or(|demand| demand.may_need(*bounds)) {
                 if extent.read(&mut bytes).is_err() || SpoolCoder::take(&bytes, &mut chunk).is_none() {
                     break;
                 }
+                drop(extents);
                 take(&mut chunk)?;
             }
             replayed += 1;

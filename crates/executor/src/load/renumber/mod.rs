@@ -25,9 +25,9 @@ use lockstep_protocol::{Activity, Layout, PartitionId};
 pub use self::directory::Renumbered;
 use self::directory::{Directory, Questions};
 use super::progress::{RENUMBERING, Stretch};
-use super::survey::{self, Grouping, Survey, Surveyor};
+use super::survey::{Grouping, Survey, Surveyor};
 use super::{Share, TakeChunk};
-use crate::memory::{self, Asker};
+use crate::memory::{self, Asker, Budget};
 use crate::post::{Post, Stop};
 
 pub struct Outcome<'a> {
@@ -121,7 +121,7 @@ fn renumber<'a>(
     };
     let names = directory.into_names(post, &survey.cuts)?;
     // The new ids are held until the shuffle is over.
-    post.admit_all(survey::own_chunk_bytes(surveyor.assignment, survey.chunk_bytes) / 10 * 11)?;
+    post.admit_all(Budget::least_shuffle_bytes(surveyor.assignment, &survey.cuts))?;
     Ok(Outcome { survey, share: renumbered, names })
 }
 

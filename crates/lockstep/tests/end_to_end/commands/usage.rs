@@ -90,7 +90,7 @@ fn bash_completes_commands_programs_options_and_their_values() {
     for (typed, offered) in [
         ("s", "submit status"),
         ("run pa", "pagerank"),
-        ("worker --sc", "--scratch"),
+        ("worker --sc", "--scratch --scratch-limit"),
         ("run wcc --output-format t", "tsv"),
         ("completions f", "fish"),
     ] {

@@ -44,6 +44,7 @@ fn greetings(rig: &NetworkRig) -> [Vec<u8>; 2] {
         address,
         threads: 1,
         memory_bytes: 1 << 30,
+        scratch_bytes: 1 << 30,
         build: Build::default(),
     };
     let peer = PeerHello {

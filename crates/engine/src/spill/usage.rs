@@ -1,0 +1,93 @@
+//! Counts what this process has on scratch, and keeps that within the worker's `--scratch-limit`.
+//!
+//! The limit acts as a disk of that size would: a write beyond it fails as on a full disk, and the free space that
+//! callers see is no more than it leaves. So whatever gives way on a full disk gives way at the limit too.
+
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+/// An executor serves one job, so this is that job's use.
+pub static SCRATCH_USAGE: ScratchUsage = ScratchUsage::new();
+
+pub struct ScratchUsage {
+    limit_bytes: AtomicU64,
+    bytes: AtomicU64,
+    peak_bytes: AtomicU64,
+    waited_nanos: AtomicU64,
+}
+
+impl ScratchUsage {
+    const fn new() -> ScratchUsage {
+        let limit_bytes = AtomicU64::new(u64::MAX);
+        ScratchUsage {
+            limit_bytes,
+            bytes: AtomicU64::new(0),
+            peak_bytes: AtomicU64::new(0),
+            waited_nanos: AtomicU64::new(0),
+        }
+    }
+
+    pub fn set_limit(&self, bytes: u64) {
+        self.limit_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn peak_bytes(&self) -> u64 {
+        self.peak_bytes.load(Relaxed)
+    }
+
+    /// Returns the time that all threads together have spent reading and writing [pages](crate::Page).
+    pub fn waited(&self) -> Duration {
+        Duration::from_nanos(self.waited_nanos.load(Relaxed))
+    }
+
+    /// Counts `bytes` that are about to be written, unless they would exceed the limit.
+    pub fn charge(&self, bytes: u64) -> io::Result<()> {
+        let limit_bytes = self.limit_bytes.load(Relaxed);
+        let add = |used: u64| Some(used + bytes).filter(|&used| used <= limit_bytes);
+        let before = self.bytes.fetch_update(Relaxed, Relaxed, add).map_err(|_| {
+            let why = format!("its --scratch-limit of {} MiB is used up", limit_bytes >> 20);
+            io::Error::new(io::ErrorKind::QuotaExceeded, why)
+        })?;
+        self.peak_bytes.fetch_max(before + bytes, Relaxed);
+        Ok(())
+    }
+
+    pub fn refund(&self, bytes: u64) {
+        self.bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    /// Lowers what is free on a disk, and its size, to what the limit allows.
+    pub(super) fn within_limit(&self, (free_bytes, all_bytes): (u64, u64)) -> (u64, u64) {
+        let limit_bytes = self.limit_bytes.load(Relaxed);
+        (free_bytes.min(limit_bytes.saturating_sub(self.bytes())), all_bytes.min(limit_bytes))
+    }
+
+    pub(super) fn wait_for<T>(&self, call: impl FnOnce() -> T) -> T {
+        let (begun, outcome) = (Instant::now(), call());
+        self.waited_nanos.fetch_add(begun.elapsed().as_nanos() as u64, Relaxed);
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_acts_as_a_disk_of_that_size() {
+        let usage = ScratchUsage::new();
+        usage.set_limit(100);
+        usage.charge(70).unwrap();
+        assert_eq!(usage.charge(31).unwrap_err().kind(), io::ErrorKind::QuotaExceeded);
+        assert_eq!([(1000, 2000), (10, 90)].map(|disk| usage.within_limit(disk)), [(30, 100), (10, 90)]);
+        usage.refund(50);
+        usage.charge(31).unwrap();
+        assert_eq!((usage.bytes(), usage.peak_bytes()), (51, 70));
+    }
+}
