@@ -15,4 +15,4 @@ PageRank, 20 iterations, 16 workers of one thread on 16 cores; medians of three 
 Single runs on a busy Xeon, all checked by an independent program: `wcc` took 6.8 s on `web24` and 5.2 s on
 `kron24`, `checksum` 3.3 s on each, and `sssp` 6.2 s on `road24`, in 4,130 supersteps after the first.
 
-`docs/performance.md` has the baseline measured again, in turn with the current version.
+`runs-on-one-machine.md` has the baseline measured again, in turn with the current version.

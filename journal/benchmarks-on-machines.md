@@ -1,6 +1,6 @@
 # Benchmarks on separate machines
 
-How [the scripts](../bench/machines) came to be as they are. [The figures](../docs/scale.md) are elsewhere.
+How [the scripts](../bench/machines) came to be as they are. [The figures](runs-on-separate-machines.md) are elsewhere.
 Those here are single runs on virtual machines with shared hosts.
 
 ## The store

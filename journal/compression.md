@@ -45,7 +45,7 @@ machine. A link of 200 Mbit/s gives about the full-size run's ratio of network t
 | Rounded, with sinks pooled | 9.3 | | 0.085 | 53.0 | 32.6 |
 | Rounded, on links of 20 Gbit/s | 5.7 | 5.3 | | | |
 
-[At full size](../docs/scale.md#full-size), a machine now sends 115 MB in a mean superstep in place of 454. Together with the faster edge loop, the median superstep fell from 3.7 s to 1.35.
+[At full size](runs-on-separate-machines.md#full-size), a machine now sends 115 MB in a mean superstep in place of 454. Together with the faster edge loop, the median superstep fell from 3.7 s to 1.35.
 
 ## Two more savings, which were not kept
 

@@ -46,4 +46,4 @@ superstep 100, one of them while parts were being staged. It lost an unfinished 
 **The checker crashed on the power cuts,** while trying a forgery, since their statuses do not say when they were asked for. It now takes the time of the reply, which is stricter.
 
 **The same commit took 68 s and 36 s** on two sets of 16 machines, hours apart. Against the old figure the final code would have
-seemed 1.7 times as quick, when with TLS it is 8% slower. Only [runs in turn](../docs/scale.md#dense) can be compared.
+seemed 1.7 times as quick, when with TLS it is 8% slower. Only [runs in turn](runs-on-separate-machines.md#dense) can be compared.

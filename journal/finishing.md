@@ -92,7 +92,7 @@ From that we projected about 5 s for 800 workers with as many permits, and 6.5 s
 
 ## At full size
 
-**The projection was too low, and the aim of 5 s is missed.** [On 800 workers](../docs/scale.md#full-size) with 200 permits, the end took 9.7 s where it had taken 15. Publishing fell from 9 s to 3.1, which is
+**The projection was too low, and the aim of 5 s is missed.** [On 800 workers](runs-on-separate-machines.md#full-size) with 200 permits, the end took 9.7 s where it had taken 15. Publishing fell from 9 s to 3.1, which is
 the upper end of the estimate for each part. The final checkpoint took 4.2 s and staging 2.3, since both wait for the slowest of a hundred machines. Without a final checkpoint the end took 5.9 s.
 
 With the default of 32 permits it took 44 s. The graph was still being saved, so the job waited for half of what was at stake and then wrote without the checkpoint. Both the bound on writers and the final checkpoint

@@ -59,7 +59,7 @@ short by the next run, so only their times are known.
 | The same with 16 ms and twice the budget | 1.34 |
 
 So it took both rarer polling and more standing credit, which together let the computing thread move large pieces itself. We kept a polling period that
-follows from the budget (16 ms) for a machine's only worker, and doubled the standing credit. [Scale](../docs/scale.md#several-workers-on-each-machine) has the result.
+follows from the budget (16 ms) for a machine's only worker, and doubled the standing credit. [Scale](runs-on-separate-machines.md#several-workers-on-each-machine) has the result.
 
 The doubled standing credit is only for a machine's only worker. With it for all, three jobs on 25 machines had median supersteps of 1.95 to 1.96 s, against 1.84 to 1.86
 before. After we took it back they had 1.99 to 2.07, so the difference was probably the hosts' and not the credit's.

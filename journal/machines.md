@@ -40,4 +40,4 @@ reasoned and not measured: each link then carries less, and each machine keeps s
 send fewer bytes in all, and might suit a cluster that always runs several jobs.
 
 **On real machines.** On 8 machines of 8 cores, 64 one-thread workers sent the same bytes between machines as 8 workers of 8 threads, and their supersteps
-were about a tenth quicker. [Scale](../docs/scale.md#several-workers-on-each-machine) has the figures.
+were about a tenth quicker. [Scale](runs-on-separate-machines.md#several-workers-on-each-machine) has the figures.

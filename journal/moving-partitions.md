@@ -88,4 +88,4 @@ There the slow worker cost 1.21 and 1.28 times, against a target of 1.2, and sup
 - A window's mean hides a different slowest member in each superstep, and computing that overlaps with the network counts in full. Both overstate the gain.
 - A move ends the uploads that are under way, and they begin again.
 - The whole exchange is planned again, however few partitions move.
-- Only relief has been [measured on separate machines](../docs/scale.md#dense), where a worker at half speed cost 1.17 to 1.21 times. One of those three jobs waited 62 supersteps before it moved.
+- Only relief has been [measured on separate machines](runs-on-separate-machines.md#dense), where a worker at half speed cost 1.17 to 1.21 times. One of those three jobs waited 62 supersteps before it moved.

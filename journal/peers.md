@@ -1,7 +1,7 @@
 # Timing other engines fairly
 
 A comparison is worth little if the other engine is held badly, so `bench/peers` uses each one's own PageRank
-with the fastest ordinary set-up that we found. The results are in [docs/performance.md](../docs/performance.md).
+with the fastest ordinary set-up that we found. The results are in [runs-on-one-machine.md](runs-on-one-machine.md).
 
 ## Spark
 
@@ -32,7 +32,7 @@ affected and were not repeated, which is why the table shows Lockstep at two com
 
 ## webgraph-cli
 
-What it computes was read from the source of `webgraph-cli` 0.5.0 and `webgraph-algo` 0.7.0; [the differences](../docs/performance.md#webgraph-cli) are with the results.
+What it computes was read from the source of `webgraph-cli` 0.5.0 and `webgraph-algo` 0.7.0; [the differences](runs-on-one-machine.md#webgraph-cli) are with the results.
 
 - It ranks the transpose. Swapping the columns for `from arcs` gives that in one sort, where `transform transpose` would be a second.
 - After the same iterations its ranks are not Lockstep's: on cnr-2000, which has no repeated edges, a vertex differed by 11% after 20.

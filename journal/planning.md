@@ -20,7 +20,7 @@ A plan also has one round fewer, since the check of the renumberings shares the 
 member: a list says how many slots it stands for. With 8 workers on links of 200 Mbit/s, a plan for 133 million edges took 0.19 s in place of 0.36. On
 loopback, 16 workers with relays and 71 million edges each took 0.63 and 0.66 s in place of 0.76 and 0.79.
 
-By arithmetic that should have taken 0.8 to 1.4 s off a plan at full size. **[Measured there](../docs/scale.md#full-size), three plans took 2.9, 2.5 and 2.0 s, so the aim of 1 s is missed.**
+By arithmetic that should have taken 0.8 to 1.4 s off a plan at full size. **[Measured there](runs-on-separate-machines.md#full-size), three plans took 2.9, 2.5 and 2.0 s, so the aim of 1 s is missed.**
 On 16 one-core machines a plan took 0.54 to 0.72 s, against 0.63 to 0.91 s before. We did not profile a plan at full size. It is about as long as an early superstep there, in which the slowest of 800
 workers computes for two to five times as long as the mean, and its stages each wait for the slowest. That is the likely cause.
 

@@ -25,4 +25,4 @@ superstep, so that a loss while writing redoes nothing.
 **A wrong guess** was to take that last checkpoint alongside the writing. A worker killed as soon as the
 job showed `writing` always beat it, and 13 of 50 supersteps were redone; with one early checkpoint it
 would have been the job. Writing now waits for it (`e65cdf8`), but no longer than half the time that it
-protects, or half a second. The figures for recovery are in `docs/performance.md`.
+protects, or half a second. The figures for recovery are in `runs-on-one-machine.md`.

@@ -63,7 +63,7 @@ A heavy job on 65 to 200 workers may do better with `--exchange direct`. Choosin
   two values each. The cure was fewer partitions for wide, thin jobs, not a faster parcel.
 
 **What is left.** A dense superstep takes 1.32 to 1.53 times the slowest worker's computing plus the bare
-exchange (`docs/scale.md`). The slowest machines are busy throughout, so no order of work can help; they need
+exchange (`runs-on-separate-machines.md`). The slowest machines are busy throughout, so no order of work can help; they need
 less of it. Dealing partitions by measured speed might save a quarter, by the gap between the slowest and the mean
 machine. It was not built: it costs a rollback, a host's share changes from minute to minute, and PageRank's
 last bits would then differ between two runs without faults.

@@ -70,7 +70,7 @@ On `generate road --scale 24`, with the same workers, a store of 20 MiB/s and in
 ## At full size
 
 On 800 workers (`925d82a`), a checkpoint on the peers stopped the job for 2.4 to 3.1 s, in which a worker sent 32 to 38 MB of its 43 MB of state. The three runs redid 2, 2 and 4 supersteps.
-[The page on scale](../docs/scale.md#full-size) has the rest. Two things there should be improved next:
+[The page on scale](runs-on-separate-machines.md#full-size) has the rest. Two things there should be improved next:
 
 - The store's only checkpoint was of superstep 1. It waits behind the graph for about 40 s, and its cost then put the second one off beyond the job's end. Uploading the newest checkpoint that the
   peers have, as soon as the graph is saved, would need no further stop.

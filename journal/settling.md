@@ -6,7 +6,7 @@ Strict `sssp` on `road24` took 4,131 supersteps and 4.8 s, and sent along each e
 one edge, so their number grows with the graph's width, and so does the share of news that is later corrected.
 
 All figures here are from 16 workers of one thread on a shared Xeon, single runs unless a range is given; differences
-under 15% are noise. `docs/performance.md` has the runs on a quiet machine. *Visits* are messages over edges.
+under 15% are noise. `runs-on-one-machine.md` has the runs on a quiet machine. *Visits* are messages over edges.
 
 ## What a program declares
 

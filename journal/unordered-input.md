@@ -26,7 +26,7 @@ Reading, building and planning took 11 s more on 200 workers with sorted files, 
 **22 to 37 s at full size, and under 25 s only on the faster links**. Of the 31 bits, 11 are the source, and 10 are the three
 targets in ten that lie anywhere among 2^32 ids.
 
-**[Measured at full size](../docs/scale.md#full-size), the load took 54 s**, against 19 and 23 s for sorted files. Shuffling took 19.1 s, within the estimate. What we had not expected was reading, which took 22 s
+**[Measured at full size](runs-on-separate-machines.md#full-size), the load took 54 s**, against 19 and 23 s for sorted files. Shuffling took 19.1 s, within the estimate. What we had not expected was reading, which took 22 s
 in place of 6 to 9, although the files are only twice as large. Its last seconds were a wait for a dozen workers. We did not find out whether the store, the scratch disks or the decoding held them up.
 
 **Whole loads**, on a crowded host, before (`94a63c8`) and after (`86f175d`). Each figure is one run, in seconds.

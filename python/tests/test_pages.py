@@ -10,8 +10,8 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 
 
-def blocks_of(page):
-    return re.findall(r"^```python\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
+def blocks_of(page, language="python"):
+    return re.findall(rf"^```{language}\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
 
 
 def run_page(page, store, check=""):
@@ -34,3 +34,11 @@ built_in = lockstep.pagerank("generated:web?scale=14").to_dict()
 assert ranks.to_dict() == pytest.approx(built_in, rel=1e-9, abs=0)
 """
     run_page("README.md", store, check)
+
+
+def test_the_tutorial_runs_and_its_job_loses_a_worker(temporary):
+    # Whatever happens, the script's end takes its cluster along.
+    script = "trap 'kill $(jobs -p) || true' EXIT\n" + "\n".join(blocks_of("docs/tutorial.md", "sh"))
+    ran = subprocess.run(["bash", "-ec", script], stdout=subprocess.PIPE, text=True, check=True, timeout=600)
+    assert ran.stdout.startswith("home\t") and "home\t3\n" in ran.stdout
+    assert re.search("attempt[ =]2", Path("coordinator.log").read_text())

@@ -97,7 +97,7 @@ pub struct JobArgs<P: Choice> {
     pub min_workers: Option<u32>,
     /// Supersteps between checkpoints, or 0 for none [default: by their measured cost]
     // With 0, nothing is saved: 50 iterations of PageRank on `web24` took 5.85 s against 6.28, and on
-    // `kron24` 8.11 against 8.31 (16 one-core workers of one machine, docs/performance.md). That is off
+    // `kron24` 8.11 against 8.31 (16 one-core workers of one machine, journal/runs-on-one-machine.md). That is off
     // because a loss then starts the job over, so use it for a job that is cheap to repeat. A fixed interval
     // has no measured gain, and is off because no one number suits most jobs. Give one only to choose the
     // interval yourself, as a test may. See journal/checkpoint-interval.md.
@@ -106,7 +106,7 @@ pub struct JobArgs<P: Choice> {
     /// Deliver every message singly
     // This has no measured gain. It is off because single messages are neither compressed nor settled, and
     // may spill: 5 iterations of `checksum` on `web24` spilled 15.5 GiB under `--memory 384MiB`
-    // (docs/performance.md). Turn it on to test spilling, or to rule out a combiner as the cause of a wrong
+    // (journal/runs-on-one-machine.md). Turn it on to test spilling, or to rule out a combiner as the cause of a wrong
     // answer. journal/placement.md has the choice to combine, and journal/memory.md the spilling.
     #[arg(long)]
     no_combiner: bool,

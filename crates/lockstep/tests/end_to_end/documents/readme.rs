@@ -1,12 +1,13 @@
-//! The examples of the README and of two other pages, run as they are written but for their bucket and ports.
+//! The examples of some pages of the manual, run as they are written but for their bucket and ports.
 
 use lockstep_testkit::S3Server;
 
 use crate::support::scripts::shell;
 use crate::support::{Process, Site, graphs};
 
-const PAGES: [&str; 3] = [
-    include_str!("../../../../../README.md"),
+const PAGES: [&str; 4] = [
+    include_str!("../../../../../docs/generate.md"),
+    include_str!("../../../../../docs/tutorial.md"),
     include_str!("../../../../../docs/prepare.md"),
     include_str!("../../../../../docs/compression.md"),
 ];
@@ -58,7 +59,7 @@ fn a_cluster_on_a_bucket_runs_a_job() {
             .replace("0.0.0.0:7001", "127.0.0.1:0")
     };
     let (servers, client): (Vec<String>, Vec<String>) =
-        example("lockstep submit").map(local).partition(|line| line.contains("--listen"));
+        example("--listen").map(local).partition(|line| line.contains("--listen"));
     let _servers: Vec<Process> = servers.iter().map(|line| shell(&site, line)).collect();
     shell(&site, &client.join("\n")).finish().succeeded();
     site.lockstep(&format!("verify pagerank --input {bucket}/links --output {bucket}/ranks")).succeeded();

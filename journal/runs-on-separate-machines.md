@@ -1,4 +1,6 @@
-# Scale
+# Runs on separate machines
+
+These are all the runs of version 0.1.0, with its targets. [The manual](../docs/performance.md) has the current figures.
 
 The target is PageRank of 4 billion pages and 60 billion links on 800 workers, a few of which fail. [At that size](#full-size), with three workers lost and default settings,
 it takes 138 to 149 s. Two smaller stand-ins were also run, on separate machines that share nothing but an S3 service: **dense** has the target's edges
@@ -17,7 +19,7 @@ of three cores, without fsync, and moves about 1 GB/s over a phase, and up to 3.
 one frozen at superstep 25, and one killed in writing.
 
 **Computing** is the time that a worker's own threads ran in user mode. It leaves out the kernel, the tunnel,
-and time that the host took away. A **bare** barrier or exchange is [the doctor's](doctor.md), on the same machines.
+and time that the host took away. A **bare** barrier or exchange is [the doctor's](../docs/doctor.md), on the same machines.
 
 ## Full size
 
@@ -44,7 +46,7 @@ With 8 threads, each loss is that of a whole machine's share. [These commands](.
   Recovery may be slower too: it took the state from the peers, but read the lost worker's share of the graph from the store, which was 0.3 GB on 800 workers.
 - **The store's checkpoint was far behind.** The graph's 246 GB are saved first, and no run completed a second checkpoint in the store. Single losses resumed from the copies on peers. The loss of
   an owner together with its holder, or of all power, would have gone back to superstep 1 (19 on 100 workers), or to the start before that checkpoint was complete.
-  The store is now given [the newest checkpoint](../journal/bugs/store-got-the-first-checkpoint.md) instead, which has not been measured at this size.
+  The store is now given [the newest checkpoint](bugs/store-got-the-first-checkpoint.md) instead, which has not been measured at this size.
 - **The largest cost is the supersteps themselves.** The exchange and the wait for the slowest of 100 shared hosts take most of each. A checkpoint on the peers stops the job for 2.4 to 3.1 s, and the first run took four of those.
 - **A recovery in the supersteps took 7 to 8 s on 800 workers, and 16 s on 100.** On 800, about 2 s go to noticing a frozen worker, 1 s to linking, 2.5 s to agreeing on where to resume and moving partitions, and 2 s to planning.
 
@@ -71,13 +73,13 @@ Each column is one run. No worker was killed or evicted, and every rank was with
 
 At `cfb7f4f`, an earlier trial on such machines took 227 s with one worker of 8 threads on each, `--max-store-transfers 200` and a failure timeout of 30 s. Its superstep took 3.7 s, and a machine sent 454 MB in it.
 
-- **The default was then 32 writers, which saved too slowly.** The job waited 38 s for a final checkpoint in vain. The bound now [follows the store's speed](../journal/store-writers.md), and reached 399 in the runs above.
+- **The default was then 32 writers, which saved too slowly.** The job waited 38 s for a final checkpoint in vain. The bound now [follows the store's speed](store-writers.md), and reached 399 in the runs above.
 - **Rows in no order cost 30 to 35 s more.** Every edge then crosses the network once, and the files are about twice as large.
 - **A late superstep takes about 1.0 s, of which the mean worker computes for 0.3 and the slowest for 0.65.** The rest is the exchange and waiting for that slowest one. Early supersteps take about 2 s, because values change more and the graph is being saved.
 
 ## Several workers on each machine
 
-This section predates [compression](compression.md) and the faster edge loop.
+This section predates [compression](../docs/compression.md) and the faster edge loop.
 
 These runs used virtual machines of 8 cores and 32 GiB, with TLS and otherwise default settings. Each machine also held a share of the store.
 The graphs are copies of `web24` as Parquet, with about 86 million edges for each core, and no worker was killed.
@@ -175,7 +177,7 @@ bench/machines/drive @fleet --series a --workers 16 --input s3://graphs/web24x4 
 
 ### On 4 to 64 workers, before TLS
 
-`bench/machines/drive` repeats these as above, with each column's workers and graph. The graphs are 1, 4 and 17 [copies](../journal/generated-input.md) of `web24`, as Parquet. Exchange is direct,
+`bench/machines/drive` repeats these as above, with each column's workers and graph. The graphs are 1, 4 and 17 [copies](generated-input.md) of `web24`, as Parquet. Exchange is direct,
 and the failure timeout 5 s. The runs on 4 and 16 workers are of commit `b175556`, and shared the store with
 each other; those on 64 are of `43d090d`.
 
@@ -206,7 +208,7 @@ On 4 workers the main job ends on a single one. On 64, reading is limited by the
 **That aim is missed**, narrowly on 4 and 16. On 64 the slowest machines were 90% busy while the fastest idled
 for 60% of the time, and the host took up to 27% of a core, which counts as neither computing nor exchange.
 Those shares were read from `vmstat` during the run, and are not in the records.
-Saving the graph adds 6% to the mean superstep. [The journal](../journal/relays.md) has what was tried.
+Saving the graph adds 6% to the mean superstep. [The journal](relays.md) has what was tried.
 
 ## Wide
 
@@ -250,7 +252,7 @@ those losses went back to superstep 0.
 | Bytes during a checkpoint | 273 MB in 1 to 2.5 s; 265 MB/s at the peak, and 460 while the graph was saved |
 | Writers of the output | not limited: up to 834 within a tenth of a second |
 
-On 256 workers the same PageRank took 10.5 s relayed and 21.6 s direct (`db352f3`, the steps `relayed,direct`). [The journal](../journal/relays.md) has more sizes.
+On 256 workers the same PageRank took 10.5 s relayed and 21.6 s direct (`db352f3`, the steps `relayed,direct`). [The journal](relays.md) has more sizes.
 
 ## Roads
 
@@ -259,7 +261,7 @@ On 256 workers the same PageRank took 10.5 s relayed and 21.6 s direct (`db352f3
 ### With copies on peers
 
 `sssp` ran at `5bc4f8e` on 64 workers, on 8 machines of 8 cores that also held the store, with TLS and default settings. Each column is one run, and both
-answers met [the conditions of shortest paths](paths.md#checking-an-output). The workers make the edges as they load. [The record](../bench/results/scale/roads-64.json) is kept.
+answers met [the conditions of shortest paths](../docs/paths.md#checking-an-output). The workers make the edges as they load. [The record](../bench/results/scale/roads-64.json) is kept.
 
 | | Without faults | A worker killed halfway |
 |---|--:|--:|
@@ -271,7 +273,7 @@ answers met [the conditions of shortest paths](paths.md#checking-an-output). The
 | Last superstep | 158 | 181 |
 
 The kill came at superstep 76, and the job **resumed from superstep 64**, from the copies on its peers. An earlier commit copied all of the state in each checkpoint, so it took them rarely, and went
-back from superstep 79 to 1. [Copying only the differences](../journal/incremental-checkpoints.md) changed that. We did not measure what the checkpoints cost the run without faults.
+back from superstep 79 to 1. [Copying only the differences](incremental-checkpoints.md) changed that. We did not measure what the checkpoints cost the run without faults.
 
 ### On 48 machines of one core, before copies on peers
 
@@ -297,7 +299,7 @@ bench/machines/drive @fleet --series c --workers 48 --input 'generated:road?side
 | Largest worker, MiB | 2,274 | 2,394 | 2,336 | 1,789 |
 | Verifying, on one machine of 8 cores | 69 | 64 | 189 | 78 |
 
-The distances met [the conditions of shortest paths](paths.md#checking-an-output), and the components matched the reference.
+The distances met [the conditions of shortest paths](../docs/paths.md#checking-an-output), and the components matched the reference.
 Checking the scrambled run took 9.1 GiB. `sssp` needs 128 bytes a vertex. With scrambled ids, finding regions is 83 s of the load.
 
 **The kill** came at superstep 58, when messages had crossed half of the edges. The graph takes 36 GB to save, which is
@@ -311,6 +313,6 @@ from 129 to 435 supersteps is due to the loss, and how much to the fix.
 
 ## Faults
 
-[The guarantees](guarantees.md) list the faults dealt to 16 machines, and the power cuts. On one machine, 1,000
+[The guarantees](../docs/guarantees.md) list the faults dealt to 16 machines, and the power cuts. On one machine, 1,000
 worker processes ran the main job on `web24`, with text as output, in 24 s (`717cc91`,
-`bench/main-job --workers 1000 --faults wide -- --output-format tsv`). The simulator runs [2,000 workers](../journal/control-at-scale.md).
+`bench/main-job --workers 1000 --faults wide -- --output-format tsv`). The simulator runs [2,000 workers](control-at-scale.md).
