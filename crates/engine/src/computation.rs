@@ -119,6 +119,9 @@ pub trait Computation: Send + Sync {
     /// Copies the state at the start of the next superstep.
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot>;
 
+    /// Hands that state to `write`, one partition at a time from each thread, and keeps none of it. Returns the header.
+    fn save(&mut self, mesh: &Mesh, write: &(dyn Fn(&Snapshot) -> Result<()> + Sync)) -> Result<Vec<u8>>;
+
     /// Takes up the state of snapshots that any members took of the same superstep. It does not wait for peers: if
     /// the snapshots left their inboxes out, the next step first sends those messages again.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;

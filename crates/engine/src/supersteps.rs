@@ -67,14 +67,14 @@ pub(crate) struct Supersteps<P: Program> {
     plan: Arc<Plan>,
     tally: Tally<P>,
     engine: Watched<Box<dyn Engine<P>>>,
-    snapshotter: Snapshotter,
+    snapshotter: Arc<Snapshotter<'static>>,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
 }
 
 impl<P: Program> Supersteps<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<dyn Engine<P>>) -> Self {
-        let (snapshotter, engine) = (Snapshotter::new(plan.clone()), Watched::new(engine));
+        let (snapshotter, engine) = (Arc::new(Snapshotter::new(plan.clone(), None)), Watched::new(engine));
         Supersteps { program, tally: Tally::new(&plan), plan, engine, snapshotter, must_resend: false }
     }
 
@@ -86,6 +86,24 @@ impl<P: Program> Supersteps<P> {
             return Err(Error::misfit("a checkpoint's count of messages"));
         }
         Ok(())
+    }
+
+    fn take_snapshot(&mut self, mesh: &Mesh, snapshotter: &Snapshotter) -> Result<Snapshot> {
+        self.resend_if_restored(mesh)?;
+        self.tally.begin();
+        if self.tally.position.finished {
+            return snapshotter.take(self.tally.header(), |shard, out| {
+                out.put_values(self.engine.values(shard));
+                Vec::new()
+            });
+        }
+        if self.tally.in_flight() > 0
+            && let Some(snapshot) = self.engine.light_snapshot(snapshotter, mesh, &mut self.tally)?
+        {
+            return Ok(snapshot);
+        }
+        self.reconcile(mesh)?;
+        self.engine.snapshot(snapshotter, self.tally.header())
     }
 
     /// For when no next barrier will check what the last superstep delivered.
@@ -118,21 +136,11 @@ impl<P: Program> Computation for Supersteps<P> {
     }
 
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
-        self.resend_if_restored(mesh)?;
-        self.tally.begin();
-        if self.tally.position.finished {
-            return self.snapshotter.take(self.tally.header(), |shard, out| {
-                out.put_values(self.engine.values(shard));
-                Vec::new()
-            });
-        }
-        if self.tally.in_flight() > 0
-            && let Some(snapshot) = self.engine.light_snapshot(&self.snapshotter, mesh, &mut self.tally)?
-        {
-            return Ok(snapshot);
-        }
-        self.reconcile(mesh)?;
-        self.engine.snapshot(&self.snapshotter, self.tally.header())
+        self.take_snapshot(mesh, &self.snapshotter.clone())
+    }
+
+    fn save(&mut self, mesh: &Mesh, write: &(dyn Fn(&Snapshot) -> Result<()> + Sync)) -> Result<Vec<u8>> {
+        Ok(self.take_snapshot(mesh, &Snapshotter::new(self.plan.clone(), Some(write)))?.header)
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {

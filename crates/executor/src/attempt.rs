@@ -61,10 +61,10 @@ impl Executor {
         let combine = job.spec.combine && traits.has_combiner;
         let uploads = !store.is_local() || !staging.is_local();
         let budget = Budget::new(&resources, &job.spec, &traits, combine, uploads);
-        let (scratch, layout) = (resources.scratch.clone(), traits.layout(&job.spec));
+        let layout = traits.layout(&job.spec);
         let supersteps = traits.supersteps.unwrap_or(0);
         let mut loader =
-            Loader::new(job.clone(), store.clone(), scratch, layout, supersteps, traits.weights, budget);
+            Loader::new(job.clone(), store.clone(), &resources, layout, supersteps, traits.weights, budget);
         Ok(Executor {
             note: loader.consider_prepared(&traits),
             loader,
@@ -110,6 +110,9 @@ impl Executor {
                 running.as_mut().expect(IN_ORDER).superstep(&self.budget, self.job.spec.max_supersteps)
             }
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
+            Task::Checkpoint(name) => running.as_mut().expect(IN_ORDER).checkpoint(|computation| {
+                self.loader.segments.write(assignment, name, self.loader.survey().grouping, computation)
+            }),
             Task::Copy { outgoing, base, is_hand_over } => replicas::copy(
                 &assignment.mesh,
                 &self.budget,
@@ -285,7 +288,9 @@ impl Executor {
         };
         let mut computation =
             memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings));
-        if let Some(restore) = restore {
+        if let Some(from) = &assignment.plan.resume_from {
+            self.loader.segments.restore(assignment, &self.budget, from, &mut *computation)?;
+        } else if let Some(restore) = restore {
             save::restore(assignment, &self.store, &self.budget, &restore, &mut *computation)?;
         }
         // Nobody is running until everybody is.

@@ -40,8 +40,7 @@ impl Preparer {
         let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
         let budget = Budget::for_preparing(&resources, !staging.is_local());
         // The graph is for any number of jobs, so whatever makes their supersteps faster will pay.
-        let loader =
-            Loader::new(job.clone(), store, resources.scratch, layout, u64::MAX, Weights::Any, budget);
+        let loader = Loader::new(job.clone(), store, &resources, layout, u64::MAX, Weights::Any, budget);
         Ok(Preparer { job, staging, loader })
     }
 

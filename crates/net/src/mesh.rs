@@ -50,7 +50,7 @@ pub(crate) struct Shared {
     pub options: MeshOptions,
     /// This is the identity in the options until the cluster's secret is replaced.
     identity: Mutex<Identity>,
-    pub interrupt: Interrupt,
+    pub interrupt: Arc<Interrupt>,
     pub routes: Routes,
     /// Ascending.
     pub neighbours: Vec<Neighbour>,
@@ -86,7 +86,7 @@ impl Mesh {
             Neighbour { rank, leg, is_awaited: AtomicBool::new(false) }
         };
         let peer = |rank| Peer::new(own, rank, !routes.share_a_machine(own, rank));
-        let interrupt = Interrupt::new()?;
+        let interrupt = Arc::new(Interrupt::new()?);
         let transport = Transport::new(
             routes.neighbours(own).map(peer).collect(),
             routes.machine_size(own),
@@ -215,8 +215,13 @@ impl Mesh {
         more_bytes * BUFFERS
     }
 
-    pub fn interrupt(&self) -> &Interrupt {
+    pub fn interrupt(&self) -> &Arc<Interrupt> {
         &self.0.interrupt
+    }
+
+    /// Returns the identity with which this member now makes connections.
+    pub fn identity(&self) -> Identity {
+        self.0.identity()
     }
 
     /// Makes every wait on this mesh, now and later, end in [`Error::Interrupted`].

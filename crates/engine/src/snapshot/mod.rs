@@ -21,10 +21,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::block::{BLOCK_BYTES, Block};
 pub use self::block::{BlockHash, apply_difference};
 use crate::spill::sorter::Run;
-use crate::{Chore, Error, Plan, Result, Shard, parallel_chores};
+use crate::{Caller, Chore, Error, Plan, Result, Shard, parallel_chores};
 
 /// Hands each piece of a partition, in order, to the function given.
 pub type ReadPieces<'a> = dyn Fn(PartitionId, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Sync + 'a;
+
+/// Is given a snapshot of one partition, which has no header.
+pub(crate) type WritePart<'a> = dyn Fn(&Snapshot) -> Result<()> + Sync + 'a;
 
 pub struct Snapshot {
     /// The same on all members: the position, the aggregate and, of a job that settles, the limit.
@@ -137,15 +140,17 @@ impl Snapshot {
 
 /// Takes one computation's snapshots. It lets go of each block of the previous one as soon as the next has replaced it,
 /// so the two together take the memory of one.
-pub(crate) struct Snapshotter {
+pub(crate) struct Snapshotter<'a> {
     plan: Arc<Plan>,
     /// The blocks of each shard in the previous snapshot.
     previous: Vec<Mutex<Vec<Arc<Block>>>>,
+    /// If this is set, it is given each partition's state, and nothing is kept.
+    write: Option<&'a WritePart<'a>>,
 }
 
-impl Snapshotter {
-    pub fn new(plan: Arc<Plan>) -> Snapshotter {
-        Snapshotter { previous: plan.shards.iter().map(|_| Mutex::default()).collect(), plan }
+impl<'a> Snapshotter<'a> {
+    pub fn new(plan: Arc<Plan>, write: Option<&'a WritePart<'a>>) -> Self {
+        Snapshotter { previous: plan.shards.iter().map(|_| Mutex::default()).collect(), plan, write }
     }
 
     /// `put` writes the vertices of one of the plan's shards, and gives the runs of its uncombined messages.
@@ -163,9 +168,12 @@ impl Snapshotter {
             let mut head = Vec::new();
             (fingerprint(shard), count as u64, checksum(blocks.iter().map(|block| block.hash)))
                 .encode(&mut head);
-            Ok(Part { partition: shard.id, head, blocks: blocks.clone(), previous, runs })
+            let part = Part { partition: shard.id, head, blocks: blocks.clone(), previous, runs };
+            let Some(write) = self.write else { return Ok(Some(part)) };
+            blocks.clear();
+            Caller::waiting(|| write(&Snapshot { header: Vec::new(), parts: vec![part] })).map(|()| None)
         })?;
-        Ok(Snapshot { header, parts })
+        Ok(Snapshot { header, parts: parts.into_iter().flatten().collect() })
     }
 }
 

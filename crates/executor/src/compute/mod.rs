@@ -65,6 +65,17 @@ impl<'a> Running<'a> {
         self.meter.resume();
     }
 
+    /// `write` saves the computation's state.
+    pub fn checkpoint(&mut self, write: impl FnOnce(&mut dyn Computation) -> Result<()>) -> Result<Event> {
+        if self.computation.position().finished {
+            self.assignment.begin(Activity::FinalCheckpoint);
+        }
+        write(&mut *self.computation)?;
+        self.meter.record_snapshot(&*self.computation);
+        self.resume();
+        Ok(Event::CheckpointWritten)
+    }
+
     pub fn snapshot(&mut self) -> Result<Event> {
         if self.computation.position().finished {
             self.assignment.begin(Activity::FinalCheckpoint);

@@ -27,7 +27,7 @@ use std::time::Instant;
 use lockstep_engine::{Error, KnownVertices, Plan, Result};
 use lockstep_graph::{Demand, Names, Partition};
 use lockstep_program::Weights;
-use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
+use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Resources};
 use lockstep_recovery::Item;
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
@@ -50,6 +50,7 @@ pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
 pub struct Loader {
     job: Arc<JobSetup>,
     store: Store,
+    pub segments: save::Segments,
     scratch: PathBuf,
     budget: Budget,
     layout: Layout,
@@ -65,17 +66,30 @@ impl Loader {
     pub fn new(
         job: Arc<JobSetup>,
         store: Store,
-        scratch: PathBuf,
+        resources: &Resources,
         layout: Layout,
         supersteps: u64,
         weights: Weights,
         budget: Budget,
     ) -> Loader {
         let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
+        let (scratch, segments) =
+            (resources.scratch.clone(), save::Segments::new(&job, resources, store.clone()));
         let spools =
             Spools::new(job.clone(), store.clone(), scratch.clone(), weights, layout.both_ways, budget);
         budget.pager.when_full(Arc::new(SpoolEvictor(spools.by_split())));
-        Loader { job, store, scratch, budget, layout, supersteps, uses_prepared: false, spools, survey: None }
+        Loader {
+            job,
+            store,
+            segments,
+            scratch,
+            budget,
+            layout,
+            supersteps,
+            uses_prepared: false,
+            spools,
+            survey: None,
+        }
     }
 
     /// Returns the event that ends [`Task::Link`].
@@ -259,7 +273,10 @@ impl Loader {
             }
             None => {
                 let (survey, sample) = surveyor.of_input()?;
-                let saved = save::read_grouping(surveyor.assignment, &self.store, &self.budget)?;
+                let saved = match &surveyor.assignment.plan.resume_from {
+                    Some(from) => self.segments.read_grouping(surveyor.assignment, &self.budget, from)?,
+                    None => save::read_grouping(surveyor.assignment, &self.store, &self.budget)?,
+                };
                 match mesh.all_reduce(saved, Option::or)? {
                     Some(grouping) => (survey, grouping, true),
                     None => {
@@ -329,7 +346,7 @@ mod tests {
     use lockstep_formats::IdsSeen;
     use lockstep_graph::{Alone, Chunk};
     use lockstep_net::Mesh;
-    use lockstep_protocol::{Exchange, Rank, Resources};
+    use lockstep_protocol::{Exchange, Rank};
 
     use super::*;
     use crate::member::fixture;

@@ -6,10 +6,12 @@
 
 mod read;
 mod salvage;
+mod segment;
 mod write;
 
 pub use read::{read_graph, read_grouping, restore};
 pub use salvage::salvage;
+pub use segment::Segments;
 pub use write::start_uploads;
 
 const HEADER_KEY: u64 = u64::MAX;

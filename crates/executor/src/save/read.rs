@@ -117,7 +117,7 @@ pub fn restore(
     })
 }
 
-fn transfer<T: Send>(
+pub(super) fn transfer<T: Send>(
     assignment: &Assignment,
     store: &Store,
     budget: &Budget,

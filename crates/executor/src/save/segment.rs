@@ -1,0 +1,222 @@
+//! Writes this member's state as a segment that its worker keeps, and restores state from any members' segments.
+//!
+//! Both go one partition at a time on each thread, so no whole snapshot is ever in memory.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use lockstep_checkpoint::Client;
+use lockstep_engine::{Computation, Error, Result, Snapshot};
+use lockstep_protocol::{JobSetup, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble};
+use lockstep_store::bundle::BundleReader;
+use lockstep_store::{Pace, Store};
+use parking_lot::Mutex;
+
+use super::read::transfer;
+use super::{GROUPING_KEY, HEADER_KEY};
+use crate::load::Grouping;
+use crate::member::Assignment;
+use crate::memory::Budget;
+use crate::storage::failure;
+
+/// A worker may be silent for a failure timeout, or for this long if that is more, since it may be waiting for its disk.
+const LEAST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An executor's access to the segments of its job.
+#[derive(Clone)]
+pub struct Segments {
+    store: Store,
+    worker_name: String,
+    worker_address: String,
+    timeout: Duration,
+}
+
+impl Segments {
+    pub fn new(job: &JobSetup, resources: &Resources, store: Store) -> Segments {
+        let (worker_name, worker_address) = (resources.worker.clone(), resources.local_address.clone());
+        Segments { store, worker_name, worker_address, timeout: job.failure_timeout.max(LEAST_TIMEOUT) }
+    }
+
+    fn client(&self, assignment: &Assignment) -> Client {
+        let interrupt = assignment.mesh.interrupt().clone();
+        Client {
+            identity: assignment.mesh.identity(),
+            name: self.worker_name.clone(),
+            timeout: self.timeout,
+            is_cancelled: Arc::new(move || interrupt.check().is_err()),
+        }
+    }
+
+    /// Takes a snapshot, which is collective. If the worker cannot keep it, the job goes on without this checkpoint.
+    pub fn write(
+        &self,
+        assignment: &Assignment,
+        name: SegmentName,
+        grouping: Option<Grouping>,
+        computation: &mut dyn Computation,
+    ) -> Result<()> {
+        let unkept = |error: lockstep_store::Error| Error::Unavailable(error.to_string());
+        let bundle =
+            Mutex::new(self.client(assignment).create_segment(&self.worker_address, name).map_err(unkept));
+        let append = |part: &Snapshot| {
+            let mut bundle = bundle.lock();
+            let bundle = bundle.as_mut().map_err(|error| error.clone())?;
+            part.partitions()
+                .try_for_each(|id| part.read(id, &mut |it| bundle.append(id.0.into(), it).map_err(unkept)))
+        };
+        let written = computation.save(&assignment.mesh, &append).and_then(|header| {
+            let (mut bundle, grouping) =
+                (bundle.into_inner()?, postcard::to_stdvec(&grouping).expect("it is plain data"));
+            bundle
+                .append(HEADER_KEY, &header)
+                .and_then(|()| bundle.append(GROUPING_KEY, &grouping))
+                .map_err(unkept)?;
+            bundle.finish().map_err(unkept)
+        });
+        assignment.check()?;
+        match written {
+            Err(Error::Unavailable(why)) => tracing::warn!("goes on without a checkpoint: {why}"),
+            written => drop(written?),
+        }
+        Ok(())
+    }
+
+    /// Brings a fresh computation to the checkpoint.
+    pub fn restore(
+        &self,
+        assignment: &Assignment,
+        budget: &Budget,
+        from: &ResumeFrom,
+        computation: &mut dyn Computation,
+    ) -> Result<()> {
+        let incomplete = || failure::damaged("the checkpoint lacks a partition");
+        self.read(assignment, budget, from, &from.segments, |segments| {
+            let header = segments.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?;
+            computation.restore(&header, &|partition, take| {
+                let segment = segments.iter().find(|it| it.wanted.partitions.contains(&partition));
+                let segment = segment.ok_or_else(incomplete)?;
+                for piece in segment.open()?.pieces(partition.0.into()) {
+                    assignment.check()?;
+                    take(&piece.map_err(|error| segment.failure(error))?)?;
+                }
+                segment.close_if_done();
+                Ok(())
+            })
+        })
+    }
+
+    /// Reads how the checkpoint's vertices are grouped. Returns `None` if that cannot be read, which is for the restore to report.
+    pub fn read_grouping(
+        &self,
+        assignment: &Assignment,
+        budget: &Budget,
+        from: &ResumeFrom,
+    ) -> Result<Option<Option<Grouping>>> {
+        for segment in from.segments.chunks(1) {
+            match self.read(assignment, budget, from, segment, |only| only[0].only_piece(GROUPING_KEY)) {
+                Err(Error::Trouble(Trouble::SegmentUnreadable(_) | Trouble::CheckpointDamaged(_))) => {}
+                piece => return Ok(postcard::from_bytes(&piece?).ok()),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Calls `read`, and again each time that the workers fail to give a segment which the store has. A permit is
+    /// held only while the store is needed.
+    fn read<T: Send>(
+        &self,
+        assignment: &Assignment,
+        budget: &Budget,
+        from: &ResumeFrom,
+        wanted: &[SegmentToRead],
+        mut read: impl FnMut(&[Segment]) -> Result<T> + Send,
+    ) -> Result<T> {
+        let workers_failed = Vec::from_iter(wanted.iter().map(|_| AtomicBool::new(false)));
+        let mut from_store = vec![false; wanted.len()];
+        loop {
+            let mut read_at = |pace: Option<&Pace>| {
+                let segments = wanted.iter().enumerate().map(|(nth, wanted)| Segment {
+                    segments: self,
+                    assignment,
+                    name: from.checkpoint.segment(wanted.rank),
+                    wanted,
+                    stored: wanted.sources.stored.as_deref().zip(pace.cloned()).filter(|_| from_store[nth]),
+                    workers_failed: &workers_failed[nth],
+                    bundle: Mutex::new(None),
+                    unread_partitions: AtomicUsize::new(wanted.partitions.len()),
+                });
+                read(&Vec::from_iter(segments))
+            };
+            let outcome = match from_store.contains(&true) {
+                true => transfer(assignment, &self.store, budget, |pace| read_at(Some(pace))),
+                false => read_at(None),
+            };
+            assignment.check()?;
+            let needs_store = |(wanted, failed): (&SegmentToRead, &AtomicBool)| {
+                let is_only_stored = wanted.sources.holders.is_empty() && wanted.sources.fragments.is_empty();
+                wanted.sources.stored.is_some() && (is_only_stored || failed.load(Relaxed))
+            };
+            let before = std::mem::replace(
+                &mut from_store,
+                wanted.iter().zip(&workers_failed).map(needs_store).collect(),
+            );
+            if !matches!(outcome, Err(Error::Trouble(Trouble::SegmentUnreadable(_)))) || from_store == before
+            {
+                return outcome;
+            }
+        }
+    }
+}
+
+/// One segment in one try at reading. It is open only while it is needed, since a reader of fragments has large buffers.
+struct Segment<'a> {
+    segments: &'a Segments,
+    assignment: &'a Assignment,
+    name: SegmentName,
+    wanted: &'a SegmentToRead,
+    /// The path and the pace, if this try reads it from the store.
+    stored: Option<(&'a str, Pace)>,
+    workers_failed: &'a AtomicBool,
+    bundle: Mutex<Option<Arc<BundleReader>>>,
+    unread_partitions: AtomicUsize,
+}
+
+impl Segment<'_> {
+    fn open(&self) -> Result<Arc<BundleReader>> {
+        let mut bundle = self.bundle.lock();
+        let opened = bundle.clone().map_or_else(|| self.open_anew().map(Arc::new), Ok);
+        Ok(bundle.insert(opened.map_err(|error| self.failure(error))?).clone())
+    }
+
+    fn open_anew(&self) -> lockstep_store::Result<BundleReader> {
+        let Segments { store, worker_address, .. } = self.segments;
+        if let Some((path, pace)) = &self.stored {
+            return Ok(BundleReader::open_labelled(store, store.head(path)?, &self.name.to_string())?
+                .paced(pace.clone()));
+        }
+        let mut sources = self.wanted.sources.clone();
+        sources.holders.insert(0, worker_address.clone());
+        self.segments.client(self.assignment).open_segment(self.name, &sources)
+    }
+
+    fn close_if_done(&self) {
+        if self.unread_partitions.fetch_sub(1, Relaxed) == 1 {
+            self.bundle.lock().take();
+        }
+    }
+
+    fn only_piece(&self, key: u64) -> Result<Vec<u8>> {
+        let mut piece = Vec::new();
+        self.open()?.read_piece(key, &mut piece).map_err(|error| self.failure(error))?;
+        Ok(piece)
+    }
+
+    fn failure(&self, error: lockstep_store::Error) -> Error {
+        if self.stored.is_some() {
+            return failure::of_checkpoint(error);
+        }
+        self.workers_failed.store(true, Relaxed);
+        Error::Trouble(Trouble::SegmentUnreadable(error.to_string()))
+    }
+}
