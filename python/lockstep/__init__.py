@@ -9,7 +9,7 @@ import importlib as _importlib
 import types as _types
 
 from . import client as _client
-from .client import Client, Connection, connect, local
+from .client import Client, Connection, SearchOptions, connect, local
 from .definition import Program, program
 from .errors import Error, JobError, UnavailableError, UsageError
 from .folds import Broadcast, Fold, Max, Min, Sum
@@ -25,6 +25,7 @@ lcc = _client.default.lcc
 pagerank = _client.default.pagerank
 prepare = _client.default.prepare
 run = _client.default.run
+shortest_path = _client.default.shortest_path
 sssp = _client.default.sssp
 wcc = _client.default.wcc
 
@@ -45,6 +46,7 @@ __all__ = [
     "PreparedGraph",
     "Program",
     "Result",
+    "SearchOptions",
     "Sum",
     "UnavailableError",
     "UsageError",
@@ -59,6 +61,7 @@ __all__ = [
     "prepare",
     "program",
     "run",
+    "shortest_path",
     "sssp",
     "wcc",
 ]

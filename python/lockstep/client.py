@@ -3,19 +3,43 @@
 import os
 import tempfile
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, Self, Unpack, cast
 
-from . import graphs, job
+from . import graphs, inputs, job
 from .arguments import distinct_ids, flag, flag_words, option_words, parameter_words
 from .cluster import Cluster, LocalCluster, RunningCluster
 from .definition import Program
 from .errors import UsageError
-from .job import Data, LoadOptions, Options
+from .job import Data, LoadOptions, Options, OwnTable
 from .result import PreparedGraph, Result
 from .storage import Location, absolute_url, output_url
 
 Id = int | str
+
+
+class SearchOptions(Options, total=False):
+    """What `sssp` and `bfs` take."""
+
+    # These are explained in crates/lockstep/src/args/builtin_options.rs and program.rs.
+    seeds: Data
+    """Files or a table of sources, in place of `source` or beside it."""
+    seed_columns: str | int
+    """The column of `seeds` that holds the ids."""
+    targets: Data
+    """Files or a table of ids. Only those get rows, and the search stops once they have their distances."""
+    target_column: str | int
+    """The column of `targets` that holds the ids."""
+    max_distance: float
+    """Go no farther than this, and give rows only to the vertices within it."""
+    stop_at: Id
+    """Go no farther than this vertex is, and give rows only to the vertices within that."""
+    predecessors: bool
+    """Add the column `predecessor`: the vertex before each on a shortest path. See `Result.path`."""
+    nearest: bool
+    """Add the column `source`: the nearest of them."""
+    each_source: bool
+    """Give a row for each source and vertex, with the column `source`."""
 
 
 class Client:
@@ -39,6 +63,8 @@ class Client:
         tolerance: float | None = None,
         weighted: bool = False,
         personalise: Id | Iterable[Id] | None = None,
+        seeds: Data | None = None,
+        seed_columns: Sequence[str | int] | None = None,
         **options: Unpack[Options],
     ) -> Result:
         """Gives each vertex's PageRank. The ranks sum to 1.
@@ -47,7 +73,8 @@ class Client:
         sum to less than that, and fails if they never do. With both, the result's `converged` says whether
         they did. `damping` is the chance of following a link.
         With `weighted`, links are followed in proportion to their weights. With `personalise`, every jump
-        lands on one of those vertices, each with the same chance.
+        lands on one of those vertices, each with the same chance. `seeds` does the same for any number of
+        them: it is files or a table of ids, or of ids and weights, or a dictionary of each id's weight.
         """
         personalise = distinct_ids("personalise", personalise)
         if graphs.has_undirected_loops(edges) and flag("undirected", options.get("undirected")) is not False:
@@ -57,31 +84,37 @@ class Client:
         parameters = option_words(
             {"iterations": iterations, "damping": damping, "tolerance": tolerance, "personalise": personalise}
         )
-        return self._run(["pagerank", *parameters, *flag_words(weighted=weighted)], edges, options)
+        words = ["pagerank", *parameters, *flag_words(weighted=weighted)]
+        return self._run(words, edges, options, [OwnTable(inputs.SEEDS, seeds, seed_columns)])
 
     def sssp(
-        self,
-        edges: Data,
-        source: Id | Iterable[Id],
-        *,
-        # This switch is explained in crates/lockstep/src/args/program.rs.
-        predecessors: bool = False,
-        **options: Unpack[Options],
+        self, edges: Data, source: Id | Iterable[Id] | None = None, **options: Unpack[SearchOptions]
     ) -> Result:
         """Gives each vertex's distance from `source`, or the nearest of several; `inf` without a path.
 
-        A missing weight is 1. With `predecessors`, a column has the vertex before it on a shortest path.
+        A missing weight is 1. `SearchOptions` has limits, targets, paths and tables of distances.
         """
-        parameters = option_words({"source": source}) + flag_words(predecessors=predecessors)
-        return self._run(["sssp", *parameters], edges, options)
+        return self._search("sssp", edges, source, options)
+
+    def shortest_path(
+        self, edges: Data, source: Id | Iterable[Id], target: Id, **options: Unpack[Options]
+    ) -> list[Id]:
+        """Gives the vertices of a shortest path from `source` to `target`, or an empty list if there is none.
+
+        The search goes no farther than `target` is.
+        """
+        with self.sssp(edges, source, stop_at=target, predecessors=True, **options) as result:
+            return result.path(target)
 
     def wcc(self, edges: Data, **options: Unpack[Options]) -> Result:
         """Gives the smallest id in each vertex's component, with the direction of edges ignored."""
         return self._run(["wcc"], edges, options)
 
-    def bfs(self, edges: Data, source: Id | Iterable[Id], **options: Unpack[Options]) -> Result:
+    def bfs(
+        self, edges: Data, source: Id | Iterable[Id] | None = None, **options: Unpack[SearchOptions]
+    ) -> Result:
         """Gives each vertex's hops from `source`, or the nearest of several; 2^63 - 1 without a path."""
-        return self._run(["bfs", *option_words({"source": source})], edges, options)
+        return self._search("bfs", edges, source, options)
 
     def cdlp(self, edges: Data, *, iterations: int = 10, **options: Unpack[Options]) -> Result:
         """Finds communities by label propagation, and gives each vertex's label, a vertex's id."""
@@ -133,14 +166,32 @@ class Client:
         words = ["prepare", f"--for={program}"]
         return PreparedGraph(url, job.run(self._cluster, words, edges, {**options, "output": url}))
 
-    def _run(self, program_words: list[str], edges: Data, options: Options) -> Result:
+    def _search(
+        self, program: str, edges: Data, source: Id | Iterable[Id] | None, given: SearchOptions
+    ) -> Result:
+        rest: dict[str, Any] = dict(given)
+        tables = [
+            OwnTable(role, rest.pop(role.argument, None), rest.pop(role.option, None))
+            for role in (inputs.SOURCES, inputs.TARGETS)
+        ]
+        values = {"source": source} | {name: rest.pop(name, None) for name in ("max_distance", "stop_at")}
+        flags = {name: rest.pop(name, None) for name in ("predecessors", "nearest", "each_source")}
+        return self._run(
+            [program, *option_words(values), *flag_words(**flags)], edges, cast(Options, rest), tables
+        )
+
+    def _run(
+        self, program_words: list[str], edges: Data, options: Options, tables: Sequence[OwnTable] = ()
+    ) -> Result:
         cluster, scratch = self._cluster, None
         if options.get("output") is None:
             scratch = cluster.scratch()
             options = {**options, "output": f"{scratch.url}/result"}
         url = output_url(options["output"])
         try:
-            report = job.run(cluster, ["run", *program_words], edges, {**options, "output": url}, scratch)
+            report = job.run(
+                cluster, ["run", *program_words], edges, {**options, "output": url}, scratch, tables
+            )
         except BaseException:
             # The traceback may keep `scratch` alive for long.
             if scratch:

@@ -114,10 +114,10 @@ class Program:
 
     def run_uncompiled(
         self, edges: Table, /, vertices: Table | None = None, initial: Table | None = None, **parameters: Any
-    ) -> dict[int, Any]:
+    ) -> dict[Any, Any]:
         """Runs the function as plain Python in this process, and gives each vertex's value by its id.
 
-        It takes the same tables and graphs as `lockstep.run`, but no files and no string ids. Beside the
+        It takes the same tables and graphs as `lockstep.run`, but no files. Beside the
         program's parameters it takes `undirected` and the options that choose columns.
         """
         names = parameters.keys() & uncompiled.OPTIONS - {parameter.name for parameter in self.parameters}

@@ -41,11 +41,25 @@ class Role:
     required: int
     """How many of those it must have."""
 
+    @property
+    def may_be_ids(self) -> bool:
+        """Whether a bare list of ids will do."""
+        return self.required == 1
+
+    @property
+    def may_be_values(self) -> bool:
+        """Whether it can give a number to each id, as a dictionary does."""
+        return len(self.names) == 2
+
 
 EDGES = Role("edges", "columns", ("source", "target", "weight"), 2)
 VERTICES = Role("vertices", "vertex_column", ("id",), 1)
 INITIAL = Role("initial", "initial_columns", ("id", "value"), 2)
 ROLES = EDGES, VERTICES, INITIAL
+"""Those that every program may have."""
+SEEDS = Role("seeds", "seed_columns", ("id", "weight"), 1)
+SOURCES = Role("seeds", "seed_columns", ("id",), 1)
+TARGETS = Role("targets", "target_column", ("id",), 1)
 
 # These are the engine's well-known names for a source and a target, from crates/formats/src/reader/names.rs.
 VERTEX_WORDS = "(id|node|vertex|page|url|user)*"
@@ -56,6 +70,11 @@ END_NAMES = [
 
 ROW_LABELS = "row label"
 """The column that is made of a pandas index which has no name, but which might hold the ids."""
+
+
+def _like(role: Role) -> Role:
+    """The one of `ROLES` whose advice suits this role."""
+    return role if role is EDGES else INITIAL if role.may_be_values else VERTICES
 
 
 def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
@@ -250,10 +269,10 @@ def _numbers(count: int) -> object:
 
 def _check_shape(rows: int, width: int, role: Role) -> None:
     """Refuses an array that could be an adjacency matrix, or could have a row where a column is expected."""
-    if role is VERTICES or width < 2 or not (rows == width or rows == 2):
+    if len(role.names) == 1 or width < 2 or not (rows == width or rows == 2):
         return
     has_rows = f"pass `{role.option}={_numbers(min(width, len(role.names)))}`"
-    if role is INITIAL:
+    if role.may_be_values:
         raise ValueError(
             f"it is {rows} x {width}, so the ids could be its first row or its first column; "
             f"pass a dictionary of each id's value, or if each row is an id and a value, {has_rows}"
@@ -381,7 +400,7 @@ def _fields_by_name(row: Any) -> Mapping[Any, Any] | None:
 
 
 def _from_mapping(data: Mapping[Any, Any], role: Role, columns: Columns) -> pa.Table:
-    if role is INITIAL and all(numpy.isscalar(value) for value in data.values()):
+    if role.may_be_values and all(numpy.isscalar(value) for value in data.values()):
         return _from_rows(list(data.items()), role, None)
     has_names = columns or all(isinstance(name, str) for name in data)
     if not has_names or any(isinstance(it, Mapping | Set) or numpy.isscalar(it) for it in data.values()):
@@ -391,7 +410,7 @@ def _from_mapping(data: Mapping[Any, Any], role: Role, columns: Columns) -> pa.T
             INITIAL: "otherwise it must give each id a number",
         }
         raise ValueError(
-            f"a dictionary is read as a list or an array for each column's name; {instead[role]}"
+            f"a dictionary is read as a list or an array for each column's name; {instead[_like(role)]}"
         )
     indexes = [values.index for values in data.values() if is_a(values, "pandas", "Series")]
     if role is EDGES and not columns:
@@ -458,15 +477,15 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
 
 def _from_series(series: Any, role: Role, columns: Columns) -> pa.Table:
     """The ids could be its values or its index."""
-    if role is VERTICES and has_default_index(series) and not columns:
+    if role.may_be_ids and has_default_index(series) and not columns:
         return _unnamed([series], role, None)
     # A column of a frame has a name, and its index is then only the frame's row labels unless it has one too.
     is_indexed_by_id = series.index.name is not None or series.name is None and not has_default_index(series)
-    if role is INITIAL and is_indexed_by_id and series.index.nlevels == 1 and not columns:
+    if role.may_be_values and is_indexed_by_id and series.index.nlevels == 1 and not columns:
         return _unnamed([series.index, series], role, None)
     instead = {
         EDGES: "pass a frame, such as `it.reset_index()`",
         VERTICES: "pass `it.index` if that holds the ids, or `it.to_numpy()` if its values are the ids",
         INITIAL: "pass `it.to_dict()` if its index holds the ids, or else a frame with the ids too",
     }
-    raise ValueError(f"a Series does not say where its ids are; {instead[role]}")
+    raise ValueError(f"a Series does not say where its ids are; {instead[_like(role)]}")

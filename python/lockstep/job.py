@@ -2,15 +2,16 @@
 
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import ExitStack
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, NamedTuple, TypedDict
 
 from . import graphs, inputs, tables
 from .arguments import check_columns_of_file, column_names, flag, flag_words, option_words
 from .cluster import Cluster
 from .errors import JobError, UsageError
 from .progress import Progress
+from .result import PreparedGraph
 from .storage import Location, Scratch, absolute_url
 
 Data = Location | inputs.Table
@@ -61,6 +62,8 @@ class Options(LoadOptions, total=False):
     """For PageRank and other programs that can start from given values: a table, a dict or a `Result`."""
     initial_columns: Sequence[str | int]
     """The columns of `initial` that hold the ids and the values."""
+    missing_seeds: Literal["fail", "skip"]
+    """What to do about `seeds` that are no vertices. By default, the job fails. The report names them."""
     checkpoint_every: int
     """Supersteps between checkpoints, or 0 for none. By default, by their measured cost."""
     max_supersteps: int
@@ -73,8 +76,21 @@ class Options(LoadOptions, total=False):
     """Round no values, so that the same workers give the same bits in every run."""
 
 
+class OwnTable(NamedTuple):
+    """A table that only some programs take, with the user's choice of its columns."""
+
+    role: inputs.Role
+    data: Data | None
+    columns: Sequence[str | int] | str | int | None
+
+
 def run(
-    cluster: Cluster, words: list[str], edges: Data, options: Options, result: Scratch | None = None
+    cluster: Cluster,
+    words: list[str],
+    edges: Data,
+    options: Options,
+    result: Scratch | None = None,
+    own_tables: Sequence[OwnTable] = (),
 ) -> dict[str, Any]:
     """Adds the input and the options to `words`, and gives the report of a job that is done.
 
@@ -87,18 +103,20 @@ def run(
     header, quotes, undirected = (
         flag(name, options.get(name)) for name in ("header", "quotes", "undirected")
     )
-    ids = options.get("ids")
-    columns = {role: column_names(role.option, options.get(role.option)) for role in inputs.ROLES}
+    ids = options.get("ids") or (edges.report["options"]["ids"] if isinstance(edges, PreparedGraph) else None)
+    chosen = {role: options.get(role.option) for role in inputs.ROLES} | {
+        it.role: it.columns for it in own_tables
+    }
+    columns = {role: column_names(role.option, given) for role, given in chosen.items()}
     graph = graphs.unpack(graphs.Graph(edges, options.get("vertices"), undirected), columns[inputs.EDGES])
     urls, table_names, folders = {}, {}, [result] if result else []
 
     with ExitStack() as cleanup:
-        for role, data in zip(
-            inputs.ROLES, (graph.edges, graph.vertices, options.get("initial")), strict=True
-        ):
+        given = graph.edges, graph.vertices, options.get("initial"), *(it.data for it in own_tables)
+        for role, data in zip(chosen, given, strict=True):
             name = role.argument
             if isinstance(data, str | os.PathLike):
-                check_columns_of_file(role.option, options.get(role.option))
+                check_columns_of_file(role.option, chosen[role])
                 urls[name] = os.path.expanduser(data)
             elif data is not None:
                 scratch = cluster.scratch()
@@ -115,11 +133,17 @@ def run(
 
         values = {
             name: options.get(name)
-            for name in ("workers", "min_workers", "checkpoint_every", "max_supersteps", "compress")
+            for name in (
+                "workers",
+                "min_workers",
+                "checkpoint_every",
+                "max_supersteps",
+                "missing_seeds",
+                "compress",
+            )
         } | {
-            "input": urls.get("edges"),
-            "vertices": urls.get("vertices"),
-            "initial": urls.get("initial"),
+            "input": urls.pop("edges", None),
+            **urls,
             **{role.option: names and ",".join(names) for role, names in columns.items()},
             "ids": ids,
             "output": absolute_url(options["output"]),
@@ -148,13 +172,13 @@ def run(
                     ". A call with a table, or without `output=`, is always another job; "
                     "to follow the earlier one, use `lockstep wait`"
                 )
-            error.args = (_in_python(message),)
+            error.args = (_in_python(message, chosen),)
             raise
 
 
-def _in_python(message: str) -> str:
+def _in_python(message: str, roles: Iterable[inputs.Role]) -> str:
     """Spells the engine's advice on columns, such as `--columns src,dst`, as arguments."""
-    for role in inputs.ROLES:
+    for role in roles:
         option = "--" + role.option.replace("_", "-")
         message = re.sub(rf"{option} (ID\b(?!,)|[^\s;,]+,[^\s;]*[^\s;,])", rf'`{role.option}="\1"`', message)
         message = message.replace(option, f"`{role.option}`")

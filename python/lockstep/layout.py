@@ -5,7 +5,7 @@ Each number is kept in a word of 8 bytes. An integer that does not fit its word 
 
 import math
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -98,6 +98,13 @@ class Layout:
     def convert(self, datum: Any) -> Any:
         """What `datum` becomes when it is kept as this type."""
         return self.build(self.fields(datum))
+
+    def with_ids(self, datum: Any, name: Callable[[int], Any]) -> Any:
+        """Gives `datum` with what `name` makes of each id in it."""
+        fields = [
+            name(it) if word is ID else it for word, it in zip(self.words, self.fields(datum), strict=True)
+        ]
+        return self.record(*fields) if self.record else fields[0]
 
     def zero(self) -> Any:
         return self.build(word.python() for word in self.words)

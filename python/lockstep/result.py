@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -94,10 +95,39 @@ class Result:
         return polars.DataFrame(self.to_arrow())
 
     def to_dict(self) -> dict[Any, Any]:
-        """Gives each id's value, or a dictionary of its columns if it has several."""
+        """Gives each id's value, or a dictionary of its columns if it has several.
+
+        With `each_source`, the keys are pairs of a source and an id.
+        """
         table = self.to_arrow()
+        if self.report["options"].get("each-source") == "true" and "source" in table.column_names:
+            pairs = zip(table["source"].to_pylist(), table["id"].to_pylist(), strict=True)
+            return dict(zip(pairs, table["value"].to_pylist(), strict=True))
         values = table[1] if table.num_columns == 2 else table.drop_columns("id")
         return dict(zip(table["id"].to_pylist(), values.to_pylist(), strict=True))
+
+    def path(self, to: Any) -> list[Any]:
+        """Gives the vertices of a shortest path from a source to `to`, or none if `to` was not reached.
+
+        The job must have had `predecessors=True`, and no `targets` that leave out part of the path.
+        """
+        # Importing this takes longer than many a job does.
+        import pyarrow.compute as pc
+
+        table = self.to_arrow()
+        if "predecessor" not in table.column_names:
+            raise UsageError("this result has no predecessors; run the job with `predecessors=True`")
+        ids = table["id"].combine_chunks()
+        row = pc.index(ids, to).as_py()
+        if row < 0 or table["value"][row].as_py() in (math.inf, 2**63 - 1):
+            return []
+        rows, rows_before = [row], pc.index_in(table["predecessor"], ids).fill_null(-1).to_numpy()
+        while (row := rows_before[row]) != rows[-1]:
+            if row < 0:
+                raise UsageError("this result leaves out part of the path; run the job without `targets`")
+            rows.append(row)
+        path: list[Any] = ids.take(rows[::-1]).to_pylist()
+        return path
 
     def close(self) -> None:
         """Removes the files now, unless the job was given `output=`."""
@@ -131,7 +161,7 @@ class Result:
         return int(self.report["vertices"] if rows is None else rows)
 
     def __repr__(self) -> str:
-        return f"<lockstep.Result of {self.report['program']}: {len(self):,} vertices at {self.url}>"
+        return f"<lockstep.Result of {self.report['program']}: {len(self):,} rows at {self.url}>"
 
     @contextmanager
     def _reading(self) -> Iterator[tuple[fs.FileSystem, list[str]]]:

@@ -13,7 +13,7 @@ from . import graphs, tables
 from .arguments import column_names, flag
 from .errors import UsageError
 from .folds import Broadcast, Fold, greatest, least
-from .inputs import EDGES, INITIAL, ROLES, VERTICES, Table
+from .inputs import EDGES, INITIAL, ROLES, VERTICES, Role, Table
 from .layout import FLOAT, ID, ids_of_graph
 from .source import Place
 from .vertex import SECOND_PASS, Edge
@@ -22,6 +22,15 @@ if TYPE_CHECKING:
     from .definition import Program
 
 OPTIONS = {"undirected", *(role.option for role in ROLES)}
+
+
+def strings_in(edges: list[Any], vertices: list[Any]) -> list[str]:
+    """Gives the graph's ids in byte order if they are strings, and otherwise none."""
+    ids = {vertex for edge in edges for vertex in edge[:2]} | {vertex for (vertex,) in vertices}
+    strings = [vertex for vertex in ids if isinstance(vertex, str)]
+    if strings and (len(strings) < len(ids) or "" in ids):
+        raise UsageError("cannot read the graph: some ids are strings, and others are empty, null or numbers")
+    return sorted(strings, key=str.encode)
 
 
 class Job:
@@ -41,6 +50,10 @@ class Job:
             role: [] if data is None else tables.rows_of(data, role, columns[role])
             for role, data in zip(ROLES, (graph.edges, graph.vertices, initial), strict=True)
         }
+        self.strings = strings_in(rows[EDGES], rows[VERTICES])
+        self.numbers = {string: number for number, string in enumerate(self.strings)}
+        if self.strings:
+            rows = self.with_numbers(rows)
         try:
             self.initial = {ID.convert(vertex): number for vertex, number in rows[INITIAL]}
             self.edges: dict[int, list[Edge]] = {ID.convert(vertex): [] for (vertex,) in rows[VERTICES]}
@@ -61,22 +74,65 @@ class Job:
         self.aggregates: dict[Fold[Any], Any] = {}
         self.aggregated: dict[Fold[Any], Any] = {}
 
+    def with_numbers(self, rows: dict[Role, list[Any]]) -> dict[Role, list[Any]]:
+        """Puts each string id's place in byte order in its stead, as the engine does."""
+        numbers = self.numbers
+        if not all(isinstance(row[0], str) for row in rows[INITIAL]):
+            raise UsageError("the graph's ids are strings, so those of `initial` must be too")
+        return {
+            EDGES: [(numbers[source], numbers[target], *rest) for source, target, *rest in rows[EDGES]],
+            VERTICES: [(numbers[vertex],) for (vertex,) in rows[VERTICES]],
+            INITIAL: [(numbers[vertex], value) for vertex, value in rows[INITIAL] if vertex in numbers],
+        }
+
+    def name(self, vertex: int) -> int | str:
+        """Gives the id as the user wrote it."""
+        if self.strings and not 0 <= vertex < len(self.strings):
+            raise LookupError(f"a value is declared to be an id, but {vertex} is no vertex")
+        return self.strings[vertex] if self.strings else vertex
+
     def add_edge(self, source: Any, target: Any, weight: Any = None, *, both_ways: bool) -> None:
         source, target = ID.convert(source), ID.convert(target)
         weight = 1.0 if weight is None else FLOAT.convert(weight)
         if math.isnan(weight):
-            raise UsageError(f"the weight of the edge from {source} to {target} is not a number")
+            raise UsageError(
+                f"the weight of the edge from {self.name(source)} to {self.name(target)} is not a number"
+            )
         if self.program.non_negative_weights and weight < 0:
-            raise UsageError(f"the edge from {source} to {target} has the negative weight {weight}")
+            raise UsageError(
+                f"the edge from {self.name(source)} to {self.name(target)} has the negative weight {weight}"
+            )
         self.edges.setdefault(source, []).append(Edge(target, weight))
         self.edges.setdefault(target, [])
         if both_ways:
             self.edges[target].append(Edge(source, weight))
 
-    def run(self, parameters: dict[str, Any]) -> dict[int, Any]:
+    def run(self, parameters: dict[str, Any]) -> dict[Any, Any]:
+        parameters = parameters | self.vertices_in(parameters)
         self.check(parameters)
         with ids_of_graph(signed=self.has_signed_ids()):
-            return self.run_supersteps(parameters)
+            values = self.run_supersteps(parameters)
+        if not self.strings:
+            return values
+        layout = self.program.value
+        return {self.name(vertex): layout.with_ids(value, self.name) for vertex, value in values.items()}
+
+    def vertices_in(self, parameters: dict[str, Any]) -> dict[str, Any]:
+        """Gives the parameters that name vertices, with numbers for any strings."""
+
+        def number(name: str, given: Any) -> int:
+            vertex: Any = self.numbers.get(given) if self.strings else given
+            if vertex not in self.values:
+                raise UsageError(f"{name}: the graph has no vertex {given!r}")
+            return int(vertex)
+
+        return {
+            it.name: it.convert(
+                [number(it.name, each) for each in given] if it.is_set else number(it.name, given)
+            )
+            for it in self.program.parameters
+            if it.word is ID and (given := parameters[it.name]) is not None
+        }
 
     def has_signed_ids(self) -> bool:
         ids = [*self.values, *self.initial]
@@ -105,7 +161,7 @@ class Job:
             try:
                 self.program.function(PlainVertex(self, vertex), messages, **parameters)
             except Exception as error:
-                error.add_note(f"in superstep {self.superstep}, at vertex {vertex}")
+                error.add_note(f"in superstep {self.superstep}, at vertex {self.name(vertex)!r}")
                 raise
 
     def reaches(self, vertex: int) -> bool:
@@ -115,13 +171,6 @@ class Job:
 
     def check(self, parameters: dict[str, Any]) -> None:
         program = self.program
-        for parameter in program.parameters:
-            if parameter.word is ID:
-                for vertex in (
-                    parameters[parameter.name] if parameter.is_set else [parameters[parameter.name]]
-                ):
-                    if vertex not in self.values:
-                        raise UsageError(f"{parameter.name}: the graph has no vertex {vertex!r}")
         if program.check and not program.check(**program.named_by(program.check, parameters)):
             raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
 

@@ -205,9 +205,9 @@ def test_with_string_ids_no_parameter_is_taken_for_a_number_that_a_source_has(st
         vertex.vote_to_halt()
 
     with lockstep.connect(store) as cluster:
-        for given in {}, {"target": "0"}:
-            with pytest.raises(lockstep.JobError, match="only parameters named source or personalise"):
-                cluster.run(marks, [("-", "0")], source="-", **given)
+        with pytest.raises(lockstep.JobError, match="--target has a number for its default"):
+            cluster.run(marks, [("-", "0")], source="-")
+        assert cluster.run(marks, [("-", "0")], source="-", target="0").to_dict() == {"-": 0, "0": 1}
 
 
 def test_an_argument_that_may_be_meant_for_a_program_in_a_file_is_not_kept_from_it(tmp_path):

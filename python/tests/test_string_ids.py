@@ -3,7 +3,12 @@
 import subprocess
 from pathlib import Path
 
+import networkx
 import pyarrow.parquet
+import pytest
+
+import lockstep
+from lockstep import Messages, Vertex, VertexId
 
 PROGRAM = """
 from lockstep import Messages, Vertex, VertexId, program
@@ -34,6 +39,49 @@ def test_a_source_is_given_and_vertex_ids_are_written_as_strings(temporary):
     assert {row["id"]: row["value"] for row in rows} == {"a": "a", "b,c": "b,c", "é": "b,c"}
 
 
-def test_no_other_parameter_is_taken_for_the_number_of_a_string(temporary):
+def test_no_parameter_is_taken_for_the_number_of_a_string(temporary):
     outcome = run("iterations", "--iterations", "1")
-    assert outcome.returncode == 1 and "by number" in outcome.stderr
+    assert outcome.returncode == 1 and '"1", which is not a vertex' in outcome.stderr
+
+
+@lockstep.program()
+def last_sender(
+    vertex: Vertex[VertexId, VertexId], messages: Messages[VertexId], senders: set[VertexId], bad: VertexId
+):
+    if vertex.superstep == 0:
+        vertex.value = vertex.id
+        if vertex.id in senders:
+            vertex.send_to_neighbours(vertex.id)
+    for sender in messages:
+        if vertex.id == bad:
+            raise ValueError("it may get no message")
+        vertex.value = sender
+    vertex.vote_to_halt()
+
+
+@pytest.mark.parametrize("is_compiled", [True, False])
+def test_any_parameter_can_name_strings_and_a_failure_names_one(is_compiled):
+    edges = [("a", "b,c"), ("b,c", "é"), ("z", "é")]
+
+    def values(**parameters):
+        if is_compiled:
+            return lockstep.run(last_sender, edges, workers=2, **parameters).to_dict()
+        return last_sender.run_uncompiled(edges, **parameters)
+
+    assert values(senders=["b,c", "a"], bad="z") == {"a": "a", "b,c": "a", "é": "b,c", "z": "z"}
+    with pytest.raises((lockstep.JobError, ValueError), match="at vertex ['\"]é['\"]"):
+        values(senders=["z"], bad="é")
+    with pytest.raises(lockstep.Error, match="['\"]b['\"]"):
+        values(senders=["b"], bad="é")
+
+
+def test_ranks_of_strings_start_from_an_earlier_result_and_jump_to_seeds():
+    edges = [("a", "b"), ("b", "c"), ("c", "a"), ("c", "d")]
+    seeds = {"a": 3.0, "d": 1.0}
+    first = lockstep.pagerank(edges, seeds=seeds, iterations=4, workers=2)
+    second = lockstep.pagerank(
+        edges, seeds=seeds | {"gone": 9.0}, missing_seeds="skip", initial=first, tolerance=1e-12
+    )
+    expected = networkx.pagerank(networkx.DiGraph(edges), personalization=seeds, tol=1e-14, max_iter=1000)
+    assert second.to_dict() == pytest.approx(expected, rel=1e-9)
+    assert second.report["missing_seeds"] == {"count": 1, "examples": ["gone"]}

@@ -9,14 +9,15 @@ use lockstep_engine::{
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
-    Activity, Engine, ID_PARAMETERS, Ids, JobSetup, ProgramSpec, Rank, Resources, Staged, with_numbers,
+    Activity, Engine, Ids, JobSetup, MissingIds, ProgramSpec, Rank, Resources, Staged, Summary, Trouble,
 };
 use lockstep_recovery::Outcome;
 use lockstep_store::{Store, outputs};
 
 use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
-use crate::load::{self, Loader, Partitions, Purpose, initial};
+use crate::load::tables::Tables;
+use crate::load::{self, Loader, Partitions, Purpose};
 use crate::member::{Assignment, Event, Restore, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
@@ -46,6 +47,10 @@ pub struct Executor {
     /// Those of the last plan.
     vertices: KnownVertices,
     holdings: Holdings,
+    /// The seeds that are passed over, once this executor has read them.
+    missing_seeds: Option<MissingIds>,
+    /// Why the program has failed at a vertex whose string id only a peer knows.
+    failure: Option<String>,
     /// For the log, once.
     note: Option<String>,
 }
@@ -53,7 +58,8 @@ pub struct Executor {
 impl Executor {
     pub fn new(job: Arc<JobSetup>, resources: Resources, build: BuildProgram) -> Result<Executor> {
         memory::free_eagerly();
-        let options = job.spec.program.with(job.spec.input.ids.with_stand_ins(&job.spec.program.parameters));
+        let options =
+            job.spec.program.with(crate::with_stand_ins(job.spec.input.ids, &job.spec.program.parameters));
         let program = build(&options)?;
         let store = open_store(&resources)?;
         let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
@@ -68,6 +74,8 @@ impl Executor {
         Ok(Executor {
             note: loader.consider_prepared(&traits),
             loader,
+            missing_seeds: None,
+            failure: None,
             engine: Engine::Strict,
             vertices: KnownVertices::default(),
             holdings: Holdings::new(resources.scratch.clone()),
@@ -106,9 +114,11 @@ impl Executor {
                 running = Some(started);
                 Ok(restored)
             }
-            Task::Superstep => {
-                running.as_mut().expect(IN_ORDER).superstep(&self.budget, self.job.spec.max_supersteps)
-            }
+            Task::Superstep => running
+                .as_mut()
+                .expect(IN_ORDER)
+                .superstep(&self.budget, self.job.spec.max_supersteps)
+                .map_err(|error| self.defer_failure(error)),
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
             Task::Checkpoint(name) => running.as_mut().expect(IN_ORDER).checkpoint(|computation| {
                 self.loader.segments.write(assignment, name, self.loader.survey().grouping, computation)
@@ -200,6 +210,11 @@ impl Executor {
         };
         let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, purpose)?;
         self.vertices = plan.known_vertices();
+        if self.has_string_ids()
+            && let Some(why) = strings::spell_message(&assignment.mesh, &plan, self.failure.clone())?
+        {
+            return Err(Error::fatal(why));
+        }
         self.rebuild_program(assignment, &plan, build)?;
         if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
             let (program, id) = (&self.job.spec.program.name, plan.signedness.number(id));
@@ -225,8 +240,8 @@ impl Executor {
         let with_numbers_raised_by = |step: u64| {
             let mut options = given.clone();
             if let Some(numbers) = &numbers {
-                options.parameters = with_numbers(&given.parameters, |string| numbers[string] + step);
-                options.parameters.insert(Parameters::NUMBERED.into(), ID_PARAMETERS.join(","));
+                let numbers = numbers.iter().map(|(string, number)| (string, number + step));
+                options.parameters = Parameters::with_string_ids(options.parameters, numbers);
             }
             let is_signed = plan.signedness == Signedness::Signed;
             options.parameters.insert(Parameters::SIGNED_IDS.into(), is_signed.to_string());
@@ -251,10 +266,21 @@ impl Executor {
         match required.into_iter().zip(raised).find(|&(id, raised)| id.wrapping_add(1) != raised) {
             None => Ok(()),
             Some((id, _)) => Err(Error::fatal(format!(
-                "{} was given the vertex {id} by number; with --ids string, only parameters named \
-                 source or personalise can name vertices",
+                "{} was given the vertex {id} by number; with --ids string, a program must read \
+                 such an option as a vertex",
                 self.options.name
             ))),
+        }
+    }
+
+    /// A program that fails at a vertex knows only its number, and the string may be with any peer, which is in the
+    /// middle of a superstep. So this gives the attempt up, and the next one's plan fails the job by that string.
+    fn defer_failure(&mut self, error: Error) -> Error {
+        match error {
+            Error::Trouble(Trouble::Fatal(why)) if self.has_string_ids() && strings::names_a_vertex(&why) => {
+                Error::broken(format!("{}; the vertex's string is being looked up", self.failure.insert(why)))
+            }
+            error => error,
         }
     }
 
@@ -270,11 +296,7 @@ impl Executor {
         restore: Option<Restore>,
     ) -> Result<Box<dyn Computation>> {
         assignment.begin(Activity::Restore);
-        let ids = self.loader.survey().ids;
-        let initial = match restore {
-            None => initial::read(assignment, &self.job, &self.store, &self.budget, plan, ids)?,
-            Some(_) => InitialValues::default(),
-        };
+        let initial = self.read_tables(assignment, plan, restore.is_none())?;
         memory::keep_freed_memory();
         self.spill.allow(room.message_bytes);
         let settings = Settings {
@@ -296,6 +318,22 @@ impl Executor {
         // Nobody is running until everybody is.
         assignment.mesh.barrier()?;
         Ok(computation)
+    }
+
+    /// An attempt that resumes needs only the missing seeds, for the report, and a peer may know them.
+    fn read_tables(&mut self, assignment: &Assignment, plan: &Plan, is_first: bool) -> Result<InitialValues> {
+        let (job, store, budget) = (&*self.job, &self.store, &self.budget);
+        let tables = Tables { assignment, job, store, budget, plan, ids: self.loader.survey().ids };
+        let (initial, missing) = if is_first {
+            tables.read()?
+        } else if !job.spec.input.skips_missing_seeds {
+            Default::default()
+        } else {
+            let known = assignment.mesh.all_reduce(self.missing_seeds.clone(), Option::or)?;
+            (InitialValues::default(), known.map_or_else(|| tables.seeds().map(|seeds| seeds.1), Ok)?)
+        };
+        self.missing_seeds = Some(missing);
+        Ok(initial)
     }
 
     fn start<'a>(
@@ -326,7 +364,12 @@ impl Executor {
         };
         let staged = output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)?;
         assignment.turn_to(None);
-        let summary = (assignment.mesh.rank() == Rank(0)).then(|| Box::new(computation.summary()));
+        let summary = (assignment.mesh.rank() == Rank(0)).then(|| {
+            Box::new(Summary {
+                missing_seeds: self.missing_seeds.clone().unwrap_or_default(),
+                ..computation.summary()
+            })
+        });
         Ok(Event::Staged(Staged { summary, ..staged }))
     }
 }

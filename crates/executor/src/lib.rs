@@ -24,6 +24,7 @@ mod scratch;
 mod storage;
 mod strings;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -33,7 +34,7 @@ use std::sync::Arc;
 pub use lockstep_engine::{AnyProgram, Traits};
 use lockstep_engine::{Chore, Error, SCRATCH_USAGE, Watched, erase};
 use lockstep_program::{Parameters, Program};
-use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources, Trouble};
+use lockstep_protocol::{CodeKind, Ids, JobSetup, ProgramSpec, Resources, Trouble};
 pub use member::whereabouts::Whereabouts;
 
 use crate::attempt::Executor;
@@ -41,6 +42,11 @@ use crate::code::{CodeFile, guard, succession};
 use crate::member::Line;
 use crate::prepare::Preparer;
 use crate::storage::probe;
+
+/// Returns a job's `parameters` as its program can take them before the graph is loaded.
+pub fn with_stand_ins(ids: Ids, parameters: &BTreeMap<String, String>) -> BTreeMap<String, String> {
+    if ids == Ids::Number { parameters.clone() } else { Parameters::with_string_ids(parameters.clone(), []) }
+}
 
 /// Builds program `P` from a job's options.
 pub fn build<P: Program>(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {

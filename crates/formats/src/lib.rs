@@ -10,27 +10,26 @@
 //!
 //! [`PartWriter`] writes a part of a job's output and [`read_part`] reads one back. [`EdgeWriter`]
 //! writes files that a `Reader` can read, and [`export`] writes a whole input as such files.
-//! An [`InitialReader`] reads an output as another job's initial values.
+//! A [`TableReader`] reads a job's initial values, seeds or targets, which may be another job's output.
 
 mod bvgraph;
 mod error;
 mod file;
 mod generated;
 mod id_type;
-mod initial;
 mod listing;
 mod output;
 mod parquet;
 pub mod prepared;
 mod reader;
 mod recognise;
+mod tables;
 mod text;
 
 pub use error::{Error, Result};
 pub use file::input_bytes_read;
 pub use file::room::Room;
 pub use id_type::{IdType, IdsSeen, Integer};
-pub use initial::{InitialReader, InitialSplit};
 pub use listing::find::{GLOB_CHARACTERS, linked_from, reaches_into, would_include};
 pub use listing::{Listing, Split, Stamp, declared_scale, find_files, urls_of, with_strict_versions};
 pub use lockstep_program::Signedness;
@@ -40,3 +39,4 @@ pub use output::{
 };
 pub use reader::Reader;
 pub use reader::batch::{Batch, NumberOf, Weights};
+pub use tables::{TableReader, TableSplit};

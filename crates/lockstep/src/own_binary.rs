@@ -8,6 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
+use lockstep_executor::with_stand_ins;
 use lockstep_node::own_program;
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{Code, CodeKind, Ids, ProgramSpec};
@@ -131,13 +132,13 @@ impl<P: Program> Choice for Itself<P> {
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let parameters = self.parameters.to_map(ids);
         let mut spec = ProgramSpec { name, parameters, code: None };
-        Parameters::check(ids.with_stand_ins(&spec.parameters), P::new)
+        let usage = Parameters::check(with_stand_ins(ids, &spec.parameters), P::new)
             .and_then(args::refuse_shadowed)
             .map_err(|why| UsageError(format!("{}: {why}", spec.name)))?;
         // Not by its path, where a new build may be by now.
         let bytes = fs::read("/proc/self/exe").map_err(unreadable)?;
         spec.code = Some(Code { kind: CodeKind::Executable, hash: lockstep_store::code::hash(&bytes) });
-        Ok(ChosenProgram { spec, code: Some(bytes.into()) })
+        Ok(ChosenProgram { spec, usage, code: Some(bytes.into()) })
     }
 }
 

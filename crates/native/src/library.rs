@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use libloading::os::unix::{self as loader, RTLD_LOCAL, RTLD_NOW};
 use lockstep_engine::AnyProgram;
-use lockstep_program::{Parameters, Signedness};
+use lockstep_program::{Parameters, Signedness, Usage};
 
 use crate::manifest::Manifest;
 use crate::parameters::Arguments;
@@ -51,8 +51,8 @@ impl Library {
         &self.manifest().name
     }
 
-    /// Refuses an option that is missing, unknown or bad. Gives those that keep their defaults.
-    pub fn check(&self, options: BTreeMap<String, String>) -> Result<Vec<String>, String> {
+    /// Refuses an option that is missing, unknown or bad.
+    pub fn check(&self, options: BTreeMap<String, String>) -> Result<Usage, String> {
         Parameters::check(options, |options| self.arguments(options))
     }
 

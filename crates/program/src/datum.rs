@@ -9,7 +9,7 @@ const _: () = assert!(cfg!(target_endian = "little"), "arrays of numbers are shi
 const MOST_DESCRIBED_ITEMS: usize = 4;
 
 /// Data that can travel and be saved. It may vary in size. Numbers, `bool`, `String`, and vectors
-/// and tuples of these have it already; a record of your own can pass through a tuple.
+/// and tuples of these have it already; [`record!`](crate::record) gives it to a struct of these.
 pub trait Datum: Clone + Default + Send + Sync + 'static {
     fn encode(&self, out: &mut Vec<u8>);
 
@@ -118,6 +118,62 @@ macro_rules! tuples {
 }
 
 tuples!(() (0 A, 1 B) (0 A, 1 B, 2 C) (0 A, 1 B, 2 C, 3 D));
+
+/// Defines a struct whose fields are [`Datum`]s, and makes it one too. Records are ordered field by field.
+///
+/// ```
+/// lockstep_program::record! {
+///     #[derive(Clone, Default)]
+///     struct Visit {
+///         distance: f64,
+///         route: Vec<u64>,
+///     }
+/// }
+/// ```
+#[macro_export]
+macro_rules! record {
+    (
+        $(#[$attribute:meta])*
+        $visibility:vis struct $name:ident $(<$($part:ident),+>)? {
+            $($(#[$field_attribute:meta])* $field_visibility:vis $field:ident: $type:ty),+ $(,)?
+        }
+    ) => {
+        $(#[$attribute])*
+        $visibility struct $name $(<$($part),+>)? {
+            $($(#[$field_attribute])* $field_visibility $field: $type),+
+        }
+
+        impl $(<$($part: $crate::Datum),+>)? $crate::Datum for $name $(<$($part),+>)? {
+            #[inline]
+            fn encode(&self, out: &mut Vec<u8>) {
+                $($crate::Datum::encode(&self.$field, out);)+
+            }
+
+            #[inline]
+            fn decode(input: &mut &[u8]) -> Option<Self> {
+                Some($name { $($field: $crate::Datum::decode(input)?),+ })
+            }
+
+            #[inline]
+            fn order(&self, other: &Self) -> std::cmp::Ordering {
+                std::cmp::Ordering::Equal$(.then_with(|| $crate::Datum::order(&self.$field, &other.$field)))+
+            }
+
+            fn heap_bytes(&self) -> usize {
+                0 $(+ $crate::Datum::heap_bytes(&self.$field))+
+            }
+
+            fn describe(&self) -> String {
+                let fields = [$(format!("{}: {}", stringify!($field), $crate::Datum::describe(&self.$field))),+];
+                format!("({})", fields.join(", "))
+            }
+
+            fn to_json(&self) -> $crate::Json {
+                $crate::Json::from_iter([$((stringify!($field), $crate::Datum::to_json(&self.$field))),+])
+            }
+        }
+    };
+}
 
 impl Datum for bool {
     fn encode(&self, out: &mut Vec<u8>) {

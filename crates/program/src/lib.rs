@@ -57,7 +57,7 @@ pub use harness::{Harness, Report};
 pub use master::Master;
 pub use number::Number;
 pub use output::{Column, NamedColumn, Output, Rows};
-pub use parameters::Parameters;
+pub use parameters::{Parameters, Usage};
 pub use serde_json::Value as Json;
 pub use signedness::{Signedness, parse_id};
 pub use vertex::{Edge, Messages, Vertex};

@@ -6,26 +6,53 @@ use std::str::FromStr;
 
 use crate::{Program, Signedness, VertexId, parse_id};
 
+/// With string ids, these options reach the program as numbers, however it reads them.
+const NUMBERED: [&str; 2] = ["source", "personalise"];
+/// No command line can spell a name that starts with `=`. An option of this name says that the ids are strings.
+const STRING_IDS: &str = "=string-ids";
+/// An option whose name is this and a string gives that string's number.
+const NUMBER_OF: &str = "=number-of ";
+
 /// The options that [`Program::new`] has not yet taken, named without their dashes.
 pub struct Parameters {
     left: BTreeMap<String, String>,
-    /// Asked for, but not given.
-    defaulted: Vec<String>,
+    usage: Usage,
     /// That of the graph, once it is loaded.
     of_graph: Option<Signedness>,
     /// That which the ids in the options have required so far.
     of_options: Option<Signedness>,
-    /// The value of [`Self::NUMBERED`].
-    numbered: Option<String>,
+    /// If the ids are strings, the numbers of those in the options. It is empty until the graph is loaded.
+    numbers: Option<BTreeMap<String, String>>,
+}
+
+/// What a program has made of its options. See [`Parameters::check`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Usage {
+    /// The options that it asked for, but was not given.
+    pub defaulted: Vec<String>,
+    /// Whether it has taken `--seeds` for a table, and whether it reads the weights in that.
+    pub seeds: bool,
+    pub seed_weights: bool,
+    /// Whether it has taken `--targets` for a table.
+    pub targets: bool,
 }
 
 impl Parameters {
     /// The option by which the engine says whether the loaded graph has a negative id: `true` or `false`.
     pub const SIGNED_IDS: &str = "signed-ids";
 
-    /// The option by which the engine says that the graph's ids are strings. It lists, with commas between them, the
-    /// options in which those have been replaced by their numbers. No command line can spell this name.
-    pub const NUMBERED: &str = "=numbered";
+    /// Tells a program that the graph's ids are strings, which its options part by NULs, and gives it their `numbers`.
+    /// Until the graph is loaded there are none, and every string stands for 0.
+    #[doc(hidden)]
+    pub fn with_string_ids<'a>(
+        mut options: BTreeMap<String, String>,
+        numbers: impl IntoIterator<Item = (&'a String, u64)>,
+    ) -> BTreeMap<String, String> {
+        options.insert(STRING_IDS.into(), String::new());
+        options
+            .extend(numbers.into_iter().map(|(id, number)| (format!("{NUMBER_OF}{id}"), number.to_string())));
+        options
+    }
 
     /// Builds a program, refusing any option that it does not take.
     pub fn build<P: Program>(options: BTreeMap<String, String>) -> Result<P, String> {
@@ -39,9 +66,12 @@ impl Parameters {
     ) -> Result<T, String> {
         let signedness = |flag| if flag == "true" { Signedness::Signed } else { Signedness::Unsigned };
         let of_graph = options.remove(Parameters::SIGNED_IDS).map(signedness);
-        let numbered = options.remove(Parameters::NUMBERED);
+        let numbers = options.remove(STRING_IDS).map(|_| {
+            let numbered = options.extract_if(.., |name, _| name.starts_with(NUMBER_OF));
+            numbered.map(|(name, number)| (name[NUMBER_OF.len()..].to_owned(), number)).collect()
+        });
         let mut parameters =
-            Parameters { left: options, defaulted: Vec::new(), of_graph, of_options: None, numbered };
+            Parameters { left: options, usage: Usage::default(), of_graph, of_options: None, numbers };
         let taken = take(&mut parameters)?;
         match parameters.left.keys().next() {
             Some(name) => Err(format!("this program does not take --{name}")),
@@ -49,12 +79,12 @@ impl Parameters {
         }
     }
 
-    /// Like [`Parameters::take_all`], but gives the names of the options that `take` has left at their defaults.
+    /// Like [`Parameters::take_all`], but returns what `take` has made of the options.
     pub fn check<T>(
         options: BTreeMap<String, String>,
         take: impl FnOnce(&mut Parameters) -> Result<T, String>,
-    ) -> Result<Vec<String>, String> {
-        Parameters::take_all(options, |parameters| take(parameters).map(|_| parameters.defaulted.clone()))
+    ) -> Result<Usage, String> {
+        Parameters::take_all(options, |parameters| take(parameters).map(|_| parameters.usage.clone()))
     }
 
     /// Whether the job has `--initial`, for [`Vertex::initial`](crate::Vertex::initial). A program that does not
@@ -63,19 +93,38 @@ impl Parameters {
         self.left.remove("initial").is_some()
     }
 
-    /// Whether the job has a table of `--seeds`, for [`Vertex::seed_weight`](crate::Vertex::seed_weight).
+    /// Whether the job has a table of `--seeds`, for [`Vertex::seed_weight`](crate::Vertex::seed_weight). They all
+    /// weigh the same, and any other columns of the table are ignored.
     pub fn has_seeds(&mut self) -> bool {
-        self.left.remove("seeds").is_some()
+        self.usage.seeds |= self.take_table("seeds", "seed-columns");
+        self.usage.seeds
+    }
+
+    /// As [`Self::has_seeds`], but a second column of the table gives the seeds' weights.
+    pub fn has_weighted_seeds(&mut self) -> bool {
+        self.usage.seed_weights = self.has_seeds();
+        self.usage.seeds
     }
 
     /// Whether the job has a table of `--targets`, for [`Vertex::is_target`](crate::Vertex::is_target).
     pub fn has_targets(&mut self) -> bool {
-        self.left.remove("targets").is_some()
+        self.usage.targets |= self.take_table("targets", "target-column");
+        self.usage.targets
+    }
+
+    fn take_table(&mut self, name: &str, columns: &str) -> bool {
+        self.left.remove(name).inspect(|_| drop(self.left.remove(columns))).is_some()
     }
 
     pub fn optional<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<Option<T>, String> {
-        let parse = |text: String| text.parse().map_err(|error| format!("--{name} {text}: {error}"));
-        self.is_given(name).then(|| self.left.remove(name)).flatten().map(parse).transpose()
+        let Some(mut text) = self.is_given(name).then(|| self.left.remove(name)).flatten() else {
+            return Ok(None);
+        };
+        if self.numbers.is_some() && NUMBERED.contains(&name) {
+            let numbers = text.split('\0').map(|id| self.number_of(name, id));
+            text = numbers.collect::<Result<Vec<_>, _>>()?.join(",");
+        }
+        text.parse().map(Some).map_err(|error| format!("--{name} {text}: {error}"))
     }
 
     pub fn required<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<T, String> {
@@ -112,7 +161,7 @@ impl Parameters {
         self.of_graph.is_some()
     }
 
-    /// An option that names a vertex, whose id may be negative.
+    /// An option that names a vertex, whose id may be negative or a string.
     pub fn required_vertex(&mut self, name: &str) -> Result<VertexId, String> {
         let text: String = self.required(name)?;
         self.vertex_id(name, &text)
@@ -142,17 +191,34 @@ impl Parameters {
         name: &str,
         list: &str,
     ) -> Result<List, String> {
-        list.split(',').map(|text| self.id_within(name, list, text)).collect()
+        let separator = if self.has_strings_in(name) { '\0' } else { ',' };
+        list.split(separator).map(|text| self.id_within(name, list, text)).collect()
+    }
+
+    fn has_strings_in(&self, name: &str) -> bool {
+        self.numbers.is_some()
+            && (!NUMBERED.contains(&name) || self.usage.defaulted.iter().any(|it| it == name))
+    }
+
+    fn number_of(&self, name: &str, id: &str) -> Result<String, String> {
+        if self.usage.defaulted.iter().any(|it| it == name) && self.is_graph_loaded() {
+            return Err(format!(
+                "--{name} has a number for its default, but the ids are strings; give it one"
+            ));
+        }
+        match self.numbers.as_ref().and_then(|numbers| numbers.get(id)) {
+            Some(number) => Ok(number.clone()),
+            None if id.contains('\0') => Err(format!("--{name} takes one id")),
+            None if !self.is_graph_loaded() => Ok("0".into()),
+            None => Err(format!(
+                "--{name} was given {id:?}, which is not a vertex; choose an id that occurs in an edge or in \
+                 --vertices, and repeat the option for each"
+            )),
+        }
     }
 
     fn id_within(&mut self, name: &str, option: &str, text: &str) -> Result<VertexId, String> {
-        if let Some(numbered) = self.numbered.as_ref().filter(|all| !all.split(',').any(|it| it == name)) {
-            let numbered = numbered.replace(',', " or ");
-            return Err(format!(
-                "--{name} names a vertex by number; with --ids string, only parameters named {numbered} can name \
-                 vertices"
-            ));
-        }
+        let text = if self.has_strings_in(name) { &self.number_of(name, text)? } else { text };
         let number = parse_id(text.trim()).map_err(|error| {
             format!("--{name} {option}: {error}; an id is a whole number from -2^63 to 2^64 - 1")
         })?;
@@ -167,7 +233,7 @@ impl Parameters {
 
     fn is_given(&mut self, name: &str) -> bool {
         let is_given = self.left.contains_key(name);
-        self.defaulted.extend((!is_given).then(|| name.to_owned()));
+        self.usage.defaulted.extend((!is_given).then(|| name.to_owned()));
         is_given
     }
 }

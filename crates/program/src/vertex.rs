@@ -54,8 +54,8 @@ impl<'a, P: Program> Vertex<'a, P> {
         )
     }
 
-    /// Returns the vertex's weight in the job's `--seeds` table, which is 1 if that has no weights, or `None` if the
-    /// vertex is no seed. The program must ask [`Parameters::has_seeds`](crate::Parameters::has_seeds).
+    /// Returns the vertex's weight in the job's `--seeds` table, or `None` if it is no seed. The weights are scaled to
+    /// sum to 1. The program must ask [`Parameters::has_seeds`](crate::Parameters::has_seeds).
     ///
     /// # Panics
     /// After superstep 0.

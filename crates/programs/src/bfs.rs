@@ -8,7 +8,7 @@ pub struct BreadthFirst {
     sources: BTreeSet<VertexId>,
 }
 
-const UNREACHED: u64 = i64::MAX as u64;
+pub(crate) const UNREACHED: u64 = i64::MAX as u64;
 
 impl Program for BreadthFirst {
     type Value = u64;

@@ -1,7 +1,8 @@
-//! `pagerank --personalise` and `pagerank --weighted`. They are programs of their own, so that plain
+//! `pagerank` with `--personalise`, `--seeds` or `--weighted`. They are programs of their own, so that plain
 //! [`PageRank`] pays for neither.
 //!
-//! A vertex's *preference* `p` is `1/S` if it is one of `S` seeds and otherwise 0; without seeds it is `1/N`.
+//! A vertex's *preference* `p` is its share of the seeds' weights, which is 0 for a vertex that is no seed. Without
+//! seeds it is `1/N`.
 //! Ranks start at `p`. Each update gives a vertex
 //! `(1 - d) * p + d * (sum of rank * weight/out-weight over its in-edges + dangling * p)`, where `dangling` is
 //! the rank of all vertices whose out-edges weigh nothing. So a vertex that no seed leads to has rank 0.
@@ -10,8 +11,8 @@
 use std::collections::BTreeSet;
 
 use lockstep_program::{
-    Column, Datum, Edges, Master, Messages, NamedColumn, Output, Parameters, Precision, Program, Sum, Vertex,
-    VertexId, Weights, fail,
+    Column, Edges, Master, Messages, NamedColumn, Output, Parameters, Precision, Program, Sum, Vertex,
+    VertexId, Weights, fail, record,
 };
 
 use crate::PageRank;
@@ -25,7 +26,7 @@ const MAGNIFIED: f64 = -0.25 / f64::MIN_POSITIVE;
 pub struct PersonalisedPageRank(Walk);
 
 impl Program for PersonalisedPageRank {
-    type Value = f64;
+    type Value = SeededRank;
     type Message = f64;
     type Combiner = Sum<f64>;
     type Aggregator = DanglingAndChange;
@@ -95,7 +96,7 @@ impl Program for WeightedPageRank {
             }
             vertex.value.out_weight = sum;
         }
-        let WeightedRank { rank, out_weight } = *vertex.value;
+        let WeightedRank { seeded, out_weight } = *vertex.value;
         let least_weight = |vertex: &Vertex<Self>| {
             vertex
                 .edges()
@@ -111,7 +112,7 @@ impl Program for WeightedPageRank {
             )),
             share => share,
         };
-        vertex.value.rank = self.0.update(vertex, messages, rank, out_weight, least_weight, share_of);
+        vertex.value.seeded = self.0.update(vertex, messages, seeded, out_weight, least_weight, share_of);
     }
 
     #[inline]
@@ -152,13 +153,28 @@ fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
 struct Walk {
     /// For its options.
     plain: PageRank,
+    /// Those of `--personalise`.
     seeds: BTreeSet<VertexId>,
+    has_seed_table: bool,
 }
 
 impl Walk {
     fn new(parameters: &mut Parameters) -> Result<Walk, String> {
-        let seeds = parameters.optional_vertices("personalise")?.unwrap_or_default();
-        Ok(Walk { plain: PageRank::new(parameters)?, seeds })
+        let seeds: BTreeSet<_> = parameters.optional_vertices("personalise")?.unwrap_or_default();
+        let has_seed_table = parameters.has_weighted_seeds();
+        if has_seed_table && !seeds.is_empty() {
+            return Err("give only one of --personalise and --seeds".into());
+        }
+        Ok(Walk { plain: PageRank::new(parameters)?, seeds, has_seed_table })
+    }
+
+    fn preference<P: Program>(&self, vertex: &Vertex<P>) -> f64 {
+        match self.seeds.len() {
+            _ if self.has_seed_table => vertex.seed_weight().unwrap_or(0.0),
+            0 => 1.0 / vertex.vertex_count() as f64,
+            seeds if self.seeds.contains(&vertex.id()) => 1.0 / seeds as f64,
+            _ => 0.0,
+        }
     }
 
     /// Gives the vertex's next rank, and has passed it on.
@@ -167,21 +183,17 @@ impl Walk {
         &self,
         vertex: &mut Vertex<P>,
         messages: Messages<P>,
-        before: f64,
+        SeededRank { rank: before, preference }: SeededRank,
         out_weight: f64,
         least_weight: impl FnOnce(&Vertex<P>) -> f64,
         share_of: impl FnOnce(f64) -> f64,
-    ) -> f64
+    ) -> SeededRank
     where
         P: Program<Message = f64, Aggregator = DanglingAndChange>,
     {
         let PageRank { iterations, damping: d, .. } = self.plain;
         let (dangling, change) = *vertex.aggregated();
-        let preference = match self.seeds.len() {
-            0 => 1.0 / vertex.vertex_count() as f64,
-            seeds if self.seeds.contains(&vertex.id()) => 1.0 / seeds as f64,
-            _ => 0.0,
-        };
+        let preference = if vertex.superstep() == 0 { self.preference(vertex) } else { preference };
         let scale = self.plain.scale(vertex, change, before, || least_weight(vertex) / out_weight);
         let rank = match vertex.superstep() {
             0 => self.plain.first_rank(vertex, preference),
@@ -195,36 +207,37 @@ impl Walk {
         } else {
             vertex.vote_to_halt();
         }
-        rank
+        SeededRank { rank, preference }
     }
 }
 
-/// Written as the rank.
-#[derive(Clone, Copy, Default)]
-pub struct WeightedRank {
-    rank: f64,
-    out_weight: f64,
+record! {
+    /// Written as the rank.
+    #[derive(Clone, Copy, Default)]
+    pub struct SeededRank {
+        pub rank: f64,
+        preference: f64,
+    }
 }
 
-impl Datum for WeightedRank {
-    #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
-        (self.rank, self.out_weight).encode(out);
+impl Output for SeededRank {
+    fn columns(values: &[Self]) -> Vec<NamedColumn> {
+        vec![("value", Column::F64(values.iter().map(|value| value.rank).collect()))]
     }
+}
 
-    #[inline]
-    fn decode(input: &mut &[u8]) -> Option<Self> {
-        Datum::decode(input).map(|(rank, out_weight)| WeightedRank { rank, out_weight })
-    }
-
-    fn order(&self, other: &Self) -> std::cmp::Ordering {
-        (self.rank, self.out_weight).order(&(other.rank, other.out_weight))
+record! {
+    /// Written as the rank.
+    #[derive(Clone, Copy, Default)]
+    pub struct WeightedRank {
+        seeded: SeededRank,
+        out_weight: f64,
     }
 }
 
 impl Output for WeightedRank {
     fn columns(values: &[Self]) -> Vec<NamedColumn> {
-        vec![("value", Column::F64(values.iter().map(|value| value.rank).collect()))]
+        SeededRank::columns(&Vec::from_iter(values.iter().map(|value| value.seeded)))
     }
 }
 
@@ -235,7 +248,7 @@ mod tests {
     use super::*;
 
     fn ranks(harness: Harness<WeightedPageRank>) -> Result<Vec<f64>, String> {
-        Ok(harness.run()?.values.values().map(|value| value.rank).collect())
+        Ok(harness.run()?.values.values().map(|value| value.seeded.rank).collect())
     }
 
     /// Its ranks fall by about a hundredth at each step away from vertex 0.

@@ -7,12 +7,11 @@
 //! is found in whatever order messages come. A count of all edges would fail there: a path that is shorter
 //! but has more of them can be rounded up to the other's distance.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use lockstep_program::{
-    Column, Datum, Delivery, Fold, Messages, NamedColumn, Output, Parameters, Program, Signedness, Vertex,
-    VertexId, Weights,
+    Column, Delivery, Fold, Messages, NamedColumn, Output, Parameters, Program, Signedness, Vertex, VertexId,
+    Weights, record,
 };
 
 /// The distances of [`ShortestPaths`](crate::ShortestPaths), and a column `predecessor`. Among the
@@ -21,15 +20,6 @@ use lockstep_program::{
 pub struct ShortestPathTree {
     sources: BTreeSet<VertexId>,
     ids: Signedness,
-}
-
-impl ShortestPathTree {
-    /// `path` as it leaves the vertex `id`.
-    #[inline]
-    fn through(&self, id: VertexId, path: Path) -> Path {
-        let tie_break = path.tie_break & !1 | u64::from(self.ids.number(id) >= 0);
-        Path { distance: path.distance, tie_break, predecessor: id }
-    }
 }
 
 impl Program for ShortestPathTree {
@@ -52,7 +42,7 @@ impl Program for ShortestPathTree {
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         let mut path = messages.combined();
         if vertex.superstep() == 0 {
-            *vertex.value = self.through(vertex.id(), Path { distance: f64::INFINITY, ..Path::default() });
+            *vertex.value = Path::at(f64::INFINITY).leaving(vertex.id(), self.ids);
             if self.sources.contains(&vertex.id()) {
                 path = Path { distance: 0.0, ..*vertex.value };
             }
@@ -60,7 +50,7 @@ impl Program for ShortestPathTree {
         if path.distance < f64::INFINITY && path < *vertex.value {
             // A better predecessor alone changes nothing for the neighbours.
             if (path.distance, path.level_edges()) < (vertex.value.distance, vertex.value.level_edges()) {
-                vertex.send_to_neighbours(self.through(vertex.id(), path));
+                vertex.send_to_neighbours(path.leaving(vertex.id(), self.ids));
             }
             *vertex.value = path;
         }
@@ -69,12 +59,7 @@ impl Program for ShortestPathTree {
 
     #[inline]
     fn along_edge(&self, path: Path, weight: f64) -> Path {
-        let distance = path.distance + weight;
-        Path {
-            distance,
-            tie_break: if distance > path.distance { path.tie_break & 1 } else { path.tie_break + 2 },
-            ..path
-        }
+        path.along(weight)
     }
 
     #[inline]
@@ -96,14 +81,16 @@ impl Program for ShortestPathTree {
     }
 }
 
-/// The end of a path from a source. Paths are compared field by field.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
-pub struct Path {
-    distance: f64,
-    /// Twice the level edges, plus 1 unless the predecessor is negative. Ids of the same sign sort as their bits
-    /// do, so paths compare in the order of the user's ids without knowing the graph's signedness.
-    tie_break: u64,
-    predecessor: VertexId,
+record! {
+    /// The end of a path from a source. Paths are compared field by field.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+    pub struct Path {
+        pub(crate) distance: f64,
+        /// Twice the level edges, plus 1 unless the predecessor is negative. Ids of the same sign sort as their bits
+        /// do, so paths compare in the order of the user's ids without knowing the graph's signedness.
+        pub(crate) tie_break: u64,
+        pub(crate) predecessor: VertexId,
+    }
 }
 
 pub struct Shortest;
@@ -126,32 +113,27 @@ impl Fold for Shortest {
 
 impl Path {
     #[inline]
-    fn level_edges(&self) -> u64 {
+    pub(crate) fn at(distance: f64) -> Path {
+        Path { distance, ..Path::default() }
+    }
+
+    #[inline]
+    pub(crate) fn level_edges(&self) -> u64 {
         self.tie_break / 2
     }
 
-    fn fields(&self) -> (f64, u64, VertexId) {
-        (self.distance, self.tie_break, self.predecessor)
-    }
-}
-
-impl Datum for Path {
+    /// Returns the path as it leaves the vertex `id`.
     #[inline]
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.fields().encode(out);
+    pub(crate) fn leaving(self, id: VertexId, ids: Signedness) -> Path {
+        Path { tie_break: self.tie_break & !1 | u64::from(ids.number(id) >= 0), predecessor: id, ..self }
     }
 
+    /// Returns the path as it arrives along an edge of this weight.
     #[inline]
-    fn decode(input: &mut &[u8]) -> Option<Path> {
-        Datum::decode(input).map(|(distance, tie_break, predecessor)| Path {
-            distance,
-            tie_break,
-            predecessor,
-        })
-    }
-
-    fn order(&self, other: &Path) -> Ordering {
-        self.fields().order(&other.fields())
+    pub(crate) fn along(self, weight: f64) -> Path {
+        let distance = self.distance + weight;
+        let tie_break = if distance > self.distance { self.tie_break & 1 } else { self.tie_break + 2 };
+        Path { distance, tie_break, ..self }
     }
 }
 

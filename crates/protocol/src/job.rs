@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Delimiter;
-
-use crate::{CheckupSpec, Ids, Layout};
+use crate::{CheckupSpec, Delimiter, IdTable, Ids, Layout};
 
 /// Two submissions are the same job when their specs are equal. URLs are absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -164,12 +162,10 @@ pub struct InputSpec {
     pub vertices: Option<String>,
     /// A file, folder or glob of ids with their initial values. It repeats the program's parameter `initial`.
     pub initial: Option<String>,
-    /// A file, folder or glob of ids, perhaps with weights. It repeats the program's parameter `seeds`.
-    pub seeds: Option<String>,
+    pub seeds: Option<IdTable>,
     /// Whether a seed that is no vertex is passed over. If not, it fails the job.
     pub skips_missing_seeds: bool,
-    /// A file, folder or glob of ids. It repeats the program's parameter `targets`.
-    pub targets: Option<String>,
+    pub targets: Option<IdTable>,
     /// Each edge also counts in the other direction.
     pub undirected: bool,
     /// The source, the target and perhaps the weight, by name or by position from 1. If this or one of the

@@ -27,6 +27,7 @@ mod spans;
 mod status;
 mod string_ids;
 mod summary;
+mod tables;
 mod timing;
 
 pub use build::*;
@@ -49,6 +50,7 @@ pub use spans::*;
 pub use status::*;
 pub use string_ids::*;
 pub use summary::*;
+pub use tables::*;
 pub use timing::*;
 
 /// A hash of this crate's source. Binaries that differ in it may not understand each other, and refuse to talk.

@@ -33,6 +33,10 @@ pub enum ColumnRole {
     Vertex,
     InitialId,
     InitialValue,
+    Seed,
+    SeedWeight,
+    /// An id in the table of `--targets`.
+    ListedTarget,
 }
 
 /// The values are text, because JSON's numbers can hold neither every id nor an infinite weight.
@@ -67,6 +71,9 @@ impl fmt::Display for ChosenColumn {
             ColumnRole::Vertex => "the vertex",
             ColumnRole::InitialId => "the id",
             ColumnRole::InitialValue => "the initial value",
+            ColumnRole::Seed => "the seed",
+            ColumnRole::SeedWeight => "the seed's weight",
+            ColumnRole::ListedTarget => "the target",
         };
         write!(out, "{role} is column {}", self.position)?;
         self.name.iter().try_for_each(|name| write!(out, " {name:?}"))

@@ -1,6 +1,7 @@
 //! What a finished computation has to say besides its rows.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
@@ -17,8 +18,42 @@ pub struct Summary {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MissingIds {
     pub count: u64,
-    /// The first few of them, as the table has them.
+    /// A few of them.
     pub examples: Vec<String>,
+}
+
+impl MissingIds {
+    const MOST_EXAMPLES: usize = 10;
+    /// The examples go into the log and into reasons, so a longer one is cut short.
+    const MOST_CHARACTERS: usize = 200;
+
+    /// Counts one more. No id may be added twice.
+    pub fn add(&mut self, id: impl fmt::Display) {
+        self.count += 1;
+        if self.examples.len() < Self::MOST_EXAMPLES {
+            self.examples.push(id.to_string().chars().take(Self::MOST_CHARACTERS).collect());
+        }
+    }
+
+    pub fn merge(mut self, other: MissingIds) -> MissingIds {
+        self.examples.extend(other.examples);
+        self.examples.sort_unstable();
+        self.examples.truncate(Self::MOST_EXAMPLES);
+        MissingIds { count: self.count + other.count, ..self }
+    }
+}
+
+impl fmt::Display for MissingIds {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let examples = Vec::from_iter(self.examples.iter().map(|id| format!("{id:?}"))).join(", ");
+        match self.count {
+            1 => write!(out, "1 id that is not a vertex: {examples}"),
+            count if count == self.examples.len() as u64 => {
+                write!(out, "{count} ids that are not vertices: {examples}")
+            }
+            count => write!(out, "{count} ids that are not vertices, such as {examples}"),
+        }
+    }
 }
 
 /// Any JSON value. Binary encodings hold its text, since postcard cannot decode a value of unknown type.

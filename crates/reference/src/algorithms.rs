@@ -40,7 +40,7 @@ const CHANGE_NOISE: f64 = 1e-14;
 /// No job makes more updates to reach a tolerance, unless it is given a number of iterations.
 const MOST_UPDATES: u64 = 100_000;
 
-/// Power iteration from the preferences `p`, which are even over the ascending `seeds` or else over all vertices:
+/// Power iteration from the preferences `p`, which go by the weights of the `seeds` or else are even:
 /// `(1 - d) * p + d * (sum of rank * weight / out-weight over in-edges + dangling rank * p)`, never renormalised.
 /// It ends early after the first update whose changes sum to less than `tolerance`.
 /// Any `initial` ranks take the place of `p` at the start, which is then scaled to sum to 1.
@@ -51,7 +51,7 @@ pub(crate) fn pagerank(
     iterations: u64,
     damping: f64,
     tolerance: Option<f64>,
-    seeds: Option<Vec<usize>>,
+    seeds: Option<Vec<Option<f64>>>,
     initial: Option<Vec<Option<f64>>>,
 ) -> Result<(Vec<f64>, Vec<u64>), Error> {
     let vertices = graph.vertices.len();
@@ -62,8 +62,9 @@ pub(crate) fn pagerank(
         .for_each(|(source, weight)| out_weights[source].add(weight));
     let out_weights: Vec<f64> = out_weights.into_iter().map(|total| total.sum).collect();
     let dangling: Vec<usize> = (0..vertices).filter(|&vertex| out_weights[vertex] == 0.0).collect();
+    let seed_weight = compensated_sum(seeds.iter().flatten().flatten().copied());
     let preference = |vertex: usize| match &seeds {
-        Some(seeds) => f64::from(seeds.binary_search(&vertex).is_ok()) / seeds.len() as f64,
+        Some(seeds) => seeds[vertex].unwrap_or(0.0) / seed_weight,
         None => 1.0 / vertices as f64,
     };
 
@@ -111,15 +112,19 @@ pub(crate) fn pagerank(
 
 /// Dijkstra's algorithm. Rounded addition is monotonic, so it finds the least rounded sum too.
 pub(crate) fn sssp(graph: &Graph, sources: &[usize]) -> Result<Vec<f64>, Error> {
-    let mut distances = vec![f64::INFINITY; graph.vertices.len()];
-    let targets = Adjacency::read(graph, Direction::Out)?;
+    Ok(dijkstra(&Adjacency::read(graph, Direction::Out)?, graph.vertices.len(), sources, f64::INFINITY))
+}
+
+/// The distances that are beyond the `limit` may be too large.
+pub(crate) fn dijkstra(targets: &Adjacency, vertices: usize, sources: &[usize], limit: f64) -> Vec<f64> {
+    let mut distances = vec![f64::INFINITY; vertices];
     sources.iter().for_each(|&source| distances[source] = 0.0);
     // Floats that are not negative are ordered as their bits are.
     let mut frontier: BinaryHeap<_> =
         sources.iter().map(|&source| Reverse((0f64.to_bits(), source))).collect();
     while let Some(Reverse((bits, vertex))) = frontier.pop() {
         let distance = f64::from_bits(bits);
-        if distance > distances[vertex] {
+        if distance > distances[vertex].min(limit) {
             continue;
         }
         for (target, weight) in targets.weighted(vertex) {
@@ -129,7 +134,7 @@ pub(crate) fn sssp(graph: &Graph, sources: &[usize]) -> Result<Vec<f64>, Error> 
             }
         }
     }
-    Ok(distances)
+    distances
 }
 
 /// Breadth-first search with a queue.

@@ -1,11 +1,11 @@
 //! What a program gives on a graph.
 
-use lockstep_protocol::InputSpec;
+use lockstep_protocol::{InputSpec, VertexTable};
 
 use crate::graph::Graph;
 use crate::program::Program;
 use crate::vertices::Vertices;
-use crate::{Error, algorithms, initial, neighbourhoods};
+use crate::{Error, algorithms, neighbourhoods, tables};
 
 pub(crate) struct Answer {
     pub vertices: Vertices,
@@ -23,17 +23,24 @@ impl Answer {
         let mut close_calls = Vec::new();
         let values = match *program {
             Program::PageRank { iterations, damping, tolerance, ref bias } => {
-                let seeds = bias.seeds.as_ref().map(|seeds| graph.indices_of_sources(seeds)).transpose()?;
-                let initial = initial::read(input, &graph)?;
+                let mut seeds = tables::read(input, &graph, VertexTable::Seeds)?;
+                for vertex in graph.indices_of_sources(bias.seeds.as_ref().unwrap_or(&Default::default()))? {
+                    seeds.get_or_insert_with(|| vec![None; graph.vertices.len()])[vertex] = Some(1.0);
+                }
+                let initial = tables::read(input, &graph, VertexTable::Initial)?;
                 let ranks;
                 (ranks, close_calls) =
                     algorithms::pagerank(&graph, iterations, damping, tolerance, seeds, initial)?;
                 bytemuck::cast_vec(ranks)
             }
             Program::Sssp { ref sources, .. } => {
-                bytemuck::cast_vec(algorithms::sssp(&graph, &graph.indices_of_sources(sources)?)?)
+                bytemuck::cast_vec(algorithms::sssp(&graph, &graph.all_sources(sources, input)?)?)
             }
-            Program::Bfs { ref sources } => algorithms::bfs(&graph, &graph.indices_of_sources(sources)?)?,
+            Program::Bfs { ref sources } => algorithms::bfs(&graph, &graph.all_sources(sources, input)?)?,
+            Program::Search(_) => {
+                let why = "a search with a limit, targets or sources in its rows has no shares; verify without --share";
+                return Err(Error::BadProgram(why.into()));
+            }
             Program::Cdlp { iterations } => neighbourhoods::cdlp(&graph, iterations)?,
             Program::Lcc => bytemuck::cast_vec(neighbourhoods::lcc(&graph)?),
             Program::Wcc => algorithms::wcc(&graph)?,

@@ -5,10 +5,13 @@ use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use lockstep_formats::{Listing, Reader, Weights};
-use lockstep_protocol::{Ids, InputSpec, ProgramSpec, string_ids, with_numbers};
+use lockstep_protocol::{Ids, InputSpec, ProgramSpec, spell_vertices};
 use rayon::prelude::*;
 
 use crate::Error;
+
+/// The built-in programs name vertices by these.
+const ID_PARAMETERS: [&str; 3] = ["source", "personalise", "stop-at"];
 
 pub(crate) struct Dictionary(HashMap<String, u64>);
 
@@ -45,9 +48,30 @@ impl Dictionary {
     }
 
     pub fn number_parameters(&self, program: &ProgramSpec) -> Result<ProgramSpec, Error> {
-        match string_ids(&program.parameters).find(|id| self.number_of(id) == u64::MAX) {
-            Some(id) => Err(Error::BadProgram(format!("{id:?} is not a vertex of the input"))),
-            None => Ok(program.with(with_numbers(&program.parameters, |id| self.number_of(id)))),
+        let number = |id: &str| {
+            let number = self.0.get(id).map(u64::to_string);
+            number.ok_or_else(|| Error::BadProgram(format!("{id:?} is not a vertex of the input")))
+        };
+        let mut program = program.clone();
+        for (_, list) in
+            program.parameters.iter_mut().filter(|(name, _)| ID_PARAMETERS.contains(&name.as_str()))
+        {
+            *list = list.split(Ids::String.separator()).map(number).collect::<Result<Vec<_>, _>>()?.join(",");
+        }
+        Ok(program)
+    }
+
+    /// Names the vertices in an error by their strings.
+    pub fn spell(&self, error: Error) -> Error {
+        let spell = |why: String| {
+            spell_vertices(&why, |number| {
+                self.0.iter().find(|entry| *entry.1 == number).map(|entry| entry.0.clone())
+            })
+        };
+        match error {
+            Error::Wrong(why) => Error::Wrong(spell(why)),
+            Error::BadProgram(why) => Error::BadProgram(spell(why)),
+            error => error,
         }
     }
 }

@@ -28,12 +28,13 @@ mod conditions;
 mod contents;
 mod dictionary;
 mod graph;
-mod initial;
 mod marks;
 mod neighbourhoods;
 mod output;
 mod program;
+mod searches;
 mod shares;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod vertices;
@@ -99,11 +100,23 @@ pub fn verify(
     cache_url: Option<&str>,
 ) -> Result<Verified, Error> {
     let (program, parts) = open(program, input, output_url)?;
+    check(&program, input, &parts, cache_url).map_err(|error| parts.spell(error))
+}
+
+fn check(
+    program: &Program,
+    input: &InputSpec,
+    parts: &Parts,
+    cache_url: Option<&str>,
+) -> Result<Verified, Error> {
+    if let Program::Search(search) = program {
+        return searches::check(search, program.weights(), input, parts);
+    }
     let verified =
-        most_lenient(verdicts(&program, input, cache_url, |expected| compare::output(&parts, expected))?)?;
+        most_lenient(verdicts(program, input, cache_url, |expected| compare::output(parts, expected))?)?;
     // Many trees may be right, so there is no one answer to compare predecessors with.
     if program.has_predecessors() {
-        conditions::check(&program, input, &parts, Effort::USUAL)?;
+        conditions::check(program, input, parts, Effort::USUAL)?;
     }
     Ok(verified)
 }
@@ -145,7 +158,7 @@ fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Resu
         recipe.map(|recipe| if input.vertices.is_none() { recipe.with_hashing_apart() } else { recipe });
     let (input, lift, hashing) = match (&recipe, program) {
         (Some(recipe), Program::PageRank { bias, .. })
-            if *bias == Bias::default() && input.initial.is_none() =>
+            if *bias == Bias::default() && input.initial.is_none() && input.seeds.is_none() =>
         {
             (InputSpec { edges: recipe.base_url(), ..input.clone() }, recipe.lift(), recipe.hashing())
         }
@@ -167,7 +180,7 @@ pub fn verify_by_conditions(
     output_url: &str,
 ) -> Result<Verified, Error> {
     let (program, parts) = open(program, input, output_url)?;
-    conditions::check(&program, input, &parts, Effort::USUAL)
+    conditions::check(&program, input, &parts, Effort::USUAL).map_err(|error| parts.spell(error))
 }
 
 /// Both have numbers for any string ids.

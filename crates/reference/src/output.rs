@@ -128,25 +128,44 @@ impl Parts {
         Parts { files: self.files[share.of(self.files.len())].to_vec(), ..self }
     }
 
+    /// Names the vertices in an error as the input does.
+    pub fn spell(&self, error: Error) -> Error {
+        match &self.strings {
+            Some((dictionary, _)) => dictionary.spell(error),
+            None => error,
+        }
+    }
+
     /// Hands each part to `take`, holding only a few at a time.
     pub fn map<T: Send>(&self, take: impl Fn(Output) -> Result<T, Error> + Sync) -> Result<Vec<T>, Error> {
+        self.map_columns(|part, path| take(read_part(part, path)?))
+    }
+
+    /// As [`Self::map`], for any columns. `take` is also given the part's name.
+    pub fn map_columns<T: Send>(
+        &self,
+        take: impl Fn(formats::Part, &str) -> Result<T, Error> + Sync,
+    ) -> Result<Vec<T>, Error> {
+        let read = |Object { path, .. }: &Object| {
+            let bytes = self.folder.get(path)?;
+            let part = match &self.strings {
+                None => formats::read_part(path, bytes),
+                Some((dictionary, id_columns)) => {
+                    formats::read_part_with_strings(path, bytes, &|id| dictionary.number_of(id), id_columns)
+                }
+            };
+            take(part.map_err(|error| Error::Wrong(error.to_string()))?, path)
+        };
         let readers =
             rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().max(LEAST_READERS));
-        readers.build().expect("threads can be started").install(|| {
-            self.files.par_iter().with_max_len(1).map(|file| take(read_part(self, &file.path)?)).collect()
-        })
+        readers
+            .build()
+            .expect("threads can be started")
+            .install(|| self.files.par_iter().with_max_len(1).map(read).collect())
     }
 }
 
-fn read_part(parts: &Parts, path: &str) -> Result<Output, Error> {
-    let bytes = parts.folder.get(path)?;
-    let part = match &parts.strings {
-        None => formats::read_part(path, bytes),
-        Some((dictionary, id_columns)) => {
-            formats::read_part_with_strings(path, bytes, &|id| dictionary.number_of(id), id_columns)
-        }
-    };
-    let part = part.map_err(|error| Error::Wrong(error.to_string()))?;
+fn read_part(part: formats::Part, path: &str) -> Result<Output, Error> {
     let foreign = || Error::Wrong(format!("{path} has values that no built-in program gives"));
     let mut columns = part.columns.into_iter();
     let integers = |column| match column {

@@ -20,6 +20,42 @@ pub(crate) enum Program {
     Bfs { sources: BTreeSet<i128> },
     Cdlp { iterations: u64 },
     Lcc,
+    Search(Search),
+}
+
+/// `sssp` or `bfs` with an option that changes the rows or adds a column, but for the predecessors of a whole `sssp`.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Search {
+    pub sources: BTreeSet<i128>,
+    pub counts_hops: bool,
+    pub max_distance: Option<f64>,
+    pub stop_at: Option<BTreeSet<i128>>,
+    pub nearest: bool,
+    pub each_source: bool,
+    pub predecessors: bool,
+}
+
+impl Search {
+    fn parse(spec: &ProgramSpec) -> Result<Option<Search>, Error> {
+        let flag = |name| spec.flag(name).map_err(Error::BadProgram);
+        let search = Search {
+            sources: sources(spec)?,
+            counts_hops: spec.name == "bfs",
+            max_distance: parameter(spec, "max-distance")?,
+            stop_at: ids(spec, "stop-at")?,
+            nearest: flag("nearest")?,
+            each_source: flag("each-source")?,
+            predecessors: flag("predecessors")?,
+        };
+        let leaves_rows_out =
+            ["max-distance", "stop-at", "targets"].iter().any(|&name| spec.parameters.contains_key(name));
+        let adds_a_column = search.has_sources() || search.predecessors && search.counts_hops;
+        Ok((leaves_rows_out || adds_a_column).then_some(search))
+    }
+
+    pub fn has_sources(&self) -> bool {
+        self.nearest || self.each_source
+    }
 }
 
 /// How PageRank departs from the plain kind, which is the default.
@@ -49,6 +85,7 @@ impl Program {
                     },
                 }
             }
+            "sssp" | "bfs" if let Some(search) = Search::parse(spec)? => Program::Search(search),
             "sssp" => Program::Sssp {
                 sources: sources(spec)?,
                 predecessors: spec.flag("predecessors").map_err(Error::BadProgram)?,
@@ -70,23 +107,24 @@ impl Program {
     pub fn id_columns(&self) -> &'static [usize] {
         match self {
             Program::Wcc | Program::Cdlp { .. } => &[0],
-            Program::Sssp { .. } => &[1],
+            Program::Sssp { .. } | Program::Search(_) => &[1, 2],
             _ => &[],
         }
     }
 
     pub fn weights(&self) -> Weights {
         match self {
-            Program::Sssp { .. } | Program::PageRank { bias: Bias { is_weighted: true, .. }, .. } => {
-                Weights::NonNegative
-            }
+            Program::Search(Search { counts_hops: false, .. })
+            | Program::Sssp { .. }
+            | Program::PageRank { bias: Bias { is_weighted: true, .. }, .. } => Weights::NonNegative,
             _ => Weights::Ignored,
         }
     }
 }
 
 fn sources(spec: &ProgramSpec) -> Result<BTreeSet<i128>, Error> {
-    ids(spec, "source")?.ok_or_else(|| Error::BadProgram(format!("{} needs --source", spec.name)))
+    let named = ids(spec, "source")?.or_else(|| spec.parameters.contains_key("seeds").then(BTreeSet::new));
+    named.ok_or_else(|| Error::BadProgram(format!("{} needs --source", spec.name)))
 }
 
 fn ids(spec: &ProgramSpec, name: &str) -> Result<Option<BTreeSet<i128>>, Error> {

@@ -147,7 +147,7 @@ fn files_of(job: &JobRecord) -> Owned {
 
 fn urls(spec: &JobSpec) -> impl Iterator<Item = &String> {
     let input = &spec.input;
-    [&input.edges, &spec.output].into_iter().chain(&input.vertices).chain(&input.initial)
+    [&input.edges, &spec.output].into_iter().chain(input.urls_beside_edges())
 }
 
 /// Goes by the folder's own random name, as a client may spell the store's URL in another way than we do.

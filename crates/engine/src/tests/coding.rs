@@ -78,9 +78,9 @@ fn ranks_that_fall_to_zero_along_a_chain_stay_within_the_error() {
     let options = [("iterations", "300"), ("damping", "0.05"), ("personalise", "0")];
     let (edges, new) = (chain_below_a_hub(), || program::<PersonalisedPageRank>(&options));
     let exact = Harness::new(new()).weighted_edges(edges.iter().copied()).run().unwrap().values;
-    assert!(exact.values().any(|rank| rank.is_subnormal()));
+    assert!(exact.values().any(|value| value.rank.is_subnormal()));
     let outcome = Cluster { compression: ROUNDING, ..THREE }.run(new(), &edges).unwrap();
-    let error = worst_error(&outcome, exact.into_iter().map(|(id, rank)| (id, rank.to_bits())));
+    let error = worst_error(&outcome, exact.into_iter().map(|(id, value)| (id, value.rank.to_bits())));
     assert!(error <= 5e-10, "{error:e}");
 }
 

@@ -10,7 +10,6 @@
 
 mod arrivals;
 mod build;
-pub mod initial;
 mod prepared;
 mod progress;
 mod read;
@@ -18,6 +17,7 @@ mod renumber;
 mod share;
 mod shuffle;
 mod survey;
+pub mod tables;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

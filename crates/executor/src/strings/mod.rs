@@ -6,20 +6,23 @@
 //!
 //! Each split is read with numbers of its own (`table.rs`). Its strings are then sorted across the members
 //! (`sort.rs`), into one *run* for each partition, which keeps it and is saved with it. To write its results,
-//! a member asks the runs for the strings that it needs (`spell.rs`). No member ever has them all.
+//! a member asks the runs for the strings that it needs (`spell.rs`). The rows of a table go to the runs for their numbers
+//! (`look_up.rs`). No member ever has them all.
 
 mod exchange;
+mod look_up;
 mod sort;
 mod spell;
 mod table;
 
 use std::collections::BTreeMap;
 
-use lockstep_engine::{Error, Plan, Result};
+use lockstep_engine::{Plan, Result};
 use lockstep_graph::Strings;
 use lockstep_net::Mesh;
-use lockstep_protocol::{PartitionId, ProgramSpec, string_ids};
+use lockstep_protocol::{PartitionId, ProgramSpec, possible_string_ids, spell_vertices};
 
+pub use self::look_up::{Record, Rules, look_up};
 pub use self::sort::sort;
 pub use self::spell::Spellings;
 pub use self::table::{Sorted, Table};
@@ -55,21 +58,31 @@ fn runs(plan: &Plan) -> impl Iterator<Item = (PartitionId, &Strings)> {
     plan.shards.iter().map(|shard| (shard.id, &shard.partition.strings))
 }
 
-/// The number of each string that the `program`'s parameters name. All members call this together.
+/// The number of each string in the `program`'s parameters that is a vertex. All members call this together.
 pub fn number_parameters(mesh: &Mesh, plan: &Plan, program: &ProgramSpec) -> Result<BTreeMap<String, u64>> {
     let bounds = Bounds::agree(mesh, runs(plan))?;
     let find = |string: &str| {
         let (id, place) = runs(plan).find_map(|(id, run)| Some((id, run.search(string.as_bytes()).ok()?)))?;
         Some((string.to_owned(), bounds.first_of(id) + place as u64))
     };
-    let own: BTreeMap<String, u64> = string_ids(&program.parameters).filter_map(find).collect();
-    let found = mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
-    match string_ids(&program.parameters).find(|&string| !found.contains_key(string)) {
-        None => Ok(found),
-        Some(string) => Err(Error::fatal(format!(
-            "{} was given {string:?}, which is not a vertex; choose an id that occurs in an edge or in \
-             --vertices, and repeat the option for each",
-            program.name
-        ))),
-    }
+    let own: BTreeMap<String, u64> = possible_string_ids(&program.parameters).filter_map(find).collect();
+    Ok(mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?)
+}
+
+/// Returns whether a message names a vertex by its number.
+pub fn names_a_vertex(message: &str) -> bool {
+    spell_vertices(message, |_| Some(String::new())) != message
+}
+
+/// Returns the first of the members' messages, with strings for the vertices in it. All members call this together.
+pub fn spell_message(mesh: &Mesh, plan: &Plan, own: Option<String>) -> Result<Option<String>> {
+    let Some(message) = mesh.all_reduce(own, Option::or)? else { return Ok(None) };
+    let (bounds, mut own) = (Bounds::agree(mesh, runs(plan))?, BTreeMap::new());
+    spell_vertices(&message, |number| {
+        let (id, run) = runs(plan).find(|&(id, _)| Some(id) == bounds.run_of(number))?;
+        let string = run.cursor().get((number - bounds.first_of(id)) as usize).to_vec();
+        own.insert(number, String::from_utf8_lossy(&string).into_owned())
+    });
+    let strings = mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
+    Ok(Some(spell_vertices(&message, |number| strings.get(&number).cloned())))
 }

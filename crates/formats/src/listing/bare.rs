@@ -16,7 +16,7 @@ pub fn find_files(input: &InputSpec) -> Result<Vec<Object>> {
         Some(Base::Files { url, .. }) => of_edges(url)?,
         Some(Base::Generated(_)) => Vec::new(),
     };
-    for url in input.vertices.iter().chain(&input.initial) {
+    for url in input.urls_beside_edges() {
         sets.push(FileSet::find(url)?);
     }
     Ok(sets.iter().flat_map(FileSet::with_whole_urls).collect())
@@ -29,7 +29,7 @@ pub fn urls_of(input: &InputSpec) -> Vec<String> {
         Some(Base::Files { url, .. }) => Some(url.clone()),
         Some(Base::Generated(_)) => None,
     };
-    [edges, input.vertices.clone(), input.initial.clone()].into_iter().flatten().collect()
+    edges.into_iter().chain(input.urls_beside_edges().cloned()).collect()
 }
 
 fn of_edges(url: &str) -> Result<Vec<FileSet>> {

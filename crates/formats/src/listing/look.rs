@@ -4,15 +4,17 @@
 //! that cannot be settled before any worker is given the job.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use lockstep_protocol::{FirstEdge, Ids, InputSpec, Reading};
+use lockstep_protocol::{FirstEdge, Ids, InputSpec, Reading, VertexTable};
 use serde::{Deserialize, Serialize};
 
 use super::{Edges, Listing};
 use crate::reader::batch::{Batch, Content, Weights};
 use crate::reader::columns::{Choice, Table};
-use crate::{Error, InitialReader, Reader, Result, Room};
+use crate::tables::TableLook;
+use crate::{Error, Reader, Result, Room};
 
 /// The first edge and the names of the columns go into every status, so very long ones are cut short.
 const MOST_SHOWN_CHARACTERS: usize = 200;
@@ -25,7 +27,7 @@ const MOST_DECODER_BYTES: u64 = 32 << 20;
 pub(crate) struct Look {
     pub(crate) edges: Option<Choice>,
     pub(crate) vertices: Option<Choice>,
-    pub(crate) initial: Option<Choice>,
+    pub(crate) tables: BTreeMap<VertexTable, TableLook>,
     first_edge: Option<FirstEdge>,
 }
 
@@ -42,21 +44,18 @@ impl Look {
         if listing.vertices.is_some() {
             look.vertices = first_rows(listing, input, Content::Vertices, Weights::Ignored)?.0;
         }
-        if let Some(reader) = InitialReader::new(listing, input)? {
-            look.initial = reader.first_choice()?;
+        for table in VertexTable::ALL {
+            look.tables.extend(TableLook::at(listing, input, table)?.map(|found| (table, found)));
         }
         Ok(look)
     }
 
     pub(super) fn reading(&self) -> Reading {
-        let choices = [
-            (&self.edges, Table::Edges),
-            (&self.vertices, Table::Vertices),
-            (&self.initial, Table::InitialValues),
-        ];
+        let choices = [(&self.edges, Table::Edges), (&self.vertices, Table::Vertices)];
         let columns =
             choices.into_iter().filter_map(|(choice, table)| Some(choice.as_ref()?.describe(table)));
-        let mut columns: Vec<_> = columns.flatten().collect();
+        let mut columns: Vec<_> =
+            columns.chain(self.tables.iter().map(|(&table, look)| look.describe(table))).flatten().collect();
         for name in columns.iter_mut().filter_map(|column| column.name.as_mut()) {
             *name = name.chars().take(MOST_SHOWN_CHARACTERS).collect();
         }

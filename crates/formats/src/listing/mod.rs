@@ -7,8 +7,10 @@ mod look;
 mod split;
 mod stamp;
 
+use std::collections::BTreeMap;
+
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading};
+use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading, VertexTable};
 use lockstep_store::Object;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -25,7 +27,7 @@ use crate::file::damaged;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::Content;
 use crate::text::declared::Declared;
-use crate::{Error, Result, initial, prepared};
+use crate::{Error, Result, prepared, tables};
 
 /// Two ids of seven digits, a separator and a newline.
 const TYPICAL_LINE_BYTES: u64 = 16;
@@ -35,7 +37,7 @@ const TYPICAL_LINE_BYTES: u64 = 16;
 pub struct Listing {
     pub(crate) edges: Edges,
     pub(crate) vertices: Option<FileSet>,
-    pub(crate) initial: Option<FileSet>,
+    pub(crate) tables: BTreeMap<VertexTable, FileSet>,
     /// If there is one, the edges and vertices are those of its base.
     pub(crate) lift: Option<Lift>,
     pub(crate) look: Look,
@@ -50,7 +52,7 @@ pub(crate) enum Edges {
 }
 
 impl Listing {
-    /// Fails if the edges are missing or have no bytes, or if the vertices or initial values are missing.
+    /// Fails if the edges are missing or have no bytes, or if the vertices or a table are missing.
     /// It also fails if the first rows of an input cannot be read, or do not settle which column is which.
     /// Of a graph in WebGraph's format, this reads all of the offsets, or else all of the graph.
     pub fn list(input: &InputSpec) -> Result<Listing> {
@@ -83,14 +85,18 @@ impl Listing {
             let url = &input.edges;
             return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));
         }
-        let beside_edges = |url: &Option<String>, role| {
-            url.as_deref().map(|url| find_beside(&edges, url, role, input)).transpose()
-        };
-        let vertices = beside_edges(&input.vertices, Role::Vertices)?;
-        let initial = beside_edges(&input.initial, Role::Initial)?;
-        initial.iter().try_for_each(initial::check_complete)?;
+        let beside_edges =
+            |url: Option<&String>, role| url.map(|url| find_beside(&edges, url, role, input)).transpose();
+        let vertices = beside_edges(input.vertices.as_ref(), Role::Vertices)?;
+        let mut tables = BTreeMap::new();
+        for table in VertexTable::ALL {
+            if let Some(set) = beside_edges(input.url_of(table), Role::Table(table))? {
+                tables::check_complete(&set, table)?;
+                tables.insert(table, set);
+            }
+        }
         let lift = recipe.and_then(|recipe| recipe.lift());
-        let listing = Listing { edges, vertices, initial, lift, look: Look::default() };
+        let listing = Listing { edges, vertices, tables, lift, look: Look::default() };
         Ok(Listing { look: Look::at(&listing, input)?, ..listing })
     }
 
@@ -209,7 +215,7 @@ impl Listing {
 
     fn all_sets(&self) -> impl Iterator<Item = &FileSet> {
         let sets = self.sets().map(|(_, set)| set).chain(self.prepared_folder().map(|folder| &folder.set));
-        sets.chain(&self.initial).chain(self.bv_graph().into_iter().flat_map(|graph| &graph.sets))
+        sets.chain(self.tables.values()).chain(self.bv_graph().into_iter().flat_map(|graph| &graph.sets))
     }
 
     fn bv_graph(&self) -> Option<&BvGraph> {
@@ -289,7 +295,7 @@ fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {
     Ok(Edges::Files(set))
 }
 
-/// Finds the vertices or initial values that go with `edges`.
+/// Finds the vertices or a table that go with `edges`.
 fn find_beside(edges: &Edges, url: &str, role: Role, input: &InputSpec) -> Result<FileSet> {
     let (set, all) = FileSet::find_among(url)?;
     let set = existing(set)?;

@@ -33,7 +33,7 @@ impl Kind<'_> {
     }
 
     /// Gives the kind that keeps a column's numbers as they are. A 32-bit float has too few digits to start from.
-    pub(super) fn of_initial_values(column: &ColumnDescriptor) -> Option<Kind<'static>> {
+    pub(super) fn of_initial_values(column: &ColumnDescriptor) -> Option<Self> {
         let has_fractions = holds_decimals(column) && column.type_scale() > 0;
         let kind = if Kind::Integers.suits(column) && !has_fractions { Kind::Integers } else { Kind::Floats };
         (kind.suits(column) && column.physical_type() != Type::FLOAT).then_some(kind)

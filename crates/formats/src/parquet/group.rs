@@ -9,9 +9,9 @@ use super::column::{Fault, Nulls};
 use super::numbers::{Number, checked_weights};
 use super::schema::{Chosen, Leaf};
 use super::window::Window;
-use crate::initial::TakeInitial;
 use crate::reader::batch::{BATCH_ROWS, Batch, Sink};
 use crate::reader::columns::Request;
+use crate::tables::TakeRow;
 use crate::{Error, Result};
 
 /// All its rows count from the start of the file.
@@ -68,26 +68,32 @@ impl Group<'_> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Reads the ids and the values of all its rows, which end before `end_row`.
-    pub(super) fn read_initial(
+    /// Reads the ids and any values of all its rows, which end before `end_row`.
+    pub(super) fn read_table(
         &self,
-        [id, value]: &[Leaf<'_>; 2],
+        id: &Leaf<'_>,
+        value: Option<&Leaf<'_>>,
         end_row: u64,
-        take: TakeInitial,
+        take: TakeRow,
     ) -> Result<ControlFlow<()>> {
-        let (mut ids, mut values) = (self.open(id, self.first_row)?, self.open(value, self.first_row)?);
+        let mut ids = self.open(id, self.first_row)?;
+        let mut values =
+            value.map(|leaf| self.open(leaf, self.first_row).map(|cells| (leaf.name, cells))).transpose()?;
         for row in (self.first_row..end_row).step_by(BATCH_ROWS) {
             let count = (end_row - row).min(BATCH_ROWS as u64) as usize;
             let explain = |name| move |fault| self.explain(fault, name, row);
             let (ids, id_kind) = ids.next(count, Nulls::Refused("id")).map_err(explain(id.name))?;
-            let (values, kind) = values.next(count, Nulls::Refused("value")).map_err(explain(value.name))?;
-            for (&id, &bits) in ids.iter().zip(values) {
+            let (values, kind) = match &mut values {
+                Some((name, cells)) => cells.next(count, Nulls::Refused("value")).map_err(explain(name))?,
+                None => (&[][..], None),
+            };
+            for (nth, &id) in ids.iter().enumerate() {
                 let id = if id_kind == Some(Number::Signed) { id.cast_signed().into() } else { id.into() };
-                let value = match kind {
-                    Some(Number::Signed) => bits.cast_signed().into(),
-                    Some(Number::Float) => f64::from_bits(bits).into(),
-                    Some(Number::Unsigned) | None => bits.into(),
-                };
+                let value = kind.map(|kind| match kind {
+                    Number::Signed => values[nth].cast_signed().into(),
+                    Number::Float => f64::from_bits(values[nth]).into(),
+                    Number::Unsigned => values[nth].into(),
+                });
                 if take(id, value).is_break() {
                     return Ok(ControlFlow::Break(()));
                 }

@@ -23,7 +23,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::reader::ChunkReader;
-use parquet::schema::types::ColumnDescriptor;
 
 use self::cells::Kind;
 use self::group::Group;
@@ -35,9 +34,9 @@ pub(crate) use self::pages::CheckedPages;
 use self::schema::{Leaf, choose_columns, choose_fields, column_names, leaf};
 use self::window::Window;
 use crate::file::InputFile;
-use crate::initial::TakeInitial;
 use crate::reader::batch::{NumberOf, Sink};
 use crate::reader::columns::Request;
+use crate::tables::TakeRow;
 use crate::{Error, Result, Split};
 
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.
@@ -88,24 +87,36 @@ impl Footer {
             && self.metadata.row_groups().iter().all(|group| group.num_rows() == 0)
     }
 
-    /// Gives the columns of the id and of the initial value, unless there are no rows.
-    pub(crate) fn initial_columns(&self, url: &str, request: &Request) -> Result<Option<[Leaf<'_>; 2]>> {
+    /// Returns the columns of a table's ids and of any numbers, unless there are no rows.
+    pub(crate) fn table_columns<'a>(
+        &'a self,
+        url: &str,
+        request: &Request,
+        strings: Option<NumberOf<'a>>,
+    ) -> Result<Option<(Leaf<'a>, Option<Leaf<'a>>)>> {
         if self.has_no_rows() {
             return Ok(None);
         }
-        let refuse = |why| Error::BadInput(format!("{url} cannot give initial values: {why}"));
+        let refuse = |why| Error::BadInput(format!("{url}: {why}"));
         let schema = self.metadata.file_metadata().schema_descr();
         let names = column_names(schema);
         let columns = choose_fields(url, self.metadata.file_metadata(), request).map_err(refuse)?;
-        let numbers = |field: usize, kind_of: fn(&ColumnDescriptor) -> Option<Kind<'static>>, what: &str| {
-            leaf(schema, field, kind_of)
-                .ok_or_else(|| refuse(format!("column {:?} does not hold {what}", names[field])))
+        let lacks = |field: usize, what: &str| {
+            refuse(format!(
+                "column {:?} does not hold {what}; cast it, or pass {}",
+                names[field],
+                request.table.option()
+            ))
         };
-        let value = columns.target.expect("an initial value has a column");
-        Ok(Some([
-            numbers(columns.source, |it| Kind::Integers.suits(it).then_some(Kind::Integers), "integers")?,
-            numbers(value, Kind::of_initial_values, "integers, decimals or 64-bit floats")?,
-        ]))
+        let (kind, what) = strings.map_or((Kind::Integers, "integers"), |it| (Kind::Strings(it), "strings"));
+        let ids = leaf(schema, columns.source, |it| kind.suits(it).then_some(kind));
+        let values = |field| match request.values_are_weights {
+            true => leaf(schema, field, |it| Kind::Floats.suits(it).then_some(Kind::Floats))
+                .ok_or_else(|| lacks(field, "numbers")),
+            false => leaf(schema, field, Kind::of_initial_values)
+                .ok_or_else(|| lacks(field, "integers, decimals or 64-bit floats")),
+        };
+        Ok(Some((ids.ok_or_else(|| lacks(columns.source, what))?, columns.target.map(values).transpose()?)))
     }
 
     /// The first row of each group, and then the number of rows.
@@ -157,17 +168,27 @@ fn is_joined(
     Ok(false)
 }
 
-pub(crate) fn read_initial(
+/// Reads the row groups of a table that would start in `bytes` if all rows were equally long.
+pub(crate) fn read_table(
     file: InputFile,
     footer: &Footer,
+    bytes: Range<u64>,
     request: &Request,
-    take: TakeInitial,
+    strings: Option<NumberOf<'_>>,
+    take: TakeRow,
 ) -> Result<()> {
-    let window = Window::new(file, footer.first_bytes.clone());
-    let Some(columns) = footer.initial_columns(window.url(), request)? else { return Ok(()) };
-    for (metadata, bounds) in footer.metadata.row_groups().iter().zip(footer.bounds(&window)?.windows(2)) {
+    let (file_bytes, window) = (file.object.bytes, Window::new(file, footer.first_bytes.clone()));
+    let Some((ids, values)) = footer.table_columns(window.url(), request, strings)? else { return Ok(()) };
+    let all_bounds = footer.bounds(&window)?;
+    let byte_of = |row: u64| {
+        (u128::from(row) * u128::from(file_bytes) / u128::from(all_bounds[all_bounds.len() - 1])) as u64
+    };
+    for (metadata, bounds) in footer.metadata.row_groups().iter().zip(all_bounds.windows(2)) {
         let group = Group { window: &window, metadata, first_row: bounds[0] };
-        if bounds[0] < bounds[1] && group.read_initial(&columns, bounds[1], take)?.is_break() {
+        if bounds[0] < bounds[1]
+            && bytes.contains(&byte_of(bounds[0]))
+            && group.read_table(&ids, values.as_ref(), bounds[1], take)?.is_break()
+        {
             break;
         }
     }

@@ -86,6 +86,8 @@ pub(crate) struct Request {
     pub(crate) delimiter: Option<Delimiter>,
     pub(crate) quotes: Option<bool>,
     pub(crate) is_undirected: bool,
+    /// Whether the numbers beside the ids are seeds' weights, and so may be named and typed as weights are.
+    pub(crate) values_are_weights: bool,
     /// The choice for the input's first file, which the listing makes and all other files must agree with.
     pub(crate) first_choice: OnceLock<Choice>,
     /// Where the reader notes the numeric ids that it meets.
@@ -137,6 +139,7 @@ impl Request {
             delimiter: input.delimiter,
             quotes: input.quotes,
             is_undirected: input.undirected,
+            values_are_weights: false,
             first_choice,
             id_notes: Arc::default(),
         }
@@ -294,6 +297,8 @@ impl Request {
             found.find(|found| !found.is_empty()).unwrap_or_default()
         };
         let unsettled = || self.unsettled(present);
+        let values =
+            if self.values_are_weights { [names::WEIGHTS[0], names::VALUES[0]] } else { names::VALUES };
         match self.table {
             Table::Edges => {
                 let (&[source], &[target]) = (&all(&names::is_source)[..], &all(&names::is_target)[..])
@@ -318,7 +323,7 @@ impl Request {
                 (&[id], _) | (_, &[id]) => Ok(vec![id]),
                 _ => Err(unsettled()),
             },
-            Table::InitialValues => match (data, &best(names::IDS)[..], &best(names::VALUES)[..]) {
+            Table::InitialValues => match (data, &best(names::IDS)[..], &best(values)[..]) {
                 (_, &[id], &[value]) => Ok(vec![id, value]),
                 (&[one, other], &[id], []) => Ok(vec![id, one + other - id]),
                 (&[one, other], [], &[value]) => Ok(vec![one + other - value, value]),
@@ -365,6 +370,11 @@ fn without<'a>(prefix: &str, word: &'a str) -> &'a str {
 }
 
 impl Choice {
+    /// Row labels do not count.
+    pub(crate) fn has_one_column(&self) -> bool {
+        self.width - self.names.iter().filter(|name| names::is_row_label(name)).count() <= 1
+    }
+
     pub(crate) fn describe(&self, table: Table) -> Vec<ChosenColumn> {
         let chosen = table.roles().iter().zip(&self.positions).filter(|&(_, &at)| at < self.width);
         let describe = |(&role, &at): (&ColumnRole, &usize)| ChosenColumn {

@@ -21,14 +21,14 @@ use std::ops::{ControlFlow, Range};
 
 use lockstep_program::Number;
 
-use self::grammar::{BadLine, Problem, excerpt, parse_each_line, parse_id};
+use self::grammar::{BadLine, Grammar, Problem, excerpt, parse_each_line, parse_id};
 use self::lines::{Lines, Stop, starting_by};
 use self::stream::Stream;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
-use crate::initial::TakeInitial;
 use crate::reader::batch::{Content, NumberOf, Rows, Sink};
 use crate::reader::columns::{Request, Table};
+use crate::tables::TakeRow;
 use crate::{Error, Result};
 
 pub(crate) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -110,13 +110,14 @@ pub(crate) fn read_top(file: &InputFile, first_bytes: Vec<u8>, request: &Request
     top.map(drop).map_err(|stop| advise(stop, file, Encoding::Plain, request))
 }
 
-/// Reads the initial values whose lines start in `range`. `first_bytes` is a prefix of the file.
-pub(crate) fn read_initial(
+/// Reads the rows of a table whose lines start in `range`. `first_bytes` is a prefix of the file.
+pub(crate) fn read_table(
     file: &InputFile,
     first_bytes: Vec<u8>,
     range: Range<u64>,
     request: &Request,
-    take: TakeInitial,
+    strings: Option<NumberOf<'_>>,
+    take: TakeRow,
 ) -> Result<()> {
     let read = || {
         let mut lines = lines_from_top(file, first_bytes, &range);
@@ -126,11 +127,9 @@ pub(crate) fn read_initial(
             let offset = lines.offset();
             let stop = |problem| Stop::Line { offset, problem };
             let Some((_newline, line)) = lines.peek_line()?.split_last() else { break };
-            if let Some([Some(id), Some(value), _]) = grammar.fields_with_numbers(line).map_err(stop)? {
-                let (id, value) = (parse_id(id.text).map_err(stop)?, parse_value(value.text).map_err(stop)?);
-                if take(id, value).is_break() {
-                    break;
-                }
+            let row = table_row(&grammar, line, strings).map_err(stop)?;
+            if row.is_some_and(|(id, value)| take(id, value).is_break()) {
+                break;
             }
             let bytes = line.len() + 1;
             lines.consume(bytes);
@@ -138,6 +137,22 @@ pub(crate) fn read_initial(
         Ok(())
     };
     read().map_err(|stop| advise(stop, file, Encoding::Plain, request))
+}
+
+/// Returns the id and any number of a line, unless that is blank or a comment.
+fn table_row(
+    grammar: &Grammar,
+    line: &[u8],
+    strings: Option<NumberOf<'_>>,
+) -> Result<Option<(i128, Option<Number>)>, Problem> {
+    let fields =
+        if strings.is_some() { grammar.fields_with_strings(line) } else { grammar.fields_with_numbers(line) };
+    let Some([Some(id), value, _]) = fields? else { return Ok(None) };
+    let id = match strings {
+        Some(number_of) => grammar.string_id(id, line, number_of)?.into(),
+        None => parse_id(id.text)?,
+    };
+    Ok(Some((id, value.map(|value| parse_value(value.text.trim_ascii())).transpose()?)))
 }
 
 fn parse_value(field: &[u8]) -> Result<Number, Problem> {

@@ -7,7 +7,7 @@ use lockstep_protocol::Delimiter;
 
 use super::BYTE_ORDER_MARK;
 use super::fields::Field;
-use super::grammar::{Grammar, Problem, checked_line, excerpt};
+use super::grammar::{Grammar, Problem, WantedFields, checked_line, excerpt};
 use crate::reader::batch::{NumberOf, Rows};
 use crate::reader::names;
 
@@ -19,9 +19,21 @@ impl Grammar {
         number_of: NumberOf<'_>,
         rows: &mut Rows,
     ) -> Result<(), Problem> {
+        let Some([source, target, weight]) = self.fields_with_strings(line)? else { return Ok(()) };
+        let id = |field: Option<Field>| field.map_or(Ok(0), |field| self.string_id(field, line, number_of));
+        rows.push(id(source)?, id(target)?, self.weight(weight)?);
+        Ok(())
+    }
+
+    /// As [`Self::wanted_fields`] where ids are strings. A blank line gives `None`.
+    #[inline]
+    pub(super) fn fields_with_strings<'a>(
+        &self,
+        line: &'a [u8],
+    ) -> Result<Option<WantedFields<'a>>, Problem> {
         let line = checked_line(line)?;
         if self.dialect.is_blank(line) {
-            return Ok(());
+            return Ok(None);
         }
         if line.starts_with(BYTE_ORDER_MARK) {
             return Err(Problem::LateByteOrderMark);
@@ -40,26 +52,35 @@ impl Grammar {
         {
             return Err(Problem::LateHeader(excerpt(line)));
         }
-        let id =
-            |field @ Field { text, is_quoted }| match str::from_utf8(text).map_err(|_| Problem::NotText)? {
-                "" => Err(Problem::EmptyId(excerpt(line))),
-                // MySQL, PostgreSQL and Hive write a null in this way.
-                "\\N" if !is_quoted => Err(Problem::EmptyId(excerpt(line))),
-                "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
-                    Err(Problem::LateComment(excerpt(line)))
-                }
-                _ if self.refuses_padding && field.is_padded() => Err(Problem::Padding(
-                    excerpt(line),
-                    Delimiter { byte: self.dialect.delimiter, is_padded: true },
-                )),
-                id if self.refuses_tabs && !is_quoted && id.contains('\t') => {
-                    Err(Problem::UnclearDelimiter(excerpt(line)))
-                }
-                id if is_quoted && id.contains('"') => Ok(number_of(&id.replace("\"\"", "\""))),
-                id => Ok(number_of(id)),
-            };
-        rows.push(source.map_or(Ok(0), id)?, target.map_or(Ok(0), id)?, self.weight(weight)?);
-        Ok(())
+        Ok(Some([source, target, weight]))
+    }
+
+    /// Returns the number of the id in a `field` of `line`.
+    #[inline]
+    pub(super) fn string_id(
+        &self,
+        field: Field<'_>,
+        line: &[u8],
+        number_of: NumberOf<'_>,
+    ) -> Result<u64, Problem> {
+        let (Field { text, is_quoted }, line) = (field, line.strip_suffix(b"\r").unwrap_or(line));
+        match str::from_utf8(text).map_err(|_| Problem::NotText)? {
+            "" => Err(Problem::EmptyId(excerpt(line))),
+            // MySQL, PostgreSQL and Hive write a null in this way.
+            "\\N" if !is_quoted => Err(Problem::EmptyId(excerpt(line))),
+            "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
+                Err(Problem::LateComment(excerpt(line)))
+            }
+            _ if self.refuses_padding && field.is_padded() => Err(Problem::Padding(
+                excerpt(line),
+                Delimiter { byte: self.dialect.delimiter, is_padded: true },
+            )),
+            id if self.refuses_tabs && !is_quoted && id.contains('\t') => {
+                Err(Problem::UnclearDelimiter(excerpt(line)))
+            }
+            id if is_quoted && id.contains('"') => Ok(number_of(&id.replace("\"\"", "\""))),
+            id => Ok(number_of(id)),
+        }
     }
 
     /// Rules out most rows as headers by their ids, quickly enough to be asked of every row.

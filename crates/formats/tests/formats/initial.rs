@@ -1,20 +1,40 @@
 //! Files of initial values.
 
-use lockstep_formats::{InitialReader, Listing, Result};
+use std::ops::ControlFlow;
+
+use lockstep_formats::{IdsSeen, Listing, Result, TableReader};
 use lockstep_program::Number::{self, F64, I64, U64};
-use lockstep_protocol::InputSpec;
+use lockstep_protocol::{InputSpec, VertexTable};
 
 use crate::support::{Folder, assert_bad_input, gzip};
 
 fn read(folder: &Folder, name: &str) -> Result<Vec<(u64, Number)>> {
     let input = InputSpec { initial: Some(folder.input(name).edges), ..folder.write("edges", "1 2\n") };
-    let reader = InitialReader::new(&Listing::list(&input)?, &input)?.unwrap();
-    Ok(reader
-        .splits()
-        .iter()
-        .map(|split| reader.read(split, lockstep_formats::IdsSeen::default().decide()?))
-        .collect::<Result<Vec<_>>>()?
-        .concat())
+    let (reader, mut rows) =
+        (TableReader::new(&Listing::list(&input)?, &input, VertexTable::Initial)?.unwrap(), Vec::new());
+    for split in reader.splits() {
+        reader.read_each(&split, IdsSeen::default().decide()?, None, &mut |id, value| {
+            rows.extend(id.map(|id| (id, value)));
+            ControlFlow::Continue(())
+        })?;
+    }
+    Ok(rows)
+}
+
+#[test]
+fn each_row_group_of_a_large_file_is_in_one_split() {
+    let folder = Folder::new();
+    folder.python(
+        "import numpy
+ids = numpy.arange(1_500_000)
+pq.write_table(pa.table({'id': ids, 'value': ids / 7}), 'large.parquet', row_group_size=100_003, compression=None)",
+    );
+    assert!(
+        read(&folder, "large.parquet")
+            .unwrap()
+            .into_iter()
+            .eq((0..1_500_000).map(|id| (id, F64(id as f64 / 7.0))))
+    );
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Options that say what a job reads.
 
-use clap::Args;
-use lockstep_protocol::{Delimiter, Ids, InputSpec, ProgramSpec};
+use clap::{Args, ValueEnum};
+use lockstep_program::Usage;
+use lockstep_protocol::{Delimiter, IdTable, Ids, InputSpec, ProgramSpec};
 
 use super::{UsageError, values};
 
@@ -14,7 +15,7 @@ pub struct InputArgs {
     #[arg(long = "input", value_name = "URL", value_parser = values::input_url)]
     edges: String,
     /// What the ids are, in the input and the output: whole numbers, or strings such as URLs. Strings are not
-    /// split at commas, so repeat --source or --personalise for each
+    /// split at commas, so repeat an option such as --source for each
     // `string` reads ids such as URLs, so give it if they are no whole numbers. That gain was not measured.
     // Strings load 8 to 10 times slower than the default's numbers (67 million edges, URLs of 63 bytes, 4
     // workers of 4 threads). See journal/string-ids.md.
@@ -46,6 +47,11 @@ pub struct InputArgs {
     /// ids are dropped [default: a tab, comma, semicolon or space, judged by the first line]
     #[arg(long, value_name = "CHAR")]
     delimiter: Option<Delimiter>,
+    /// What to do about ids in --seeds that are no vertices; either way they are counted and named [default: fail]
+    // `skip` suits a list that is older than the graph, a gain that was not measured. It is off because a list of the
+    // wrong kind of ids would give a wrong answer. See journal/seeds.md.
+    #[arg(long, value_name = "WHAT")]
+    missing_seeds: Option<MissingSeeds>,
     /// The first line of each text file of edges is a header [default: judged by that line]
     // This and the next three settle how text is read, and have no measured gain. They are off because
     // ordinary files are read without them, and a file with two readings is refused with the option to give.
@@ -64,19 +70,42 @@ pub struct InputArgs {
     no_quotes: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum MissingSeeds {
+    Fail,
+    Skip,
+}
+
 impl InputArgs {
-    /// With the initial values that `program` is given.
-    pub fn to_spec_for(&self, program: &ProgramSpec) -> Result<InputSpec, UsageError> {
+    /// With the tables that `program` has taken. Their URLs are made absolute in its parameters too.
+    pub fn to_spec_for(&self, program: &mut ProgramSpec, usage: &Usage) -> Result<InputSpec, UsageError> {
         let initial = program.parameters.get("initial").cloned();
-        if initial.is_some() && self.ids == Ids::String {
-            return Err(UsageError(
-                "--initial takes numbers for ids, so it cannot go with --ids string".into(),
-            ));
-        }
         if initial.is_none() && self.initial_columns.is_some() {
             return Err(UsageError("--initial-columns needs --initial".into()));
         }
-        Ok(InputSpec { initial, ..self.to_spec() })
+        if !usage.seeds && self.missing_seeds.is_some() {
+            return Err(UsageError("--missing-seeds needs --seeds".into()));
+        }
+        let mut table = |name: &str, columns_name: &str, may_have_weights: bool| {
+            let columns =
+                program.parameters.get(columns_name).map(|names| names.split(',').map(String::from));
+            let columns = Vec::from_iter(columns.into_iter().flatten());
+            if columns.len() > 1 + usize::from(may_have_weights) || columns.iter().any(String::is_empty) {
+                let wanted =
+                    if may_have_weights { "one or two names, such as id,weight" } else { "one name" };
+                return Err(UsageError(format!("--{columns_name} takes {wanted}")));
+            }
+            let url = program.parameters.get_mut(name).expect("the program has taken it");
+            *url = values::files_url(url).map_err(|why| UsageError(format!("--{name}: {why}")))?;
+            Ok(IdTable { url: url.clone(), columns, may_have_weights })
+        };
+        Ok(InputSpec {
+            initial,
+            seeds: usage.seeds.then(|| table("seeds", "seed-columns", usage.seed_weights)).transpose()?,
+            skips_missing_seeds: self.missing_seeds == Some(MissingSeeds::Skip),
+            targets: usage.targets.then(|| table("targets", "target-column", false)).transpose()?,
+            ..self.to_spec()
+        })
     }
 
     pub fn to_spec(&self) -> InputSpec {

@@ -166,9 +166,9 @@ pub struct JobArgs<P: Choice> {
 impl<P: Choice> JobArgs<P> {
     pub fn to_submission(&self) -> Result<Submission, UsageError> {
         check_worker_counts(self.workers, self.min_workers).map_err(UsageError)?;
-        let ChosenProgram { spec: program, code } = self.program.choose(self.input.ids)?;
+        let ChosenProgram { spec: mut program, usage, code } = self.program.choose(self.input.ids)?;
         let spec = JobSpec {
-            input: self.input.to_spec_for(&program)?,
+            input: self.input.to_spec_for(&mut program, &usage)?,
             program,
             output: self.output.clone(),
             output_format: self.output_format,

@@ -1,5 +1,6 @@
 //! The command line. The doc comments in this folder are the text of `--help`.
 
+mod builtin_options;
 mod cluster;
 mod doctor;
 mod graphs;
@@ -14,6 +15,7 @@ use std::fmt;
 
 use clap::{Args, Parser, ValueEnum};
 
+pub use builtin_options::*;
 pub use cluster::*;
 pub use doctor::*;
 pub use graphs::*;

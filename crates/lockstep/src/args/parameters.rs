@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 
 use clap::{Args, Parser};
-use lockstep_program::Parameters;
+use lockstep_program::{Parameters, Usage};
 use lockstep_protocol::Ids;
 
-use super::values;
+use super::{BuiltinOptions, values};
 use crate::display;
 
 #[derive(Args)]
@@ -65,23 +65,25 @@ pub fn parse<C: Parser>() -> C {
 
 /// An option of ours that is named like one of the program's may have been meant for the program, which would
 /// then quietly answer another question.
-pub fn refuse_shadowed(defaulted: Vec<String>) -> Result<(), String> {
+pub fn refuse_shadowed(usage: Usage) -> Result<Usage, String> {
     let words: Vec<String> = std::env::args_os().map(|word| word.to_string_lossy().into_owned()).collect();
     let options = || words.iter().filter_map(|word| word.strip_prefix("--"));
     let given = || options().filter_map(|it| it.trim_start_matches("taken-by-caller=").split('=').next());
-    match defaulted.iter().find(|name| given().any(|option| option == *name)) {
+    match usage.defaulted.iter().find(|name| given().any(|option| option == *name)) {
         Some(name) => Err(format!(
             "--{name} is an option of both Lockstep and the program; give the program's as --param {name}=VALUE"
         )),
-        None => Ok(()),
+        None => Ok(usage),
     }
 }
 
 /// Turns each unknown `--name value` into `--param=name=value`. One without a value is `true`.
 fn spell_out(commands: &clap::Command, words: Vec<OsString>) -> Vec<OsString> {
     let command = words.get(1).and_then(|name| commands.find_subcommand(name));
-    let knows =
-        |name: &str| command.is_some_and(|it| it.get_arguments().any(|it| it.get_long() == Some(name)));
+    let knows = |name: &str| {
+        command.is_some_and(|it| it.get_arguments().any(|it| it.get_long() == Some(name)))
+            && !BuiltinOptions::has(name)
+    };
     if !knows("param") {
         return words;
     }

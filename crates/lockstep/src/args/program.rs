@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use clap::Args;
+use lockstep_executor::with_stand_ins;
 use lockstep_protocol::{Ids, ProgramSpec};
 
-use super::{ParameterArgs, UsageError};
+use super::{BuiltinOptions, ParameterArgs, UsageError};
 use crate::choice::{ChosenProgram, builtin, compiled};
 
 /// `lockstep` has [`ProgramArgs`], and a user's binary has only itself to choose.
@@ -51,13 +52,15 @@ pub struct ProgramArgs {
     /// sssp, bfs: the vertex from which distances are measured; of several, the nearest counts
     #[arg(long, value_name = "ID[,ID...]", allow_hyphen_values = true)]
     source: Vec<String>,
-    /// sssp: also write each vertex's predecessor on a shortest path; a source, or a vertex that is
+    /// sssp, bfs: also write each vertex's predecessor on a shortest path; a source, or a vertex that is
     /// not reached, is its own
     // Turn this on if you need the paths and not only their lengths, a gain that was not measured. It is off
     // because it takes 213 bytes a vertex in place of 147, and checkpoints three times the size (roads of
     // 16.6 million vertices, 16 workers). See journal/predecessors.md.
     #[arg(long)]
     predecessors: bool,
+    #[command(flatten)]
+    _builtin: BuiltinOptions,
     #[command(flatten)]
     own: ParameterArgs,
 }
@@ -66,20 +69,20 @@ impl Choice for ProgramArgs {
     fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
         if compiled::is_file(&self.program) {
             let parameters = self.parameters(ids)?;
-            let mut chosen = compiled::choose(self.program.as_ref(), ids.with_stand_ins(&parameters))
+            let mut chosen = compiled::choose(self.program.as_ref(), with_stand_ins(ids, &parameters))
                 .map_err(UsageError)?;
             chosen.spec.parameters = parameters;
             return Ok(chosen);
         }
-        Ok(ChosenProgram { spec: self.to_spec(ids)?, code: None })
+        self.choose_builtin(ids)
     }
 }
 
 impl ProgramArgs {
-    pub fn to_spec(&self, ids: Ids) -> Result<ProgramSpec, UsageError> {
+    pub fn choose_builtin(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
         let spec = ProgramSpec { name: self.program.clone(), parameters: self.parameters(ids)?, code: None };
-        builtin::check(&spec.with(ids.with_stand_ins(&spec.parameters))).map_err(UsageError)?;
-        Ok(spec)
+        let usage = builtin::check(spec.with(with_stand_ins(ids, &spec.parameters))).map_err(UsageError)?;
+        Ok(ChosenProgram { spec, usage, code: None })
     }
 
     fn parameters(&self, ids: Ids) -> Result<BTreeMap<String, String>, UsageError> {

@@ -1,14 +1,15 @@
 //! The programs that this binary can run, by name.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use lockstep_executor::{AnyProgram, Traits, build};
 use lockstep_native::Library;
-use lockstep_program::Program;
+use lockstep_program::{Parameters, Program, Usage};
 use lockstep_programs::{
-    BreadthFirst, Checksum, Clustering, Communities, Components, PageRank, PersonalisedPageRank,
-    ShortestPathTree, ShortestPaths, WeightedPageRank,
+    BreadthFirst, Checksum, Clustering, Communities, Components, DistanceSearch, EachSource, PageRank,
+    PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, WeightedPageRank,
 };
 use lockstep_protocol::ProgramSpec;
 
@@ -18,19 +19,24 @@ pub const NAMES: [&str; 7] = ["pagerank", "sssp", "bfs", "wcc", "cdlp", "lcc", "
 
 struct Builtin {
     build: fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
+    check: fn(BTreeMap<String, String>) -> Result<Usage, String>,
     traits: Traits,
 }
 
 impl Builtin {
     fn of<P: Program>() -> Builtin {
-        Builtin { build: build::<P>, traits: Traits::of::<P>() }
+        Builtin {
+            build: build::<P>,
+            check: |options| Parameters::check(options, P::new),
+            traits: Traits::of::<P>(),
+        }
     }
 
-    fn named(name: &str) -> Result<Builtin, String> {
-        match name {
-            "pagerank" => Ok(Builtin { build: pagerank, ..Builtin::of::<PageRank>() }),
-            "sssp" => Ok(Builtin { build: shortest_paths, ..Builtin::of::<ShortestPaths>() }),
-            "bfs" => Ok(Builtin::of::<BreadthFirst>()),
+    /// Some names stand for several programs. This takes out of `spec` the options that only choose between those.
+    fn choose(spec: &mut ProgramSpec) -> Result<Builtin, String> {
+        match spec.name.as_str() {
+            "pagerank" => pagerank(spec),
+            "sssp" | "bfs" => paths(spec),
             "cdlp" => Ok(Builtin::of::<Communities>()),
             "lcc" => Ok(Builtin::of::<Clustering>()),
             "wcc" => Ok(Builtin::of::<Components>()),
@@ -40,40 +46,58 @@ impl Builtin {
     }
 }
 
-fn pagerank(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
-    match take_flag(spec, "weighted")? {
-        (true, spec) => build::<WeightedPageRank>(&spec),
-        (false, spec) if spec.parameters.contains_key("personalise") => build::<PersonalisedPageRank>(&spec),
-        (false, spec) => build::<PageRank>(&spec),
-    }
+fn pagerank(spec: &mut ProgramSpec) -> Result<Builtin, String> {
+    Ok(match take_flag(spec, "weighted")? {
+        true => Builtin::of::<WeightedPageRank>(),
+        false if has_any(spec, &["personalise", "seeds"]) => Builtin::of::<PersonalisedPageRank>(),
+        false => Builtin::of::<PageRank>(),
+    })
 }
 
-fn shortest_paths(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
-    match take_flag(spec, "predecessors")? {
-        (true, spec) => build::<ShortestPathTree>(&spec),
-        (false, spec) => build::<ShortestPaths>(&spec),
+fn paths(spec: &mut ProgramSpec) -> Result<Builtin, String> {
+    if has_any(spec, &["hops"]) {
+        return Err(format!("{} does not take --hops", spec.name));
     }
+    let (each_source, nearest) = (take_flag(spec, "each-source")?, take_flag(spec, "nearest")?);
+    let (predecessors, hops) = (take_flag(spec, "predecessors")?, spec.name == "bfs");
+    let is_plain =
+        !each_source && !nearest && !has_any(spec, &["seeds", "max-distance", "targets", "stop-at"]);
+    match (is_plain, hops, predecessors) {
+        (true, false, false) => return Ok(Builtin::of::<ShortestPaths>()),
+        (true, false, true) => return Ok(Builtin::of::<ShortestPathTree>()),
+        (true, true, false) => return Ok(Builtin::of::<BreadthFirst>()),
+        _ => {}
+    }
+    let flags = [("hops", hops), ("nearest", nearest), ("predecessors", predecessors)];
+    spec.parameters.extend(flags.iter().filter(|flag| flag.1).map(|flag| (flag.0.into(), "true".into())));
+    Ok(match each_source {
+        true => Builtin::of::<EachSource>(),
+        false if nearest || predecessors => Builtin::of::<RouteSearch>(),
+        false => Builtin::of::<DistanceSearch>(),
+    })
 }
 
-/// Gives the value of an option that chooses between programs, and the spec without it.
-fn take_flag(spec: &ProgramSpec, name: &str) -> Result<(bool, ProgramSpec), String> {
-    let mut rest = spec.clone();
-    rest.parameters.remove(name);
-    Ok((spec.flag(name)?, rest))
+fn has_any(spec: &ProgramSpec, names: &[&str]) -> bool {
+    names.iter().any(|&name| spec.parameters.contains_key(name))
+}
+
+fn take_flag(spec: &mut ProgramSpec, name: &str) -> Result<bool, String> {
+    spec.flag(name).inspect(|_| drop(spec.parameters.remove(name)))
 }
 
 fn find(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
-    (Builtin::named(&spec.name)?.build)(spec)
+    let mut spec = spec.clone();
+    (Builtin::choose(&mut spec)?.build)(&spec)
 }
 
-/// What a program declares, whatever its options.
+/// What a program declares without any options.
 pub fn traits(name: &str) -> Result<Traits, String> {
-    Ok(Builtin::named(name)?.traits)
+    Ok(Builtin::choose(&mut ProgramSpec::named(name))?.traits)
 }
 
 /// Refuses an unknown program, or a missing, unknown or bad parameter.
-pub fn check(spec: &ProgramSpec) -> Result<(), String> {
-    find(spec).map(drop)
+pub fn check(mut spec: ProgramSpec) -> Result<Usage, String> {
+    (Builtin::choose(&mut spec)?.check)(spec.parameters).map_err(|why| format!("{}: {why}", spec.name))
 }
 
 /// The body of an executor process.

@@ -33,14 +33,14 @@ pub fn choose(file: &Path, parameters: BTreeMap<String, String>) -> Result<Chose
         compile(file, &path)?;
     }
     let library = Library::open(&path)?;
-    library
+    let usage = library
         .check(parameters.clone())
         .and_then(args::refuse_shadowed)
         .map_err(|why| format!("{}: {why}", file.display()))?;
     let bytes = std::fs::read(&path).map_err(unreadable)?;
     let code = Code { kind: CodeKind::Library, hash: lockstep_store::code::hash(&bytes) };
     let spec = ProgramSpec { name: library.name().into(), parameters, code: Some(code) };
-    Ok(ChosenProgram { spec, code: Some(bytes.into()) })
+    Ok(ChosenProgram { spec, usage, code: Some(bytes.into()) })
 }
 
 fn compile(source: &Path, library: &Path) -> Result<(), String> {

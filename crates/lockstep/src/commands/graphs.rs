@@ -8,6 +8,7 @@ use lockstep_reference::{ShareSummary, combine_shares, verify_by_conditions, ver
 use serde_json::json;
 
 use crate::args::{GenerateArgs, UsageError, VerifyArgs, VerifySharesArgs};
+use crate::choice::ChosenProgram;
 use crate::{display, own_build};
 
 const VERTICES_PER_FILE: u64 = 1 << 18;
@@ -29,8 +30,8 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
 }
 
 pub fn verify(args: VerifyArgs) -> Result<()> {
-    let program = args.program.to_spec(args.input.ids)?;
-    let input = args.input.to_spec_for(&program)?;
+    let ChosenProgram { spec: mut program, usage, .. } = args.program.choose_builtin(args.input.ids)?;
+    let input = args.input.to_spec_for(&mut program, &usage)?;
     if args.by_conditions && program.name != "sssp" {
         return Err(UsageError("--by-conditions is for sssp alone".into()).into());
     }

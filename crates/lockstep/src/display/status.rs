@@ -104,6 +104,9 @@ fn facts(status: &JobStatus) -> Vec<String> {
         true => "tolerance\treached".to_owned(),
         false => "tolerance\tNOT reached in the iterations that were given".to_owned(),
     }));
+    if status.missing_seeds.count > 0 {
+        facts.push(format!("seeds\tskipped {}", status.missing_seeds));
+    }
     facts.extend(exchange(status));
     if status.attempt.0 > 1 {
         let (attempts, redone) = (status.attempt, status.supersteps_redone);
@@ -112,7 +115,8 @@ fn facts(status: &JobStatus) -> Vec<String> {
     if status.moves > 0 {
         facts.push(format!("moves\t{}", status.moves));
     }
-    facts.push(format!("write\t{write:.2} s"));
+    let rows = status.rows.map_or(String::new(), |rows| format!("\t{} rows", HumanCount(rows)));
+    facts.push(format!("write\t{write:.2} s{rows}"));
     facts.push(format!("memory\t{peak} at the peak, over {} workers", status.workers.len()));
     let on_scratch = |bytes: fn(&MemberStatus) -> u64| HumanBytes(status.workers.iter().map(bytes).sum());
     let (scratch, peak) = (on_scratch(|it| it.scratch_bytes), on_scratch(|it| it.peak_scratch_bytes));

@@ -125,11 +125,13 @@ impl<P: Program> Harness<P> {
         self
     }
 
-    /// Adds seeds with their weights. Give [`Self::from_options`] a `("seeds", "")` too.
+    /// Sets the seeds, whose weights are scaled to sum to 1. Give [`Self::from_options`] a `("seeds", "")` too.
     pub fn seeds(mut self, seeds: impl IntoIterator<Item = (VertexId, f64)>) -> Self {
+        let seeds = Vec::from_iter(seeds);
+        let total: f64 = seeds.iter().map(|seed| seed.1).sum();
         seeds
             .into_iter()
-            .for_each(|(id, weight)| self.given.entry(id).or_default().seed_weight = Some(weight));
+            .for_each(|(id, weight)| self.given.entry(id).or_default().seed_weight = Some(weight / total));
         self
     }
 

@@ -44,10 +44,12 @@ pub(crate) fn check(
     effort: Effort,
 ) -> Result<Verified, Error> {
     let Program::Sssp { sources, .. } = program else {
-        return Err(Error::BadProgram("only sssp can be checked by conditions".into()));
+        return Err(Error::BadProgram(
+            "only sssp that writes every vertex once can be checked by conditions".into(),
+        ));
     };
     let graph = Graph::read(input, program.weights())?;
-    let sources = graph.indices_of_sources(sources)?;
+    let sources = graph.all_sources(sources, input)?;
     let claims = Claims::read(program, &graph.vertices, parts)?;
     let vertices = graph.vertices.len() as u64;
 

@@ -63,7 +63,7 @@ pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
 
 /// Fails if `edges` holds, among other files, one that the job also reads in another `role`.
 pub(in crate::listing) fn check_apart(edges: &FileSet, other: &FileSet, role: Role) -> Result<()> {
-    let option = if role == Role::Initial { "--initial" } else { "--vertices" };
+    let option = if let Role::Table(table) = role { table.option() } else { "--vertices" };
     let root = |set: &FileSet| open(&set.root).map(|store| store.url().trim_end_matches('/').to_owned());
     let (edges_root, other_root) = (root(edges)?, root(other)?);
     let shared = other.files.iter().filter_map(|file| {

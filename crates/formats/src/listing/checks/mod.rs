@@ -11,7 +11,7 @@ mod partitions;
 mod shards;
 mod tables;
 
-use lockstep_protocol::InputSpec;
+use lockstep_protocol::{InputSpec, VertexTable};
 use lockstep_store::Object;
 
 use super::find::FileSet;
@@ -22,7 +22,7 @@ use crate::Result;
 pub(super) enum Role {
     Edges,
     Vertices,
-    Initial,
+    Table(VertexTable),
 }
 
 pub(super) use self::mixtures::check_apart;

@@ -19,10 +19,13 @@ pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> 
             (Table::Edges, |key| names::is_source(key) || names::is_target(key) || names::is_weight(key))
         }
         Role::Vertices => (Table::Vertices, names::is_id),
-        Role::Initial => (Table::InitialValues, names::is_id),
+        Role::Table(_) => (Table::InitialValues, names::is_id),
     };
     // The readers refuse a file that lacks a column which the user has named.
-    let request = Request::new(table, input, Weights::Ignored, None);
+    let mut request = Request::new(table, input, Weights::Ignored, None);
+    if let Role::Table(table) = role {
+        request.names = crate::tables::columns_of(input, table).to_vec();
+    }
     if request.gives_names() || request.insists_on_positions() {
         return Ok(());
     }

@@ -63,9 +63,6 @@ fn initial_values_that_make_no_sense_are_refused() {
     }
     let outcome = cluster.lockstep("submit wcc --input edges.tsv --initial twice --output out");
     outcome.exited_with(2, &["does not take --initial"]);
-    let outcome =
-        cluster.lockstep("submit pagerank --input edges.tsv --ids string --initial twice --output out");
-    outcome.exited_with(2, &["cannot go with --ids string"]);
 }
 
 /// Without damping, the ranks never forget how they started.

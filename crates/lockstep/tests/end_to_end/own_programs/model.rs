@@ -101,7 +101,7 @@ fn long_lists_of_string_ids_are_written_within_the_memory_limit() {
 }
 
 #[test]
-fn with_string_ids_a_list_of_ids_holds_strings_and_no_other_option_names_a_vertex() {
+fn with_string_ids_a_list_of_ids_holds_strings_and_no_option_names_a_vertex_by_number() {
     let site = Site::new();
     site.write("edges.tsv", "source\ttarget\n10\t1\n2\t1\n1\t3\nNew York\t3\n");
     let run = |name: &str, more: &str| {
@@ -116,7 +116,7 @@ fn with_string_ids_a_list_of_ids_holds_strings_and_no_other_option_names_a_verte
     assert_eq!((lists["1"], lists["3"]), ("10 2", r#""1 ""New York""""#));
 
     // The string 10 has the number 1.
-    let said = ["only parameters named source or personalise"];
-    run("linkers", "--output other --source 10 --needed 1").exited_with(1, &said);
-    run("routes", "--output other --from 1 --to 3").exited_with(1, &said);
+    run("linkers", "--output other --source 10 --needed 1").exited_with(1, &["the vertex 1 by number"]);
+    run("routes", "--output other --from 0 --to 3").exited_with(1, &["\"0\", which is not a vertex"]);
+    run("routes", "--output other --from 10 --to 3").succeeded();
 }

@@ -9,6 +9,8 @@ mod faults;
 mod graphalytics;
 mod networkx;
 mod paths;
+mod searches;
+mod seeds;
 mod skew;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,107 @@
+//! Brings the job's tables of initial values, seeds and targets from their files to their vertices.
+//!
+//! Invariant: nothing of this is kept. Every attempt that starts at superstep 0 reads the same versions of the
+//! files again, and any other has a checkpoint that no longer needs them.
+
+mod join;
+mod rows;
+
+use lockstep_engine::{Error, InitialValues, Plan, Result};
+use lockstep_formats::IdType;
+use lockstep_protocol::{Ids, JobSetup, MissingIds, VertexTable};
+use lockstep_store::Store;
+
+use self::join::{Joined, Matches, join};
+use self::rows::Rows;
+use crate::member::Assignment;
+use crate::memory::{self, Asker, Budget};
+use crate::post::{Outbox, Post, Stop};
+use crate::strings;
+
+/// All members call each method together.
+pub struct Tables<'a> {
+    pub assignment: &'a Assignment,
+    pub job: &'a JobSetup,
+    pub store: &'a Store,
+    pub budget: &'a Budget,
+    pub plan: &'a Plan,
+    pub ids: IdType,
+}
+
+/// The vertices of each shard that are seeds, with their weights.
+type Seeds = Vec<Vec<(u32, f64)>>;
+
+impl Tables<'_> {
+    /// Also returns the seeds that were passed over.
+    pub fn read(&self) -> Result<(InitialValues, MissingIds)> {
+        let initial = self.join(VertexTable::Initial, |post, vertices, matches| {
+            post.admit(vertices as u64 * InitialValues::VERTEX_BYTES)?;
+            let mut values = vec![None; vertices];
+            matches.for_each(|vertex, number| values[vertex as usize] = Some(number))?;
+            Ok(values)
+        })?;
+        let (seeds, missing_seeds) = self.seeds()?;
+        let targets =
+            self.join(VertexTable::Targets, |post, _, matches| matches.sorted(post, |vertex, _| vertex))?;
+        if let Some(table) = self.job.spec.input.targets.as_ref().filter(|_| targets.missing.count > 0) {
+            return Err(Error::fatal(format!("{} has {}; remove such targets", table.url, targets.missing)));
+        }
+        Ok((InitialValues { by_shard: initial.by_shard, seeds, targets: targets.by_shard }, missing_seeds))
+    }
+
+    /// The weights are scaled to sum to 1.
+    pub fn seeds(&self) -> Result<(Seeds, MissingIds)> {
+        let Some(table) = &self.job.spec.input.seeds else { return Ok(Default::default()) };
+        let Joined { mut by_shard, missing, count, sum } = self
+            .join(VertexTable::Seeds, |post, _, matches| {
+                matches.sorted(post, |vertex, weight| (vertex, f64::from(weight)))
+            })?;
+        let why = match (count, missing.count) {
+            (0, 0) => "has no rows".to_owned(),
+            (0, _) => format!("has only {missing}"),
+            (_, 1..) if !self.job.spec.input.skips_missing_seeds => {
+                format!("has {missing}; to pass over such seeds, give --missing-seeds skip")
+            }
+            _ if !sum.is_normal() => format!("gives its vertices weights that sum to {sum:e}; rescale them"),
+            _ => {
+                by_shard.iter_mut().flatten().for_each(|(_, weight)| *weight /= sum);
+                return Ok((by_shard, missing));
+            }
+        };
+        Err(Error::fatal(format!("the table of seeds {} {why}", table.url)))
+    }
+
+    /// `finish` is given the number of vertices in each shard, and the rows that name any of them.
+    fn join<T: Send>(
+        &self,
+        table: VertexTable,
+        finish: impl Fn(&Post, usize, Matches) -> Result<T, Stop> + Sync,
+    ) -> Result<Joined<T>> {
+        let Tables { assignment, budget, plan, .. } = *self;
+        let Some(rows) = Rows::open(self, table)? else { return Ok(Joined::default()) };
+        let asker = Asker::new(budget, assignment);
+        let has_room = |bytes| asker.has_room(bytes);
+        let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
+        let homed = if self.job.spec.input.ids == Ids::String {
+            let read = |split| rows.read_strings(split);
+            let numbered = strings::look_up(assignment, budget, plan, rows.own_splits(), read, &rows.rules)?;
+            post.step(numbered, |(records, missing), outbox: &mut Outbox<3>| {
+                records.into_iter().try_for_each(|record| outbox.send(record))?;
+                Ok(missing)
+            })
+        } else {
+            post.step(rows.own_splits(), |split, outbox| {
+                Ok(rows.read(split, &mut |record| outbox.send(record))?)
+            })
+        };
+        let joined =
+            homed.and_then(|homed| join(&post, plan, homed, &rows.rules, finish)).and_then(|joined| {
+                post.map(rows.own_splits(), |split| Ok(rows.check_unchanged(split)?)).map(|_| joined)
+            });
+        memory::free_eagerly();
+        joined.map_err(|stop| match stop {
+            Stop::Failed(error) => error,
+            Stop::NoRoom => asker.give_up(),
+        })
+    }
+}

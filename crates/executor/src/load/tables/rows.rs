@@ -1,0 +1,135 @@
+//! This member's share of one table's rows, as records.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use lockstep_engine::{Error, Result};
+use lockstep_formats::{Stamp, TableReader, TableSplit};
+use lockstep_program::Number;
+use lockstep_protocol::{Ids, MissingIds, VertexTable};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Tables;
+use crate::load::read::{read_listing, splits_for};
+use crate::member::Need;
+use crate::memory::Decoders;
+use crate::storage::failure;
+use crate::strings::{Record, Rules, Table};
+
+pub struct Rows<'a> {
+    tables: &'a Tables<'a>,
+    reader: TableReader,
+    decoders: Decoders,
+    splits: Vec<TableSplit>,
+    /// For each split that has been read, the stamp that its file had just before, and its digest.
+    first_reads: Mutex<BTreeMap<usize, (Option<Stamp>, u64)>>,
+    pub rules: Rules,
+}
+
+impl<'a> Rows<'a> {
+    /// `None` if the job has no such table.
+    pub fn open(tables: &'a Tables<'a>, table: VertexTable) -> Result<Option<Rows<'a>>> {
+        let Tables { assignment, job, store, budget, .. } = *tables;
+        let Some(url) = job.spec.input.url_of(table) else { return Ok(None) };
+        let open = || {
+            TableReader::new(&read_listing(store, job)?, &job.spec.input, table).map_err(failure::of_input)
+        };
+        let reader = assignment.retry(Need::Essential, open)?.expect("the listing is of the job's input");
+        let values = if table == VertexTable::Initial { "initial values" } else { "weights" };
+        let rules = Rules {
+            url: url.clone(),
+            values: reader.has_values().then_some(values),
+            counts_missing: table != VertexTable::Initial,
+        };
+        let decoders = Decoders::new(*budget);
+        let (splits, reader) = (reader.splits(), reader.within(decoders.room()));
+        Ok(Some(Rows { tables, reader, decoders, splits, first_reads: Mutex::default(), rules }))
+    }
+
+    pub fn own_splits(&self) -> Vec<usize> {
+        let (mesh, costs) =
+            (&self.tables.assignment.mesh, Vec::from_iter(self.splits.iter().map(TableSplit::bytes)));
+        splits_for(mesh.rank(), &costs, &vec![&[][..]; mesh.members()])
+    }
+
+    /// Returns the ids that no vertex of such a graph can have, as a negative one cannot in a graph of unsigned ids.
+    pub fn read(&self, split: usize, take: &mut dyn FnMut(Record) -> Result<()>) -> Result<MissingIds> {
+        self.read_into(split, &RefCell::default(), take)
+    }
+
+    /// The records have the numbers that the split's own table gives to their strings.
+    pub fn read_strings(&self, split: usize) -> Result<(Table, Vec<Record>)> {
+        let (table, mut records) = (RefCell::new(Table::default()), Vec::new());
+        let admit = |bytes| self.tables.budget.admit_on_each_thread(self.tables.assignment, bytes);
+        self.read_into(split, &table, &mut |record| {
+            if records.len() == records.capacity() {
+                admit(2 * size_of_val(&records[..]) as u64)?;
+            }
+            records.push(record);
+            table.borrow_mut().admit_growth(admit)
+        })?;
+        Ok((table.into_inner(), records))
+    }
+
+    /// For when all members have read their splits. If none has changed since, they are of one version of the files.
+    pub fn check_unchanged(&self, split: usize) -> Result<()> {
+        let (stamp, _) = self.first_reads.lock()[&split];
+        let is_touched = self.reader.stamp(&self.splits[split]).is_some_and(|now| Some(now) != stamp);
+        if is_touched { self.read(split, &mut |_| Ok(())).map(drop) } else { Ok(()) }
+    }
+
+    /// Hands each record to `take` once, even if the read starts again. Fails if an earlier call gave other records.
+    fn read_into(
+        &self,
+        split: usize,
+        table: &RefCell<Table>,
+        take: &mut dyn FnMut(Record) -> Result<()>,
+    ) -> Result<MissingIds> {
+        let Tables { assignment, job, ids, .. } = *self.tables;
+        let stamp = self.reader.stamp(&self.splits[split]);
+        let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
+        let strings = (job.spec.input.ids == Ids::String).then_some(&number_of as _);
+        let (mut taken_rows, mut digest, mut impossible) = (0u64, 0u64, MissingIds::default());
+        let mut read = || {
+            let (mut rows, mut taken) = (0, Ok(()));
+            self.reader.read_each(&self.splits[split], ids, strings, &mut |id, number| {
+                rows += 1;
+                if rows > taken_rows {
+                    taken_rows = rows;
+                    match id.map(|id| to_record(id, number)) {
+                        Ok(record) => {
+                            digest = digest.wrapping_add(xxh3_64(bytemuck::cast_slice(&record)));
+                            taken = take(record);
+                        }
+                        Err(id) => impossible.add(id),
+                    }
+                }
+                if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+            Ok(taken)
+        };
+        assignment.retry(Need::Essential, || self.decoders.run(&mut read)?)?;
+        digest ^= table.borrow().digest();
+        let (_, first_digest) = *self.first_reads.lock().entry(split).or_insert((stamp, digest));
+        if digest == first_digest { Ok(impossible) } else { Err(Error::input_changed()) }
+    }
+}
+
+/// A record is an id, the kind of its number, and that number's bits.
+fn to_record(id: u64, number: Number) -> Record {
+    match number {
+        Number::U64(number) => [id, 0, number],
+        Number::I64(number) => [id, 1, number.cast_unsigned()],
+        Number::F64(number) => [id, 2, number.to_bits()],
+    }
+}
+
+pub fn number_in([_, kind, bits]: Record) -> Number {
+    match kind {
+        0 => Number::U64(bits),
+        1 => Number::I64(bits.cast_signed()),
+        _ => Number::F64(f64::from_bits(bits)),
+    }
+}

@@ -1,0 +1,135 @@
+//! What a search knows of the best path to a vertex. Lesser labels are better.
+
+use std::marker::PhantomData;
+
+use lockstep_program::{Datum, Fold, Signedness, VertexId, record};
+
+use crate::predecessors::Path;
+
+pub trait Label: Datum + Copy + PartialOrd {
+    /// It is greater than the label of any path.
+    const UNREACHED: Self;
+    /// Whether it holds a source and a predecessor.
+    const HAS_ROUTE: bool;
+
+    /// Returns the label of a source, whose [sort key](Signedness::sort_key) is `source`.
+    fn start(source: u64) -> Self;
+    fn distance(&self) -> f64;
+    fn along(self, weight: f64) -> Self;
+    /// Returns the label with `id` as its predecessor.
+    fn leaving(self, id: VertexId, ids: Signedness) -> Self;
+    /// Whether the neighbours of a vertex that had `known` could gain by this better label.
+    fn is_news(&self, known: &Self) -> bool;
+    /// Returns the source's sort key and the predecessor.
+    fn route(&self) -> (u64, VertexId);
+}
+
+impl Label for f64 {
+    const UNREACHED: f64 = f64::INFINITY;
+    const HAS_ROUTE: bool = false;
+
+    #[inline]
+    fn start(_: u64) -> f64 {
+        0.0
+    }
+
+    #[inline]
+    fn distance(&self) -> f64 {
+        *self
+    }
+
+    #[inline]
+    fn along(self, weight: f64) -> f64 {
+        self + weight
+    }
+
+    #[inline]
+    fn leaving(self, _: VertexId, _: Signedness) -> f64 {
+        self
+    }
+
+    #[inline]
+    fn is_news(&self, _: &f64) -> bool {
+        true
+    }
+
+    fn route(&self) -> (u64, VertexId) {
+        unreachable!("a distance has no route")
+    }
+}
+
+record! {
+    /// A [`Path`] with its source, which counts after the distance and before the rest.
+    #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+    pub struct Route {
+        distance: f64,
+        source: u64,
+        tie_break: u64,
+        predecessor: VertexId,
+    }
+}
+
+impl Route {
+    #[inline]
+    fn new(source: u64, Path { distance, tie_break, predecessor }: Path) -> Route {
+        Route { distance, source, tie_break, predecessor }
+    }
+
+    #[inline]
+    fn path(&self) -> Path {
+        Path { distance: self.distance, tie_break: self.tie_break, predecessor: self.predecessor }
+    }
+}
+
+impl Label for Route {
+    const UNREACHED: Route =
+        Route { distance: f64::INFINITY, source: u64::MAX, tie_break: u64::MAX, predecessor: VertexId::MAX };
+    const HAS_ROUTE: bool = true;
+
+    #[inline]
+    fn start(source: u64) -> Route {
+        Route::new(source, Path::at(0.0))
+    }
+
+    #[inline]
+    fn distance(&self) -> f64 {
+        self.distance
+    }
+
+    #[inline]
+    fn along(self, weight: f64) -> Route {
+        Route::new(self.source, self.path().along(weight))
+    }
+
+    #[inline]
+    fn leaving(self, id: VertexId, ids: Signedness) -> Route {
+        Route::new(self.source, self.path().leaving(id, ids))
+    }
+
+    #[inline]
+    fn is_news(&self, known: &Route) -> bool {
+        let [own, known] = [self, known].map(|it| (it.distance, it.source, it.path().level_edges()));
+        own < known
+    }
+
+    fn route(&self) -> (u64, VertexId) {
+        (self.source, self.predecessor)
+    }
+}
+
+/// The combiner of labels.
+pub struct Least<L>(PhantomData<L>);
+
+impl<L: Label> Fold for Least<L> {
+    type Item = L;
+
+    #[inline]
+    fn identity() -> L {
+        L::UNREACHED
+    }
+
+    #[inline]
+    fn fold(into: &mut L, label: L) {
+        *into = if label < *into { label } else { *into };
+    }
+}

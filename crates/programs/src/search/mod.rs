@@ -1,0 +1,18 @@
+//! `sssp` and `bfs` with a table of seeds, a limit, targets, the nearest source, or each source by itself.
+//!
+//! They are programs of their own, so that the plain ones pay for none of this. The option `hops` makes them `bfs`.
+
+mod each_source;
+mod horizon;
+mod label;
+mod query;
+mod single;
+
+pub use self::each_source::EachSource;
+use self::label::Route;
+use self::single::Search;
+
+/// One search from all sources, which finds distances.
+pub type DistanceSearch = Search<f64>;
+/// One search from all sources, which also finds each vertex's nearest source, its predecessor, or both.
+pub type RouteSearch = Search<Route>;

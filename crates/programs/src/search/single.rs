@@ -1,0 +1,218 @@
+//! One search from all sources at once, which goes no farther than its output needs.
+//!
+//! The nearest source is found in a second phase. In one phase, a label that is later improved could already have
+//! given its source to a vertex beyond, if rounding makes the two distances equal there, and the answer would depend on
+//! the order of messages. So the first phase finds the distances, with [`NO_SOURCE`] in every label. The second passes
+//! the least source along the edges that give those distances exactly. A source is its own nearest.
+
+use std::marker::PhantomData;
+
+use lockstep_program::{
+    Broadcast, Column, Declarations, Delivery, Fold, Master, Messages, Min, NamedColumn, Output, Parameters,
+    Program, Rows, Vertex, VertexId, Weights, record,
+};
+
+use super::horizon::Targets;
+use super::label::{Label, Least};
+use super::query::Query;
+
+/// This is the sort key of the greatest id too. If that is a source, the second phase finds its labels in place.
+const NO_SOURCE: u64 = u64::MAX;
+
+pub struct Search<L> {
+    query: Query,
+    /// Only the vertices that are no farther than this one are written.
+    stop_at: Option<VertexId>,
+    finds_nearest: bool,
+    finds_predecessors: bool,
+    label: PhantomData<L>,
+}
+
+record! {
+    #[derive(Clone, Copy, Default)]
+    pub struct Place<L> {
+        label: L,
+        roles: u8,
+    }
+}
+
+const SOURCE: u8 = 1;
+const TARGET: u8 = 2;
+const STOP: u8 = 4;
+
+/// The least distance that the vertex of `--stop-at` has had in any superstep.
+pub struct StopDistance;
+
+impl Fold for StopDistance {
+    type Item = f64;
+
+    #[inline]
+    fn identity() -> f64 {
+        f64::INFINITY
+    }
+
+    #[inline]
+    fn fold(into: &mut f64, distance: f64) {
+        Min::<f64>::fold(into, distance);
+    }
+
+    fn carry(earlier: &f64, into: &mut f64) {
+        StopDistance::fold(into, *earlier);
+    }
+}
+
+impl<L: Label> Search<L> {
+    #[inline]
+    fn begin(&self, vertex: &mut Vertex<Self>) {
+        let is_stop = self.stop_at.is_some_and(|id| id == vertex.id());
+        let (is_source, is_target) = (self.query.is_source(vertex), self.query.is_target(vertex));
+        let roles = u8::from(is_source) * SOURCE + u8::from(is_target) * TARGET + u8::from(is_stop) * STOP;
+        let label =
+            if L::HAS_ROUTE { L::UNREACHED.leaving(vertex.id(), self.query.ids) } else { L::UNREACHED };
+        *vertex.value = Place { label, roles };
+        if is_target {
+            vertex.aggregate((Targets::LISTED, f64::INFINITY, false));
+        }
+        if is_source {
+            self.take(vertex, self.leaving(vertex, L::start(NO_SOURCE)));
+        }
+    }
+
+    #[inline]
+    fn leaving(&self, vertex: &Vertex<Self>, label: L) -> L {
+        if self.finds_predecessors { label.leaving(vertex.id(), self.query.ids) } else { label }
+    }
+
+    /// Gives the vertex a better `label`, and passes that on.
+    #[inline]
+    fn take(&self, vertex: &mut Vertex<Self>, label: L) {
+        let Place { label: known, roles } = *vertex.value;
+        if roles & TARGET != 0 && known.distance() == f64::INFINITY {
+            vertex.aggregate((Targets::reached_at(label.distance()), f64::INFINITY, false));
+        }
+        if roles & STOP != 0 {
+            vertex.aggregate((Targets::identity(), label.distance(), false));
+        }
+        if label.is_news(&known) {
+            let leaving = self.leaving(vertex, label);
+            vertex.send_to_neighbours(self.query.hop().map_or(leaving, |hop| leaving.along(hop)));
+        }
+        vertex.value.label = label;
+    }
+}
+
+impl<L: Label> Program for Search<L> {
+    type Value = Place<L>;
+    type Message = L;
+    type Combiner = Least<L>;
+    /// The last says that the second phase has begun.
+    type Aggregator = (Targets, StopDistance, Broadcast<bool>);
+
+    const WEIGHTS: Weights = Weights::NonNegative;
+    const DELIVERY: Delivery = Delivery::AnyOrder;
+
+    fn new(parameters: &mut Parameters) -> Result<Self, String> {
+        let mut flag = |name| Ok::<_, String>(L::HAS_ROUTE && parameters.optional(name)?.unwrap_or(false));
+        let (finds_nearest, finds_predecessors) = (flag("nearest")?, flag("predecessors")?);
+        let stop_at: Option<String> = parameters.optional("stop-at")?;
+        let stop_at = stop_at.map(|id| parameters.vertex_id("stop-at", &id)).transpose()?;
+        let query = Query::new(parameters)?;
+        if stop_at.is_some() && query.has_targets {
+            return Err("give only one of --stop-at and --targets".into());
+        }
+        Ok(Search { query, stop_at, finds_nearest, finds_predecessors, label: PhantomData })
+    }
+
+    #[inline]
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let (targets, stop_distance, labels_sources) = *vertex.aggregated();
+        if vertex.superstep() == 0 {
+            self.begin(vertex);
+        } else if vertex.value.roles & SOURCE == 0 {
+            let label = messages.combined();
+            let limit = targets.horizon().min(stop_distance).min(f64::MAX);
+            if label.distance() <= limit && !self.is_superseded(&label, vertex.value) {
+                self.take(vertex, label);
+            }
+        } else if labels_sources {
+            let label = self.leaving(vertex, L::start(self.query.ids.sort_key(vertex.id())));
+            if label < vertex.value.label {
+                self.take(vertex, label);
+            }
+        }
+        // A source stays awake until the second phase, which nothing else could begin.
+        if !self.finds_nearest || labels_sources || vertex.value.roles & SOURCE == 0 {
+            vertex.vote_to_halt();
+        }
+    }
+
+    fn master(&self, master: &mut Master<Self>) {
+        master.aggregated.2 |= self.finds_nearest && !master.has_messages();
+    }
+
+    #[inline]
+    fn along_edge(&self, label: L, weight: f64) -> L {
+        if self.query.hop().is_some() { label } else { label.along(weight) }
+    }
+
+    #[inline]
+    fn priority(&self, label: &L) -> f64 {
+        label.distance()
+    }
+
+    #[inline]
+    fn is_superseded(&self, label: &L, place: &Place<L>) -> bool {
+        *label >= place.label || label.distance() > self.query.max_distance
+    }
+
+    fn rows(&self, places: &[Place<L>], &(_, stop_distance, _): &(Targets, f64, bool)) -> Rows {
+        // If the vertex to stop at is not reached, all that are reached are written.
+        let limit = if self.stop_at.is_some() { stop_distance.min(f64::MAX) } else { f64::INFINITY };
+        let is_written = |&nth: &usize| {
+            let distance = places[nth].label.distance();
+            distance <= limit && self.query.writes(places[nth].roles & TARGET != 0, distance)
+        };
+        let vertices = Vec::from_iter((0..places.len()).filter(is_written));
+        let labels = || vertices.iter().map(|&nth| places[nth].label);
+        let mut columns = vec![self.query.value_column(labels().map(|label| label.distance()))];
+        if self.finds_nearest {
+            // A vertex that is not reached is its own predecessor, and its own source too.
+            let source = |label: L| match label.route() {
+                (_, itself) if label.distance() == f64::INFINITY => itself,
+                (key, _) => self.query.ids.sort_key(key),
+            };
+            columns.push(("source", Column::U64(labels().map(source).collect())));
+        }
+        if self.finds_predecessors {
+            columns.push(("predecessor", Column::U64(labels().map(|label| label.route().1).collect())));
+        }
+        Rows { vertices: Some(vertices), columns }
+    }
+
+    fn declarations(&self) -> Declarations {
+        self.query.declarations::<Self>()
+    }
+
+    fn required_vertices(&self) -> Vec<VertexId> {
+        self.query.named_sources().into_iter().chain(self.stop_at).collect()
+    }
+
+    fn id_columns(&self) -> Vec<&'static str> {
+        self.finds_nearest
+            .then_some("source")
+            .into_iter()
+            .chain(self.finds_predecessors.then_some("predecessor"))
+            .collect()
+    }
+
+    fn aggregator_names(&self) -> Vec<&'static str> {
+        vec!["targets", "distance to stop at", "labelling sources"]
+    }
+}
+
+/// The job's rows come from [`Search::rows`].
+impl<L: Label> Output for Place<L> {
+    fn columns(places: &[Self]) -> Vec<NamedColumn> {
+        f64::columns(&Vec::from_iter(places.iter().map(|place| place.label.distance())))
+    }
+}

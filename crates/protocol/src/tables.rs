@@ -1,0 +1,51 @@
+//! The tables that say something of a graph's vertices, and are read once the graph is loaded.
+
+use serde::{Deserialize, Serialize};
+
+use crate::InputSpec;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum VertexTable {
+    Initial,
+    Seeds,
+    Targets,
+}
+
+impl VertexTable {
+    pub const ALL: [VertexTable; 3] = [VertexTable::Initial, VertexTable::Seeds, VertexTable::Targets];
+
+    /// Returns the option that gives the table's files.
+    pub fn option(self) -> &'static str {
+        match self {
+            VertexTable::Initial => "--initial",
+            VertexTable::Seeds => "--seeds",
+            VertexTable::Targets => "--targets",
+        }
+    }
+}
+
+/// A table of seeds or of targets. It repeats the program's parameters for it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IdTable {
+    /// A file, folder or glob.
+    pub url: String,
+    /// The columns of the ids and perhaps of the weights. If this is empty, the files decide.
+    pub columns: Vec<String>,
+    /// Whether the program reads weights, if the table has any.
+    pub may_have_weights: bool,
+}
+
+impl InputSpec {
+    pub fn url_of(&self, table: VertexTable) -> Option<&String> {
+        match table {
+            VertexTable::Initial => self.initial.as_ref(),
+            VertexTable::Seeds => self.seeds.as_ref().map(|table| &table.url),
+            VertexTable::Targets => self.targets.as_ref().map(|table| &table.url),
+        }
+    }
+
+    /// Returns the URLs of all that the job reads besides its edges.
+    pub fn urls_beside_edges(&self) -> impl Iterator<Item = &String> {
+        self.vertices.iter().chain(VertexTable::ALL.into_iter().filter_map(|table| self.url_of(table)))
+    }
+}

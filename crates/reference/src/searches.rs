@@ -1,0 +1,178 @@
+//! Checks `sssp` and `bfs` where a vertex may have no row or several, or its row has a source. All rows are held.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use lockstep_formats::{Part, Values, Weights};
+use lockstep_protocol::{InputSpec, VertexTable};
+use rayon::prelude::*;
+
+use crate::adjacency::{Adjacency, Direction};
+use crate::algorithms::dijkstra;
+use crate::graph::Graph;
+use crate::output::Parts;
+use crate::program::Search;
+use crate::{Error, Verified, tables};
+
+/// Vertices are given by their indices.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Row {
+    vertex: usize,
+    source: Option<usize>,
+    distance_bits: u64,
+    predecessor: Option<usize>,
+}
+
+pub(crate) fn check(
+    search: &Search,
+    weights: Weights,
+    input: &InputSpec,
+    parts: &Parts,
+) -> Result<Verified, Error> {
+    let graph = Graph::read(input, weights)?;
+    let mut found = parts.map_columns(|part, path| rows_in(part, path, search, &graph))?.concat();
+    let mut expected = answer(search, input, &graph)?;
+    found.par_sort_unstable();
+    expected.par_sort_unstable();
+    let describe = |row: &Row| {
+        let vertex = |word, vertex: Option<usize>| {
+            vertex.map(|it| format!("{word}vertex {}", graph.vertices.id_of(it)))
+        };
+        let distance = Some(format!(" at {:?}", f64::from_bits(row.distance_bits)));
+        let parts = [
+            vertex("", Some(row.vertex)),
+            distance,
+            vertex(" from ", row.source),
+            vertex(" after ", row.predecessor),
+        ];
+        String::from_iter(parts.into_iter().flatten())
+    };
+    let same = found.iter().zip(&expected).take_while(|(found, expected)| found == expected).count();
+    let why = match (found.get(same), expected.get(same)) {
+        (None, None) => {
+            let vertices = graph.vertices.len() as u64;
+            return Ok(Verified { vertices, edges: graph.edges, worst_relative_error: 0.0 });
+        }
+        (Some(found), Some(expected)) if found.vertex == expected.vertex => {
+            format!("it has {} instead of {}", describe(found), describe(expected))
+        }
+        (Some(found), expected) if expected.is_none_or(|it| found < it) => {
+            format!("it should not have {}", describe(found))
+        }
+        _ => format!("it lacks {}", describe(&expected[same])),
+    };
+    Err(Error::Wrong(why))
+}
+
+fn answer(search: &Search, input: &InputSpec, graph: &Graph) -> Result<Vec<Row>, Error> {
+    let (vertices, edges) = (graph.vertices.len(), Adjacency::read(graph, Direction::Out)?);
+    let sources = graph.all_sources(&search.sources, input)?;
+    let targets = tables::read(input, graph, VertexTable::Targets)?;
+    let stop_at = search.stop_at.as_ref().map(|ids| graph.indices_of_sources(ids)).transpose()?;
+    let written_from = |sources: &[usize]| {
+        let distances = dijkstra(&edges, vertices, sources, search.max_distance.unwrap_or(f64::INFINITY));
+        let limits =
+            search.max_distance.into_iter().chain(stop_at.iter().flatten().map(|&stop| distances[stop]));
+        let limit = limits.reduce(f64::min);
+        let is_written = |&vertex: &usize| {
+            targets.as_ref().is_none_or(|targets| targets[vertex].is_some())
+                && limit.is_none_or(|limit| distances[vertex] <= limit && distances[vertex].is_finite())
+        };
+        let row = |vertex: usize| Row {
+            vertex,
+            source: None,
+            distance_bits: distances[vertex].to_bits(),
+            predecessor: None,
+        };
+        (Vec::from_iter((0..vertices).filter(is_written).map(row)), distances)
+    };
+    if search.each_source {
+        let of_source = |&source| {
+            written_from(&[source]).0.into_iter().map(move |row| Row { source: Some(source), ..row })
+        };
+        return Ok(sources.par_iter().flat_map_iter(of_source).collect());
+    }
+    let (rows, distances) = written_from(&sources);
+    let routes = routes(&edges, &distances, &sources, search.nearest);
+    let with_route = |row: Row| {
+        let (source, predecessor) = routes[row.vertex].unwrap_or((row.vertex, row.vertex));
+        Row {
+            source: search.nearest.then_some(source),
+            predecessor: search.predecessors.then_some(predecessor),
+            ..row
+        }
+    };
+    Ok(rows.into_iter().map(with_route).collect())
+}
+
+/// Returns each reached vertex's source and predecessor. Among the edges that give its distance exactly, it takes the
+/// one from the least source if that counts, then with the fewest edges since the distance grew, then from the least id.
+fn routes(
+    edges: &Adjacency,
+    distances: &[f64],
+    sources: &[usize],
+    by_source: bool,
+) -> Vec<Option<(usize, usize)>> {
+    let mut routes = vec![None; distances.len()];
+    let start = |&source: &usize| Reverse((0, if by_source { source } else { 0 }, 0u64, source, source));
+    let mut offers = BinaryHeap::from_iter(sources.iter().map(start));
+    while let Some(Reverse((_, source, level_edges, predecessor, vertex))) = offers.pop() {
+        if routes[vertex].is_some() {
+            continue;
+        }
+        routes[vertex] = Some((source, predecessor));
+        for (target, weight) in edges.weighted(vertex) {
+            let distance = distances[vertex] + weight;
+            if distance == distances[target]
+                && distance.is_finite()
+                && sources.binary_search(&target).is_err()
+            {
+                let level_edges = if distance == distances[vertex] { level_edges + 1 } else { 0 };
+                offers.push(Reverse((distance.to_bits(), source, level_edges, vertex, target)));
+            }
+        }
+    }
+    routes
+}
+
+fn rows_in(part: Part, path: &str, search: &Search, graph: &Graph) -> Result<Vec<Row>, Error> {
+    const UNREACHED_HOPS: i128 = (1 << 63) - 1;
+    let foreign = || Error::Wrong(format!("{path} does not have the columns that these options give"));
+    if part.ids.is_empty() {
+        return Ok(Vec::new());
+    }
+    if part.columns.len() != 1 + usize::from(search.has_sources()) + usize::from(search.predecessors) {
+        return Err(foreign());
+    }
+    let integers = |column: &Values| match column {
+        Values::U64(all) => Ok(Vec::from_iter(all.iter().map(|&it| i128::from(it)))),
+        Values::I64(all) => Ok(all.iter().map(|&it| i128::from(it)).collect()),
+        _ => Err(foreign()),
+    };
+    let index_of = |id: i128| {
+        let index = graph.vertices.signedness.id(id).and_then(|id| graph.vertices.index_of(id));
+        index.ok_or_else(|| Error::Wrong(format!("{id} is not a vertex")))
+    };
+    let distances = match (&part.columns[0], search.counts_hops) {
+        (Values::F64(distances), false) => distances.clone(),
+        (hops, true) => integers(hops)?
+            .iter()
+            .map(|&it| if it == UNREACHED_HOPS { f64::INFINITY } else { it as f64 })
+            .collect(),
+        _ => return Err(foreign()),
+    };
+    let sources = search.has_sources().then(|| integers(&part.columns[1])).transpose()?;
+    let predecessors =
+        search.predecessors.then(|| integers(&part.columns[part.columns.len() - 1])).transpose()?;
+    let row = |row: usize| {
+        let vertex_in =
+            |column: &Option<Vec<i128>>| column.as_ref().map(|ids| index_of(ids[row])).transpose();
+        Ok(Row {
+            vertex: index_of(part.signedness.number(part.ids[row]))?,
+            source: vertex_in(&sources)?,
+            distance_bits: distances[row].to_bits(),
+            predecessor: vertex_in(&predecessors)?,
+        })
+    };
+    (0..part.ids.len()).map(row).collect()
+}
