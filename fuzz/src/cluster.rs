@@ -5,7 +5,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, InitialValues, Plan, Result, Settings, Spill, erase,
+    AnyProgram, Compression, Computation, InitialValues, PagedPartition, Pager, Plan, PlanRoom, Result,
+    Settings, Spill, erase,
 };
 use lockstep_graph::{Alone, Chunk, Cuts, Partition};
 use lockstep_net::{Mesh, MeshOptions, Routes};
@@ -26,7 +27,7 @@ pub struct Job {
     combine: bool,
     settle: bool,
     pub cuts: Arc<Cuts>,
-    pub partitions: Vec<Arc<Partition>>,
+    pub partitions: Vec<Arc<PagedPartition>>,
 }
 
 /// The last one settles.
@@ -50,6 +51,10 @@ pub fn graph() -> Chunk {
     Chunk { sources, targets, weights, vertices: vec![300] }
 }
 
+fn paged(partition: Partition) -> Arc<PagedPartition> {
+    Arc::new(PagedPartition::new(partition, &Pager::new(Default::default())).unwrap())
+}
+
 impl Job {
     fn new<P: Program>(options: &[(&str, &str)]) -> Job {
         let options = options.iter().map(|&(name, value)| (name.into(), value.into()));
@@ -60,13 +65,13 @@ impl Job {
             graph.add_reversed();
         }
         let cuts = Alone::cut(&graph, 1, PARTITIONS, traits.edges != Edges::Own);
-        let partitions = Alone::build(&graph, &cuts).into_iter().map(Arc::new).collect();
+        let partitions = Alone::build(&graph, &cuts).into_iter().map(paged).collect();
         Job { program, combine: traits.has_combiner, settle: false, cuts: Arc::new(cuts), partitions }
     }
 
     /// With the first partition replaced.
     pub fn with_partition(&self, partition: Partition) -> Job {
-        let partitions = [&[Arc::new(partition)], &self.partitions[1..]].concat();
+        let partitions = [&[paged(partition)], &self.partitions[1..]].concat();
         Job { program: self.program.clone(), cuts: self.cuts.clone(), partitions, ..*self }
     }
 
@@ -75,7 +80,9 @@ impl Job {
         let owners: Vec<Rank> = (0..PARTITIONS).map(|id| Rank(id % mesh.members() as u32)).collect();
         let all = (0..).map(PartitionId).zip(self.partitions.iter().cloned());
         let own = all.filter(|(id, _)| owners[id.index()] == mesh.rank()).collect();
-        let plan = Plan::agree(mesh, self.cuts.clone(), owners, own, combine && !settle, 1 << 30)?;
+        let room =
+            PlanRoom { pager: Pager::new(Default::default()), working_bytes: 1 << 30, wave_rows: u64::MAX };
+        let plan = Plan::agree(mesh, self.cuts.clone(), owners, own, combine && !settle, &room)?;
         let spill = Arc::new(Spill::new(std::env::temp_dir()));
         spill.allow(1 << 20);
         let compression = Compression { when: Compress::Always, may_round: true };
@@ -84,11 +91,10 @@ impl Job {
             combine,
             compression,
             index: Ok(()),
-            bin_bytes: 1 << 30,
             spill,
             initial: InitialValues::default(),
         };
-        Ok(self.program.clone().start(Arc::new(plan), settings))
+        self.program.clone().start(Arc::new(plan), settings)
     }
 
     pub fn run(&self, mesh: &Mesh) -> Result<()> {

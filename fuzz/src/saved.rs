@@ -112,7 +112,7 @@ fn encode(partition: &Partition) -> Vec<u8> {
 
 pub fn partition_seeds() -> Seeds {
     let seed = |number: usize| {
-        let partition = Partition::take(&mut &encode(&JOBS[number].partitions[0])[..]).unwrap();
+        let partition = JOBS[number].partitions[0].load().unwrap();
         let strings: Vec<String> = (10..40).map(|nth| format!("page/{nth}")).collect();
         let strings = Strings::from_sorted(strings.iter().map(String::as_bytes));
         tagged(number, &encode(&Partition { strings, ..partition }))
@@ -150,7 +150,9 @@ pub fn prepared_seeds() -> Seeds {
     copier.add(&Chunk { vertices: vec![300], ..Chunk::default() }).unwrap();
     let mut files = copier.finish().unwrap();
     files.push(draft.write_survey(&job.cuts.to_bytes()).unwrap());
-    files.push(draft.write_partitions(&[(PartitionId(0), &job.partitions[0])]).unwrap());
+    let mut writer = draft.write_partitions(PartitionId(0)).unwrap();
+    writer.add(PartitionId(0), &job.partitions[0].load().unwrap()).unwrap();
+    files.push(writer.finish().unwrap());
     let graph = PreparedGraph {
         partitions: 1,
         layout: Layout { both_ways: false, split_hubs: true, regions: false, communities: false },

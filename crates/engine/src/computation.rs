@@ -18,7 +18,7 @@ pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
 
     /// A computation at the start of superstep 0.
-    fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation>;
+    fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>>;
 }
 
 /// What a program declares.
@@ -95,8 +95,6 @@ pub struct Settings {
     pub compression: Compression,
     /// Whether there is memory to index edges by sender, and if not, what that would take.
     pub index: Result<(), Footprint>,
-    /// The memory for bins, which change no result and make busy supersteps faster. See [`crate::useful_bin_bytes`].
-    pub bin_bytes: u64,
     pub spill: Arc<Spill>,
     /// Freed after superstep 0.
     pub initial: InitialValues,
@@ -167,14 +165,14 @@ impl<P: Program> AnyProgram for P {
         })
     }
 
-    fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation> {
+    fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>> {
         let (program, own_plan) = (self.clone(), plan.clone());
         let engine: Box<dyn Engine<P>> = match P::DELIVERY {
             Delivery::AnyOrder if settings.settle => {
-                Box::new(Settling::new(program, own_plan, settings.initial))
+                Box::new(Settling::new(program, own_plan, settings.initial)?)
             }
-            _ => Box::new(Strict::new(program, own_plan, settings)),
+            _ => Box::new(Strict::new(program, own_plan, settings)?),
         };
-        Box::new(Supersteps::new(self, plan, engine))
+        Ok(Box::new(Supersteps::new(self, plan, engine)))
     }
 }

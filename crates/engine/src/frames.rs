@@ -31,11 +31,13 @@ pub fn put_slot_list(frame: &mut Vec<u8>, partition: PartitionId, named: u32, id
     Ascending::put(ids, frame);
 }
 
-pub fn take_slot_list(input: &mut &[u8]) -> Option<(PartitionId, u32, Ascending)> {
+/// Returns the partition, the named slots, the number of ids, and those as an [`Ascending`] that is still coded.
+pub fn take_slot_list<'a>(input: &mut &'a [u8]) -> Option<(PartitionId, u32, usize, &'a [u8])> {
     let mut count = || take_count(input)?.try_into().ok();
     let (partition, named): (u32, u32) = (count()?, count()?);
-    let ids = Ascending::take(input).filter(|ids| ids.len() <= named as usize)?;
-    Some((PartitionId(partition), named, ids))
+    let coded = *input;
+    let ids = Ascending::borrow(input).filter(|ids| ids.len() <= named as usize)?;
+    Some((PartitionId(partition), named, ids.len(), &coded[..coded.len() - input.len()]))
 }
 
 /// One member's combined messages for one partition.

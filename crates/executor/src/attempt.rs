@@ -304,12 +304,11 @@ impl Executor {
             combine: self.combine,
             compression: room.compression,
             index: room.for_index,
-            bin_bytes: room.bin_bytes,
             spill: self.spill.clone(),
             initial,
         };
         let mut computation =
-            memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings));
+            memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings))?;
         if let Some(from) = &assignment.plan.resume_from {
             self.loader.segments.restore(assignment, &self.budget, from, &mut *computation)?;
         } else if let Some(restore) = restore {

@@ -7,11 +7,9 @@ use std::sync::Arc;
 
 use lockstep_engine::{Compression, Plan, Result, parallel_map_on};
 use lockstep_formats::prepared::{Draft, File};
-use lockstep_graph::Partition;
 use lockstep_program::Weights;
 use lockstep_protocol::{
-    Activity, InputWeights, JobSetup, Layout, Part, PartitionId, PreparedGraph, Rank, Resources, Staged,
-    Totals,
+    Activity, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Totals,
 };
 use lockstep_store::{Store, outputs};
 
@@ -110,12 +108,14 @@ impl Preparer {
     }
 
     fn stage_partitions(&self, assignment: &Assignment, plan: &Plan, writers: usize) -> Result<Vec<Written>> {
-        let own: Vec<(PartitionId, &Partition)> =
-            plan.shards.iter().map(|it| (it.id, &*it.partition)).collect();
-        let bytes = own.iter().map(|(_, partition)| partition.heap_bytes() as u64).sum();
-        parallel_map_on(writers, runs(&own, bytes, writers), |(), run| {
+        let bytes = plan.shards.iter().map(|shard| shard.partition.bytes() as u64).sum();
+        parallel_map_on(writers, runs(&plan.shards, bytes, writers), |(), run| {
             self.stage(assignment, |draft| {
-                let file = draft.write_partitions(run).map_err(failure::of_store)?;
+                let mut writer = draft.write_partitions(run[0].id).map_err(failure::of_store)?;
+                for shard in run {
+                    writer.add(shard.id, &shard.partition.load()?).map_err(failure::of_store)?;
+                }
+                let file = writer.finish().map_err(failure::of_store)?;
                 Ok((self.seal(draft.part_of(&file))?, file))
             })
         })

@@ -1,4 +1,5 @@
 use proptest::prelude::*;
+use std::convert::Infallible;
 
 use super::*;
 use crate::compact::widths::Widths;
@@ -23,17 +24,27 @@ fn sorted(mut edges: Vec<(u64, u64, f64)>) -> Vec<(u64, u64, f64)> {
     edges
 }
 
+fn indexes_for(partition: &Partition) -> Vec<SenderIndex> {
+    partition.blocks.iter().map(|_| SenderIndex::default()).collect()
+}
+
 fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
     let mut edges = Vec::new();
     for partition in partitions {
+        let indexes = indexes_for(partition);
+        for (index, block) in indexes.iter().zip(&partition.blocks) {
+            let Ok(()) = index.build_by_target(|| Ok::<_, Infallible>(block.view()));
+        }
         for (sender, id) in partition.senders.iter().enumerate() {
-            let its_edges =
-                (0..partition.degrees[sender] as usize).map(|nth| partition.out_edge(sender, nth));
+            let its_edges = (0..partition.degrees[sender] as usize)
+                .map(|nth| indexes[sender / BLOCK_SENDERS].out_edge(sender, nth));
             let its_edges = Vec::from_iter(its_edges.map(|(target, weight)| (id, target, weight)));
             assert_eq!(its_edges, sorted(its_edges.clone()), "a sender's edges ascend by target");
             edges.extend(its_edges);
         }
-        for (hubs, block) in cuts.hubs().ids().chunks(BLOCK_SENDERS).zip(&partition.hub_blocks) {
+        for (hubs, block) in
+            cuts.hubs().ids().chunks(BLOCK_SENDERS).zip(partition.hub_blocks.iter().map(Block::view))
+        {
             let mut later_edges = 0..;
             for (row, length) in block.classes().flat_map(|rows| rows.range().zip(block.lengths(rows))) {
                 let (target, its_edges) = (block.targets.get(row), later_edges.by_ref().take(length));
@@ -327,26 +338,59 @@ fn three_blocks() -> Partition {
 }
 
 /// With the cost of finding them.
-fn found_edges(partition: &Partition, senders: &[usize], may_index: bool) -> (Vec<(usize, u64, f64)>, u64) {
-    let mut edges = Vec::new();
-    let Ok(cost) = partition.find_edges(senders, may_index, |OutEdges { sender, rows, weights }| {
-        let target = |&row: &u32| partition.blocks[sender / BLOCK_SENDERS].targets.get(row as usize);
-        edges.extend(rows.iter().zip(weights).map(|(row, &weight)| (sender, target(row), weight)));
-        Ok::<_, std::convert::Infallible>(())
-    });
+fn found_edges(
+    partition: &Partition,
+    indexes: &[SenderIndex],
+    senders: &[usize],
+    may_index: bool,
+) -> (Vec<(usize, u64, f64)>, u64) {
+    let senders =
+        Vec::from_iter(senders.iter().map(|&number| Sender { number, degree: partition.degrees[number] }));
+    let (mut edges, mut cost) = (Vec::new(), 0);
+    for senders in senders.chunk_by(|a, b| a.number / BLOCK_SENDERS == b.number / BLOCK_SENDERS) {
+        let block = senders[0].number / BLOCK_SENDERS;
+        let read = || Ok::<_, Infallible>(partition.blocks[block].view());
+        let Ok(more) =
+            indexes[block].find(read, senders, may_index, |OutEdges { sender, rows, weights, targets }| {
+                edges.extend(
+                    rows.iter()
+                        .zip(weights)
+                        .map(|(&row, &weight)| (sender, targets.get(row as usize), weight)),
+                );
+                Ok(())
+            });
+        cost += more;
+    }
     (edges, cost)
+}
+
+#[test]
+fn a_selection_has_the_edges_and_weights_of_its_rows() {
+    let partition = three_blocks();
+    let whole = partition.blocks[0].view();
+    let runs = Vec::from_iter(whole.classes().flat_map(|rows| rows.chunks(3).step_by(2)));
+    let rows_of = |block: BlockView, runs: &[Rows]| {
+        let edges = runs.iter().flat_map(|run| run.chunks(1)).map(|row| block.edges(row));
+        Vec::from_iter(
+            edges.map(|edges| (block.senders()[edges.clone()].to_vec(), block.weights[edges].to_vec())),
+        )
+    };
+    let selection = Block::select(whole, &runs);
+    let selected = rows_of(selection.view(), &Vec::from_iter(selection.view().classes()));
+    assert!(selected == rows_of(whole, &runs) && selected.iter().any(|(senders, _)| senders.len() > 16));
 }
 
 #[test]
 fn searches_give_way_to_an_index_of_the_same_edges_once_they_have_cost_as_much() {
     let partition = three_blocks();
     let senders = Vec::from_iter((0..1000).step_by(7).chain([BLOCK_SENDERS - 1, 140_000]));
-    let (searched, search_cost) = found_edges(&partition, &senders, true);
+    let indexes = indexes_for(&partition);
+    let (searched, search_cost) = found_edges(&partition, &indexes, &senders, true);
     assert_eq!(searched.len() as u32, senders.iter().map(|&sender| partition.degrees[sender]).sum::<u32>());
     assert!(search_cost < partition.block_edges() / 3 * 2, "the block between is left alone");
 
     let find_again = |_| {
-        let (edges, cost) = found_edges(&partition, &senders, true);
+        let (edges, cost) = found_edges(&partition, &indexes, &senders, true);
         assert!(edges == searched);
         cost
     };
@@ -358,10 +402,11 @@ fn searches_give_way_to_an_index_of_the_same_edges_once_they_have_cost_as_much()
 #[test]
 fn a_block_is_indexed_at_once_for_all_its_senders_but_never_without_leave() {
     let (partition, all) = (three_blocks(), Vec::from_iter(0..BLOCK_SENDERS));
-    found_edges(&partition, &all, true);
-    assert_eq!(found_edges(&partition, &[0], true).1, 0);
+    let indexes = indexes_for(&partition);
+    found_edges(&partition, &indexes, &all, true);
+    assert_eq!(found_edges(&partition, &indexes, &[0], true).1, 0);
     let others = Vec::from_iter(BLOCK_SENDERS..2 * BLOCK_SENDERS);
-    assert!((0..3).all(|_| found_edges(&partition, &others, false).1 > 0));
+    assert!((0..3).all(|_| found_edges(&partition, &indexes, &others, false).1 > 0));
 }
 
 /// Fuzzing found sums that overflowed, and counts that would have been allocated by.
@@ -378,10 +423,11 @@ fn a_count_that_is_far_too_large_makes_saved_cuts_and_partitions_unreadable() {
     for place in 0..bytes.len() {
         let damaged = [&bytes[..place], &[0x7f], &bytes[place + 1..]].concat();
         let Some(partition) = Partition::take_unweighted(&mut &damaged[..]) else { continue };
-        let lengths = partition.blocks.iter().flat_map(|it| it.classes().flat_map(|rows| it.lengths(rows)));
+        let blocks = Vec::from_iter(partition.blocks.iter().map(Block::view));
+        let lengths = blocks.iter().flat_map(|it| it.classes().flat_map(|rows| it.lengths(rows)));
         let degrees = partition.degrees.iter().map(|&degree| u64::from(degree));
         assert_eq!([lengths.sum::<usize>() as u64, degrees.sum()], [partition.block_edges(); 2], "{place}");
-        for block in &partition.blocks {
+        for block in &blocks {
             assert!(
                 block.senders().iter().all(|&sender| usize::from(sender) < block.sender_count()),
                 "{place}"

@@ -5,7 +5,9 @@
 //! what each peer's slots mean.
 //! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
 
+mod outline;
 pub(crate) mod shard;
+mod tiling;
 pub(crate) mod vertices;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,28 +15,49 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use lockstep_graph::bytes::{put_count, take_count};
-use lockstep_graph::{Cuts, Packed, Partition};
+use lockstep_graph::{Cuts, Packed};
 use lockstep_net::Mesh;
 use lockstep_program::Signedness;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use crate::slots::inflow::{Inflows, SlotLists};
+use self::outline::Placement;
+use self::shard::{Finding, Use};
+use self::tiling::Tiling;
+use crate::slots::inflow::SlotLists;
 use crate::slots::relay::{Junctions, Key};
-use crate::slots::rows::Piece;
-use crate::slots::stripe::{Placement, Stripe};
-use crate::{Error, Result, Shard, frames, parallel_map_on};
+use crate::slots::stripe::{Stripe, by_relay};
+use crate::slots::wave::Wave;
+use crate::{Error, PageKind, PagedPartition, Pager, Result, Shard, frames, parallel_map_on};
 
 /// The working memory for each id that is numbered, at worst.
 const NUMBERING_BYTES: u64 = 56;
 
+/// A wave has up to this many rows for each of the member's senders. Each wave reads all messages once more, which at
+/// this size costs little beside writing and reading the bins.
+pub(crate) const WAVE_ROWS_A_SENDER: u64 = 4;
+/// A wave may always have this many, since small ones cut the blocks' rows into runs that are slow to start.
+pub(crate) const SMALL_WAVE_ROWS: u64 = 4 << 20;
+
+/// The memory in which a plan is made. None of it has any effect on a result.
+#[derive(Clone)]
+pub struct PlanRoom {
+    /// This keeps the plan's pages, and the bins and the parcels of its supersteps.
+    pub pager: Arc<Pager>,
+    /// No more threads work at once than this allows.
+    pub working_bytes: u64,
+    /// A wave has no more rows than this, and so needs no more bins.
+    pub wave_rows: u64,
+}
+
 pub struct Plan {
+    pub(crate) pager: Arc<Pager>,
     pub cuts: Arc<Cuts>,
     /// By partition.
     pub(crate) owners: Vec<Rank>,
     /// This member's, ascending.
     pub shards: Vec<Shard>,
-    pub(crate) stripes: Vec<Stripe>,
+    pub(crate) waves: Vec<Wave>,
     /// Of all stripes together.
     pub(crate) slots: u64,
     pub(crate) junctions: Junctions,
@@ -55,54 +78,52 @@ pub struct Plan {
 impl Plan {
     /// All members call this together, each with the partitions that `owners` gives it, ascending.
     /// Unless `by_slot`, no slots are kept, and a row whose target is in its own shard is never given one.
-    /// No more threads work at once than `working_bytes` allow.
     pub fn agree(
         mesh: &Mesh,
         cuts: Arc<Cuts>,
         owners: Vec<Rank>,
-        partitions: Vec<(PartitionId, Arc<Partition>)>,
+        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
         by_slot: bool,
-        working_bytes: u64,
+        room: &PlanRoom,
     ) -> Result<Plan> {
-        let own: Vec<&Partition> = partitions.iter().map(|(_, partition)| &**partition).collect();
-        let placement =
-            Placement { own: &own, cuts: &cuts, owners: &owners, rank: mesh.rank(), routes: mesh.routes() };
-        let divide = |(shard, (id, partition)): (u32, &(_, Arc<_>))| {
-            let [inner, leaving] = Piece::inner_and_leaving(shard, *id, partition, &cuts);
-            (inner, leaving)
-        };
-        let (inner, leaving): (Vec<_>, Vec<_>) = match by_slot {
-            true => (vec![Vec::new(); own.len()], vec![placement.all_rows()]),
-            false => (0..).zip(&partitions).map(divide).unzip(),
-        };
-        let Slots { stripes, junctions, mut lists, arrivals } =
-            exchange_slots(mesh, &placement, leaving.concat(), by_slot, working_bytes)?;
-        let hub_degrees = hub_degrees(mesh, &cuts, &owners, &own)?;
+        let wants = &|source, target| by_slot || source != target;
+        let placement = Placement { mesh, own: &partitions, cuts: &cuts, owners: &owners, wants };
+        let Slots { waves, junctions, mut lists, arrivals } = exchange_slots(&placement, by_slot, room)?;
+        let hub_degrees = &hub_degrees(&placement)?;
 
-        let mut with_lists = |((id, partition), inner)| {
-            (id, partition, inner, lists.remove(&(mesh.rank(), id)).unwrap_or_default())
-        };
-        let partitions: Vec<(_, Arc<Partition>, Vec<Piece>, _)> =
-            partitions.into_iter().zip(inner).map(&mut with_lists).collect();
-        let named_ids =
-            partitions.iter().map(|(_, partition, inner, lists)| named_ids(partition, inner, lists));
-        let threads = threads_for(working_bytes, named_ids);
-        let shards = parallel_map_on(threads, partitions, |memory, (id, partition, inner, lists)| {
-            let shard = Shard::new(id, partition, inner, lists, (&cuts, &hub_degrees), memory);
-            Ok(if by_slot { shard } else { Shard { inflows: Inflows::default(), ..shard } })
+        let with_lists =
+            |(id, partition)| (id, partition, lists.remove(&(mesh.rank(), id)).unwrap_or_default());
+        let partitions: Vec<(_, Arc<PagedPartition>, _)> = partitions.into_iter().map(with_lists).collect();
+        let inner_rows = |partition: &PagedPartition| if by_slot { 0 } else { partition.rows() };
+        let named_ids = partitions
+            .iter()
+            .map(|(_, partition, lists)| named_ids(partition, lists) + inner_rows(partition));
+        let threads = threads_for(room.working_bytes, named_ids);
+        let purpose = if by_slot { Use::BySlot } else { Use::WithoutSlots };
+        let finding = Finding { cuts: &cuts, hub_degrees, pager: &room.pager, purpose };
+        let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
+            mesh.interrupt().check()?;
+            Shard::new(id, partition, lists, &finding, memory)
         })?;
-        let slots = stripes.iter().map(|stripe| stripe.slots as u64).sum();
-        Ok(Plan { stripes, slots, junctions, arrivals, ..Plan::of_shards(mesh, cuts, owners, shards)? })
+        let slots = waves.iter().flat_map(|wave| &wave.stripes).map(|stripe| stripe.slots as u64).sum();
+        Ok(Plan { waves, slots, junctions, arrivals, ..Plan::of_shards(mesh, cuts, owners, shards, room)? })
     }
 
     /// Returns a plan without slots. All members call this together.
-    fn of_shards(mesh: &Mesh, cuts: Arc<Cuts>, owners: Vec<Rank>, shards: Vec<Shard>) -> Result<Plan> {
+    fn of_shards(
+        mesh: &Mesh,
+        cuts: Arc<Cuts>,
+        owners: Vec<Rank>,
+        shards: Vec<Shard>,
+        room: &PlanRoom,
+    ) -> Result<Plan> {
         let (vertices, edges, first_occupied) = count_and_check(mesh, &shards)?;
         Ok(Plan {
             cuts,
             owners,
             shards,
-            stripes: Vec::new(),
+            pager: room.pager.clone(),
+            waves: Vec::new(),
             slots: 0,
             junctions: Junctions::default(),
             arrivals: 0,
@@ -129,11 +150,15 @@ impl Plan {
 
     /// How many slots this member has in common with the peers that `counts` accepts, in either direction.
     pub fn slots_shared_with(&self, counts: impl Fn(Rank) -> bool) -> u64 {
-        let by_relay = self.stripes.iter().flat_map(Stripe::by_relay);
+        let by_relay = self.stripes().flat_map(|stripe| by_relay(&stripe.outflows));
         let outflows =
             by_relay.flat_map(|(relay, outflows)| outflows.iter().map(move |it| (relay, it.slots.len())));
         let all = self.inflows().chain(outflows).chain(self.junctions.outflow_slots());
         all.filter(|&(peer, _)| counts(peer)).map(|(_, slots)| slots as u64).sum()
+    }
+
+    fn stripes(&self) -> impl Iterator<Item = &Stripe> {
+        self.waves.iter().flat_map(|wave| &wave.stripes)
     }
 
     fn inflows(&self) -> impl Iterator<Item = (Rank, usize)> {
@@ -152,7 +177,7 @@ impl Plan {
 
     /// A bound on the targets that this member's threads would have outside their own shards, added up.
     pub fn most_exits(&self) -> u64 {
-        let leaving_rows = |shard: &Shard| shard.partition.rows() - shard.inner_rows.rows();
+        let leaving_rows = |shard: &Shard| shard.partition.rows() - shard.inner_row_count;
         let rows: u64 = self.shards.iter().map(leaving_rows).sum();
         rows.min(self.vertices * rayon::current_num_threads() as u64)
     }
@@ -163,64 +188,59 @@ impl Plan {
 }
 
 struct Slots {
-    stripes: Vec<Stripe>,
+    waves: Vec<Wave>,
     junctions: Junctions,
     /// Of others' slots in this member's partitions.
     lists: BTreeMap<Key, SlotLists>,
     arrivals: u64,
 }
 
-/// For these `rows` of this member's.
-fn exchange_slots(
-    mesh: &Mesh,
-    placement: &Placement,
-    rows: Vec<Piece>,
-    by_slot: bool,
-    working_bytes: u64,
-) -> Result<Slots> {
+/// Gives slots to the rows that the `placement` wants, and tells their owners.
+fn exchange_slots(placement: &Placement, by_slot: bool, room: &PlanRoom) -> Result<Slots> {
+    let (mesh, PlanRoom { pager, working_bytes, wave_rows }) = (placement.mesh, room.clone());
     let (own, relayed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeMap::new()));
     let arrivals = AtomicU64::new(0);
     let receive = |from, _, frame: Vec<u8>| -> Result<()> {
         let mut input = &frame[..];
         while !input.is_empty() {
-            let (partition, named, ids) =
+            let (partition, named, len, coded) =
                 frames::take_slot_list(&mut input).ok_or_else(Error::malformed_frame)?;
             let owner = *placement.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
-            if owner != mesh.rank() && placement.routes.relay(from, owner) != mesh.rank() {
+            if owner != mesh.rank() && mesh.routes().relay(from, owner) != mesh.rank() {
                 return Err(Error::malformed_frame());
             }
             if owner == mesh.rank() {
                 arrivals.fetch_add(named.into(), Ordering::Relaxed);
             }
             let lists: &Mutex<BTreeMap<Key, SlotLists>> = if owner == mesh.rank() { &own } else { &relayed };
-            lists.lock().entry((owner, partition)).or_default().push((from, ids));
+            let coded = pager.keep(PageKind::Temporary, coded.to_vec())?;
+            lists.lock().entry((owner, partition)).or_default().push(from, len, coded);
         }
         Ok(())
     };
     let round = mesh.round(&receive);
-    let outlines = placement.outline(rows);
-    let threads = threads_for(working_bytes, outlines.iter().map(|outline| outline.rows));
-    let stripes = parallel_map_on(threads, outlines, |(ids, numbering), outline| {
-        let stripe = placement.stripe(outline, ids, numbering);
-        for (relay, outflows) in stripe.by_relay() {
-            let mut frame = Vec::new();
-            for outflow in outflows {
-                let ids = &numbering.distinct[outflow.slots.clone()];
-                frames::put_slot_list(&mut frame, outflow.partition, ids.len() as u32, ids);
+    let senders: u64 = placement.own.iter().map(|(_, partition)| partition.senders()).sum();
+    let wave_rows = wave_rows.min(SMALL_WAVE_ROWS.max(senders * WAVE_ROWS_A_SENDER));
+    let waves =
+        Tiling { placement, pager: &pager, working_bytes, by_slot }.write(wave_rows, &|outflows, ids| {
+            for (relay, outflows) in by_relay(outflows) {
+                let mut frame = Vec::new();
+                for outflow in outflows {
+                    let ids = &ids[outflow.slots.clone()];
+                    frames::put_slot_list(&mut frame, outflow.partition, ids.len() as u32, ids);
+                }
+                round.send(relay, outflows.iter().map(|outflow| outflow.slots.len() as u64).sum(), frame)?;
             }
-            round.send(relay, outflows.iter().map(|outflow| outflow.slots.len() as u64).sum(), frame)?;
-        }
-        Ok(by_slot.then_some(stripe))
-    })?;
+            Ok(())
+        })?;
 
     let (crossing, _) = round.turn(())?;
     let relayed = std::mem::take(&mut *relayed.lock());
-    let threads = threads_for(working_bytes, relayed.values().map(ids_in));
-    let junctions = Junctions::agree(mesh.rank(), relayed, &crossing, threads)?;
+    let threads = threads_for(working_bytes, relayed.values().map(|lists| lists.ids() as u64));
+    let junctions = Junctions::agree(mesh.rank(), relayed, &crossing, threads, &pager)?;
     crossing.finish(())?;
     let junctions = if by_slot { junctions } else { Junctions::default() };
-    let stripes = stripes.into_iter().flatten().collect();
-    Ok(Slots { stripes, junctions, lists: own.into_inner(), arrivals: arrivals.into_inner() })
+    Ok(Slots { waves, junctions, lists: own.into_inner(), arrivals: arrivals.into_inner() })
 }
 
 /// Gives the vertices and edges of the whole graph, and its first partition that has a vertex. The same round checks
@@ -243,16 +263,9 @@ fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64, Option<Pa
     }
 }
 
-/// Returns how many ids are numbered to find the vertices of a `partition`.
-fn named_ids(partition: &Partition, inner: &[Piece], lists: &SlotLists) -> u64 {
-    let inner_rows: usize = inner.iter().map(Piece::len).sum();
-    (partition.senders.len() + partition.listed.len() + inner_rows) as u64
-        + partition.hub_rows()
-        + ids_in(lists)
-}
-
-fn ids_in(lists: &SlotLists) -> u64 {
-    lists.iter().map(|(_, ids)| ids.len() as u64).sum()
+/// Returns how many ids are numbered to find the vertices of a `partition`, apart from its inner rows.
+fn named_ids(partition: &PagedPartition, lists: &SlotLists) -> u64 {
+    (partition.sender_count + partition.listed_count + lists.ids()) as u64 + partition.hub_rows()
 }
 
 /// How many tasks can be worked on at once, if each numbers as many ids as the largest.
@@ -261,7 +274,7 @@ fn threads_for(working_bytes: u64, ids_by_task: impl Iterator<Item = u64>) -> us
 }
 
 /// By hub number, the degree of each hub that is this member's, from all members' counts of its edges.
-fn hub_degrees(mesh: &Mesh, cuts: &Cuts, owners: &[Rank], own: &[&Partition]) -> Result<Vec<u64>> {
+fn hub_degrees(&Placement { mesh, cuts, owners, own, .. }: &Placement) -> Result<Vec<u64>> {
     let hubs = cuts.hubs().ids();
     let add = |degrees: &mut [u64], more: &Packed| {
         degrees.iter_mut().zip(more.iter()).for_each(|(degree, more)| *degree += more)
@@ -270,7 +283,7 @@ fn hub_degrees(mesh: &Mesh, cuts: &Cuts, owners: &[Rank], own: &[&Partition]) ->
     if hubs.is_empty() {
         return Ok(counted);
     }
-    own.iter().for_each(|partition| add(&mut counted, &partition.hub_degrees));
+    own.iter().for_each(|(_, partition)| add(&mut counted, &partition.hub_degrees));
     let take = |mut input: &[u8]| {
         let (first, more) = (take_count(&mut input)? as usize, Packed::take(&mut input)?);
         degrees.lock().get_mut(first..).map(|degrees| add(degrees, &more))

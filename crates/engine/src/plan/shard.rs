@@ -3,39 +3,39 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use lockstep_graph::{Cuts, Numbering, Packed, Partition};
+use bytemuck::{Pod, Zeroable};
+use lockstep_graph::{Cuts, Numbering, Packed};
 use lockstep_protocol::PartitionId;
 
-use crate::bits;
 use crate::slots::inflow::{Inflows, SlotLists};
-use crate::slots::rows::{Piece, RowMap};
+use crate::slots::rows::{Piece, RowMap, by_partition};
+use crate::{Page, PageBuffer, PageKind, PagedPartition, Pager, Result, bits};
 
 pub struct Shard {
     pub id: PartitionId,
-    pub partition: Arc<Partition>,
-    /// The partition's, counted once.
-    pub(crate) block_edges: u64,
-    pub(crate) hub_edges: u64,
+    pub partition: Arc<PagedPartition>,
     /// The vertices, ascending. Within the shard a vertex is known by its index here.
     pub ids: Arc<Packed>,
-    /// For each vertex.
-    pub(crate) outlets: Vec<Outlet>,
+    /// This holds an [`Outlet`] for each vertex.
+    pub(crate) outlets: Page,
     /// Those among the vertices, ascending.
     pub(crate) hubs: Vec<Hub>,
     /// From the members that have edges to this shard, or from their relays.
     pub(crate) inflows: Inflows,
     /// The vertices of all inflows together.
     pub(crate) reached: Vec<u64>,
-    /// In a plan without slots: the rows whose targets are in this shard, each with that vertex.
-    pub(crate) inner_rows: RowMap,
-    /// The rows of the edges from hubs, whose slots are the vertices themselves.
-    pub(crate) hub_rows: RowMap,
+    /// In a plan without slots, this holds a [`RowMap`] of the rows whose targets are in this shard, each with that vertex.
+    pub(crate) inner_rows: Page,
+    pub(crate) inner_row_count: u64,
+    /// This holds a [`RowMap`] of the edges from hubs, whose slots are the vertices themselves.
+    pub(crate) hub_rows: Page,
     pub(crate) reached_by_hubs: Vec<u64>,
 }
 
 /// Where a vertex leaves its message to all neighbours. Senders have their own numbers, hubs follow,
 /// and all vertices without edges share one last place that nobody reads, which saves a branch.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub(crate) struct Outlet {
     pub place: u32,
     /// [`HUB`] for a hub, whose degree may not fit.
@@ -50,85 +50,121 @@ pub(crate) struct Hub {
     pub degree: u64,
 }
 
+/// What a shard is for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Use {
+    BySlot,
+    /// Its inner rows are in no list of slots, and the other lists only name vertices.
+    WithoutSlots,
+    OnlyVertices,
+}
+
+/// What all of a plan's shards are made from.
+pub(super) struct Finding<'a> {
+    pub cuts: &'a Cuts,
+    pub hub_degrees: &'a [u64],
+    pub pager: &'a Arc<Pager>,
+    pub purpose: Use,
+}
+
 impl Shard {
     /// The vertices are all the ids in this range that anything names: the partition itself, its
-    /// `inner` rows, or the `slots` of any member. `ids` and `numbering` are working memory.
-    pub(crate) fn new(
+    /// inner rows, or the `slots` of any member. The last argument is working memory.
+    pub(super) fn new(
         id: PartitionId,
-        partition: Arc<Partition>,
-        inner: Vec<Piece>,
-        mut slots: SlotLists,
-        (cuts, hub_degrees): (&Cuts, &[u64]),
-        (ids, numbering): &mut (Vec<u64>, Numbering),
-    ) -> Shard {
-        slots.sort_by_key(|&(from, _)| from);
-        let hub_numbers = cuts.hubs_in(id);
+        partition: Arc<PagedPartition>,
+        slots: SlotLists,
+        &Finding { cuts, hub_degrees, pager, purpose }: &Finding,
+        (ids, numbering, [table_buffer, buffer]): &mut (Vec<u64>, Numbering, [PageBuffer; 2]),
+    ) -> Result<Shard> {
+        let (hub_numbers, table) = (cuts.hubs_in(id), partition.read_table(table_buffer)?);
+        let (mut hub_pieces, mut inner_pieces) = (Vec::new(), Vec::new());
         ids.clear();
-        ids.extend(partition.senders.iter());
+        ids.extend(table.senders.iter());
         ids.extend(&cuts.hubs().ids()[hub_numbers.clone()]);
-        partition.hub_blocks.iter().for_each(|block| ids.extend(block.targets.iter()));
-        slots.iter().for_each(|(_, targets)| targets.append_to(ids));
-        let inner_start = ids.len();
-        inner.iter().for_each(|piece| ids.extend(piece.targets(&partition.blocks)));
-        let inner_count = ids.len() - inner_start;
-        ids.extend(partition.listed.iter());
+        partition.from_hubs.visit(buffer, |source, block| {
+            ids.extend(block.targets.iter());
+            hub_pieces.extend(block.classes().map(|rows| Piece { source, rows: rows.range() }));
+        })?;
+        slots.append_to(ids, buffer)?;
+        if purpose == Use::WithoutSlots {
+            partition.own.visit(buffer, |source, block| {
+                for (_, rows) in by_partition(block, cuts).filter(|&(target, _)| target == id) {
+                    ids.extend(block.targets.slice(rows.range()));
+                    inner_pieces.push(Piece { source, rows: rows.range() });
+                }
+            })?;
+        }
+        ids.extend(table.listed.iter());
         numbering.number(ids);
 
         let mut numbers = &numbering.numbers[..];
         let mut next = |count: usize| numbers.split_off(..count).expect("a number for each id");
-        let (senders, hub_vertices) = (next(partition.senders.len()), next(hub_numbers.len()));
-        let hub_targets = next(partition.hub_rows() as usize);
-        let slot_vertices = next(slots.iter().map(|(_, targets)| targets.len()).sum());
-        let inflows = Inflows::new(&slots, slot_vertices);
-        let inner_rows = RowMap::new(inner, next(inner_count));
+        let (senders, hub_vertices) = (next(table.senders.len()), next(hub_numbers.len()));
+        let (hub_targets, slot_vertices) = (next(partition.hub_rows() as usize), next(slots.ids()));
+        let inner_targets = next(inner_pieces.iter().map(|piece| piece.rows.len()).sum());
+        let (slots, slot_vertices) =
+            if purpose == Use::BySlot { (slots, slot_vertices) } else { Default::default() };
 
-        let outlets = outlets(numbering.distinct.len(), senders, &partition.degrees, hub_vertices);
+        let vertices = numbering.distinct.len();
         let hub = |(number, &vertex): (usize, &u32)| Hub {
             number: number as u32,
             vertex,
             degree: hub_degrees[number],
         };
-        let hubs = hub_numbers.zip(hub_vertices).map(hub).collect();
-
-        let (mut reached, mut reached_by_hubs) = (bits::none(outlets.len()), bits::none(outlets.len()));
+        let (mut reached, mut reached_by_hubs) = (bits::none(vertices), bits::none(vertices));
         slot_vertices.iter().for_each(|&vertex| bits::insert(&mut reached, vertex as usize));
         hub_targets.iter().for_each(|&vertex| bits::insert(&mut reached_by_hubs, vertex as usize));
-        let pieces = (0..)
-            .zip(&partition.hub_blocks)
-            .flat_map(|(block, edges)| edges.classes().map(move |rows| Piece { shard: 0, block, rows }));
-        let hub_rows = RowMap::new(pieces, hub_targets);
-        Shard {
+        Ok(Shard {
             id,
-            block_edges: partition.block_edges(),
-            hub_edges: partition.hub_edges(),
-            partition,
             ids: Arc::new(Packed::new(&numbering.distinct)),
-            outlets,
-            hubs,
-            inflows,
+            outlets: pager
+                .keep(PageKind::Vertices, outlets(vertices, senders, table.degrees, hub_vertices))?,
+            hubs: hub_numbers.zip(hub_vertices).map(hub).collect(),
+            inflows: Inflows::new(&slots, slot_vertices, pager)?,
             reached,
-            inner_rows,
-            hub_rows,
+            inner_rows: RowMap::write(inner_pieces, inner_targets, pager, PageKind::Temporary)?,
+            inner_row_count: inner_targets.len() as u64,
+            hub_rows: RowMap::write(hub_pieces, hub_targets, pager, PageKind::Tape)?,
             reached_by_hubs,
-        }
+            partition,
+        })
     }
 
     /// Returns a shard that can hold results, but not send or receive.
-    pub(crate) fn of_vertices(id: PartitionId, partition: Arc<Partition>, ids: Arc<Packed>) -> Shard {
-        Shard {
+    pub(super) fn of_vertices(
+        id: PartitionId,
+        partition: Arc<PagedPartition>,
+        ids: Arc<Packed>,
+        pager: &Arc<Pager>,
+    ) -> Result<Shard> {
+        let no_rows = RowMap::write(Vec::new(), &[], pager, PageKind::Vertices)?;
+        Ok(Shard {
             id,
-            block_edges: partition.block_edges(),
-            hub_edges: partition.hub_edges(),
             partition,
             ids,
-            outlets: Vec::new(),
+            outlets: pager.keep(PageKind::Vertices, Vec::<Outlet>::new())?,
             hubs: Vec::new(),
-            inflows: Inflows::default(),
+            inflows: Inflows::new(&SlotLists::default(), &[], pager)?,
             reached: Vec::new(),
-            inner_rows: RowMap::new([], &[]),
-            hub_rows: RowMap::new([], &[]),
+            inner_rows: no_rows.clone(),
+            inner_row_count: 0,
+            hub_rows: no_rows,
             reached_by_hubs: Vec::new(),
-        }
+        })
+    }
+
+    pub(crate) fn read_outlets<'a>(&self, buffer: &'a mut PageBuffer) -> Result<&'a [Outlet]> {
+        self.outlets.read_as(buffer)
+    }
+
+    /// Returns how many edges the shard's own senders have.
+    pub(crate) fn block_edges(&self) -> u64 {
+        self.partition.own.edges
+    }
+
+    pub(crate) fn hub_edges(&self) -> u64 {
+        self.partition.from_hubs.edges
     }
 
     /// What programs and their output call each vertex: its id, unless the graph is renumbered.
@@ -149,13 +185,13 @@ impl Shard {
     }
 
     pub(crate) fn outlet_places(&self) -> usize {
-        self.partition.senders.len() + self.hubs.len() + 1
+        self.partition.sender_count + self.hubs.len() + 1
     }
 
     #[inline]
-    pub(crate) fn out_degree(&self, vertex: usize) -> u64 {
-        match self.outlets[vertex] {
-            outlet @ Outlet { degree: HUB, .. } => self.hub_at(outlet).degree,
+    pub(crate) fn out_degree(&self, outlet: Outlet) -> u64 {
+        match outlet {
+            Outlet { degree: HUB, .. } => self.hub_at(outlet).degree,
             Outlet { degree, .. } => degree.into(),
         }
     }
@@ -163,7 +199,7 @@ impl Shard {
     /// For an outlet whose degree is [`HUB`].
     #[inline]
     pub(crate) fn hub_at(&self, outlet: Outlet) -> &Hub {
-        &self.hubs[outlet.place as usize - self.partition.senders.len()]
+        &self.hubs[outlet.place as usize - self.partition.sender_count]
     }
 }
 

@@ -3,24 +3,24 @@
 //! It needs no slots, but only each partition's vertices. Those never change, so a member remembers them from its last
 //! plan, and only the edges that lead into the partitions that have a new owner are looked at.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lockstep_graph::{Cuts, Packed, Partition, Renumbering};
+use lockstep_graph::{Cuts, Packed, Renumbering};
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 
+use super::outline::Placement;
+use super::shard::{Finding, Use};
 use super::{Slots, exchange_slots};
-use crate::slots::rows::Piece;
-use crate::slots::stripe::Placement;
-use crate::{Plan, Result, Shard, parallel_map_on};
+use crate::{PagedPartition, Plan, PlanRoom, Result, Shard, parallel_map_on};
 
 /// The vertices of some partitions, as an earlier plan of the same job found them.
 #[derive(Default)]
 pub struct KnownVertices(BTreeMap<(PartitionId, Option<Renumbering>), Arc<Packed>>);
 
 impl KnownVertices {
-    fn of(&self, id: PartitionId, partition: &Partition) -> Option<&Arc<Packed>> {
+    fn of(&self, id: PartitionId, partition: &PagedPartition) -> Option<&Arc<Packed>> {
         self.0.get(&(id, partition.renumbering()))
     }
 }
@@ -36,52 +36,32 @@ impl Plan {
         mesh: &Mesh,
         cuts: Arc<Cuts>,
         owners: Vec<Rank>,
-        partitions: Vec<(PartitionId, Arc<Partition>)>,
+        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
         known: &KnownVertices,
-        working_bytes: u64,
+        room: &PlanRoom,
     ) -> Result<Plan> {
         let unknown = partitions.iter().filter(|(id, partition)| known.of(*id, partition).is_none());
-        let mut unknown: Vec<PartitionId> =
-            mesh.all_reduce(unknown.map(|&(id, _)| id).collect(), |a, b| [a, b].concat())?;
-        unknown.sort_by_key(|&id| (cuts.start_of(id), cuts.end_of(id).is_none(), cuts.end_of(id)));
-
-        let own: Vec<&Partition> = partitions.iter().map(|(_, partition)| &**partition).collect();
-        let placement =
-            Placement { own: &own, cuts: &cuts, owners: &owners, rank: mesh.rank(), routes: mesh.routes() };
-        let rows = rows_into(&placement, &unknown);
-        let Slots { mut lists, .. } = exchange_slots(mesh, &placement, rows, false, working_bytes)?;
+        let unknown: BTreeSet<PartitionId> =
+            mesh.all_reduce(unknown.map(|&(id, _)| id).collect(), |a, b| &a | &b)?;
+        let (own, wants) =
+            (if unknown.is_empty() { &[] } else { &partitions[..] }, &|_, target| unknown.contains(&target));
+        let placement = Placement { mesh, own, cuts: &cuts, owners: &owners, wants };
+        let Slots { mut lists, .. } = exchange_slots(&placement, false, room)?;
 
         let with_lists =
             |(id, partition)| (id, partition, lists.remove(&(mesh.rank(), id)).unwrap_or_default());
         let partitions = Vec::from_iter(partitions.into_iter().map(with_lists));
-        let named_ids =
-            partitions.iter().map(|(_, partition, lists)| super::named_ids(partition, &[], lists));
-        let threads = super::threads_for(working_bytes, named_ids);
-        let unused_degrees = vec![0; cuts.hubs().ids().len()];
+        let named_ids = partitions.iter().map(|(_, partition, lists)| super::named_ids(partition, lists));
+        let threads = super::threads_for(room.working_bytes, named_ids);
+        let hub_degrees = &vec![0; cuts.hubs().ids().len()];
+        let finding = Finding { cuts: &cuts, hub_degrees, pager: &room.pager, purpose: Use::OnlyVertices };
         let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
             let ids = match known.of(id, &partition) {
                 Some(ids) => ids.clone(),
-                None => {
-                    Shard::new(id, partition.clone(), Vec::new(), lists, (&cuts, &unused_degrees), memory).ids
-                }
+                None => Shard::new(id, partition.clone(), lists, &finding, memory)?.ids,
             };
-            Ok(Shard::of_vertices(id, partition, ids))
+            Shard::of_vertices(id, partition, ids, &room.pager)
         })?;
-        Plan::of_shards(mesh, cuts, owners, shards)
+        Plan::of_shards(mesh, cuts, owners, shards, room)
     }
-}
-
-/// Returns the member's rows whose targets lie in these `partitions`, which are in the order of their ids.
-fn rows_into(placement: &Placement, partitions: &[PartitionId]) -> Vec<Piece> {
-    let (cuts, mut found) = (placement.cuts, Vec::new());
-    let runs = Vec::from_iter(partitions.chunk_by(|&a, &b| cuts.end_of(a) == Some(cuts.start_of(b))));
-    for piece in placement.all_rows() {
-        let block = placement.block(&piece);
-        for run in &runs {
-            let (_, rest) = block.split(piece.rows, cuts.start_of(run[0]));
-            let rows = cuts.end_of(run[run.len() - 1]).map_or(rest, |end| block.split(rest, end).0);
-            found.extend((!rows.range().is_empty()).then_some(Piece { rows, ..piece }));
-        }
-    }
-    found
 }

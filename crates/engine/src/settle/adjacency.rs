@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use lockstep_graph::{BLOCK_SENDERS, Block, Numbering, Packed, RowShape};
+use lockstep_graph::{BLOCK_SENDERS, BlockView, Numbering, Packed, RowShape, Rows};
 
 use crate::cache::scattered;
 use crate::plan::shard::HUB;
-use crate::slots::rows::{Piece, RowMap};
-use crate::{Plan, Shard};
+use crate::slots::rows::{RowMap, by_partition};
+use crate::{PageBuffer, Plan, Result, Shard};
 
 pub struct Adjacency {
     /// Of the plan's.
@@ -34,9 +34,10 @@ pub struct OwnHub {
 
 impl Adjacency {
     /// The `shards` have fewer than 2^32 edges and vertices together.
-    pub fn new(plan: &Plan, shards: Range<usize>) -> Adjacency {
+    pub fn new(plan: &Plan, shards: Range<usize>) -> Result<Adjacency> {
         let own = &plan.shards[shards.clone()];
-        let firsts = running_sums(own.len(), own.iter().map(|shard| shard.ids.len() as u32));
+        let mut firsts = vec![0; own.len() + 1];
+        add_up(own.iter().map(|shard| shard.ids.len() as u32), &mut firsts);
         let hubs = own.iter().zip(&firsts).flat_map(|(shard, first)| {
             shard.hubs.iter().map(move |hub| OwnHub {
                 vertex: first + hub.vertex,
@@ -49,23 +50,29 @@ impl Adjacency {
             let more = shard.partition.hub_degrees.iter();
             hub_degrees.iter_mut().zip(more).for_each(|(degree, more)| *degree += more as u32);
         }
-        let degrees = own.iter().flat_map(|shard| &shard.outlets).map(|outlet| match outlet.degree {
-            HUB => 0,
-            degree => degree,
-        });
-        let bounds = running_sums(firsts[own.len()] as usize + hub_degrees.len(), degrees.chain(hub_degrees));
-        let edges = *bounds.last().expect("sums start with 0") as usize;
-        let mut blocks = own.iter().flat_map(|it| it.partition.blocks.iter().chain(&it.partition.hub_blocks));
-        let weights = scattered(0.0, if blocks.any(|block| !block.weights.is_empty()) { edges } else { 0 });
+        let (vertices, mut buffer) = (firsts[own.len()] as usize, PageBuffer::default());
+        let mut bounds = scattered(0, vertices + hub_degrees.len() + 1);
+        for (shard, &first) in own.iter().zip(&firsts) {
+            let degrees = shard
+                .read_outlets(&mut buffer)?
+                .iter()
+                .map(|it| if it.degree == HUB { 0 } else { it.degree });
+            add_up(degrees, &mut bounds[first as usize..]);
+        }
+        add_up(hub_degrees.into_iter(), &mut bounds[vertices..]);
+        let edges = bounds[bounds.len() - 1] as usize;
+        let weights =
+            scattered(0.0, if own.iter().any(|shard| shard.partition.has_weights) { edges } else { 0 });
         let (hubs, targets, exits) = (hubs.collect(), scattered(0, edges), Packed::new(&[]));
         let mut adjacency = Adjacency { shards, firsts, bounds, targets, weights, exits, hubs };
 
         let mut memory = Default::default();
-        let exits: Vec<Packed> =
-            (0..own.len()).map(|nth| adjacency.add_own_edges(plan, nth, &mut memory)).collect();
+        let exits: Vec<Packed> = (0..own.len())
+            .map(|nth| adjacency.add_own_edges(plan, nth, &mut memory))
+            .collect::<Result<_>>()?;
         adjacency.join_exits(&exits);
-        adjacency.add_hubs_edges(own);
-        adjacency
+        adjacency.add_hubs_edges(own)?;
+        Ok(adjacency)
     }
 
     #[inline]
@@ -105,12 +112,17 @@ impl Adjacency {
         &mut self,
         plan: &Plan,
         nth: usize,
-        (ids, numbering): &mut (Vec<u64>, Numbering),
-    ) -> Packed {
+        (ids, numbering, [buffer, map_buffer]): &mut (Vec<u64>, Numbering, [PageBuffer; 2]),
+    ) -> Result<Packed> {
         let shard = &plan.shards[self.shards.start + nth];
-        let [_, leaving] = Piece::inner_and_leaving(0, shard.id, &shard.partition, &plan.cuts);
+        let mut leaving = Vec::new();
         ids.clear();
-        leaving.iter().for_each(|piece| ids.extend(piece.targets(&shard.partition.blocks)));
+        shard.partition.own.visit(buffer, |_, block| {
+            let runs = by_partition(block, &plan.cuts).filter(|&(target, _)| target != shard.id);
+            let runs = Vec::from_iter(runs.map(|(_, rows)| rows));
+            runs.iter().for_each(|rows| ids.extend(block.targets.slice(rows.range())));
+            leaving.push(runs);
+        })?;
         numbering.number(ids);
 
         let (mut places, mut exits, mut rest) = (Vec::new(), Vec::new(), &numbering.distinct[..]);
@@ -131,16 +143,24 @@ impl Adjacency {
         }
 
         let mut cursors = vec![0; shard.outlet_places()];
-        for (outlet, &bound) in shard.outlets.iter().zip(&self.bounds[self.firsts[nth] as usize..]) {
+        for (outlet, &bound) in
+            shard.read_outlets(buffer)?.iter().zip(&self.bounds[self.firsts[nth] as usize..])
+        {
             cursors[outlet.place as usize] = bound;
         }
-        let (blocks, mut numbers) = (&shard.partition.blocks, &numbering.numbers[..]);
-        self.add_mapped_rows(nth, blocks, &shard.inner_rows, &mut cursors);
-        for piece in &leaving {
-            let numbers = numbers.split_off(..piece.rows.range().len()).expect("a number for each row");
-            self.add_rows(blocks, piece, numbers.iter().map(|&number| places[number as usize]), &mut cursors);
-        }
-        Packed::new(&exits)
+        let mut inner = RowMap::read(&shard.inner_rows, map_buffer)?.by_source().peekable();
+        let mut numbers = &numbering.numbers[..];
+        shard.partition.own.visit(buffer, |number, block| {
+            let cursors = &mut cursors[number as usize * BLOCK_SENDERS..];
+            if let Some((_, map)) = inner.next_if(|&(source, _)| source == number as usize) {
+                self.add_mapped_rows(nth, block, map, cursors);
+            }
+            for &rows in &leaving[number as usize] {
+                let numbers = numbers.split_off(..rows.range().len()).expect("a number for each row");
+                self.add_rows(block, rows, numbers.iter().map(|&number| places[number as usize]), cursors);
+            }
+        })?;
+        Ok(Packed::new(&exits))
     }
 
     /// `exits` are of each shard.
@@ -171,33 +191,41 @@ impl Adjacency {
         }
     }
 
-    fn add_hubs_edges(&mut self, own: &[Shard]) {
-        let mut cursors = self.bounds[self.vertices()..].to_vec();
+    fn add_hubs_edges(&mut self, own: &[Shard]) -> Result<()> {
+        let (mut cursors, [buffer, map_buffer]) =
+            (self.bounds[self.vertices()..].to_vec(), &mut <[PageBuffer; 2]>::default());
         for (nth, shard) in own.iter().enumerate() {
-            self.add_mapped_rows(nth, &shard.partition.hub_blocks, &shard.hub_rows, &mut cursors);
+            for (number, map) in RowMap::read(&shard.hub_rows, map_buffer)?.by_source() {
+                let block = shard.partition.from_hubs.pages[number].read(buffer)?;
+                self.add_mapped_rows(nth, block, map, &mut cursors[number * BLOCK_SENDERS..]);
+            }
+        }
+        Ok(())
+    }
+
+    /// The `map` has rows of the `block`, and its slots are the vertices of the `nth` shard.
+    fn add_mapped_rows(&mut self, nth: usize, block: BlockView, map: RowMap, cursors: &mut [u32]) {
+        for (span, vertices) in map.iter() {
+            let first = self.firsts[nth] + span.first_slot() as u32;
+            self.add_rows(
+                block,
+                block.rows(span.rows()),
+                vertices.iter().map(|&vertex| first + u32::from(vertex)),
+                cursors,
+            );
         }
     }
 
-    /// For `rows` whose slots are the vertices of the `nth` shard.
-    fn add_mapped_rows(&mut self, nth: usize, blocks: &[Block], rows: &RowMap, cursors: &mut [u32]) {
-        for (piece, first_vertex, vertices) in rows.iter() {
-            let first = self.firsts[nth] + first_vertex;
-            self.add_rows(blocks, piece, vertices.iter().map(|&vertex| first + u32::from(vertex)), cursors);
-        }
-    }
-
-    /// `places` has one for each row. `cursors` are where the next edges of all the blocks' senders go.
+    /// `places` has one for each row. `cursors` are where the next edges of the block's senders go.
     fn add_rows(
         &mut self,
-        blocks: &[Block],
-        piece: &Piece,
+        block: BlockView,
+        rows: Rows,
         places: impl Iterator<Item = u32>,
         cursors: &mut [u32],
     ) {
-        let (block, cursors) =
-            (&blocks[piece.block as usize], &mut cursors[piece.block as usize * BLOCK_SENDERS..]);
         let (targets, weights) = (&mut self.targets[..], &mut self.weights[..]);
-        let (senders, given_weights) = (block.senders(), &block.weights[..]);
+        let (senders, given_weights) = (block.senders(), block.weights);
         let mut add = |edges: Range<usize>, place| {
             for edge in edges {
                 let cursor = &mut cursors[usize::from(senders[edge])];
@@ -208,7 +236,7 @@ impl Adjacency {
                 }
             }
         };
-        match block.shape(piece.rows) {
+        match block.shape(rows) {
             RowShape::Short { edges, length } => places.enumerate().for_each(|(row, place)| {
                 add(edges.start + row * length..edges.start + (row + 1) * length, place)
             }),
@@ -220,12 +248,7 @@ impl Adjacency {
     }
 }
 
-/// 0, and the sum after each of `count` items.
-fn running_sums(count: usize, items: impl Iterator<Item = u32>) -> Vec<u32> {
-    let (mut sums, mut nth) = (scattered(0, count + 1), 0);
-    items.for_each(|item| {
-        sums[nth + 1] = sums[nth] + item;
-        nth += 1;
-    });
-    sums
+/// Writes the sum after each of the `items` behind the first of the `sums`, from which they start.
+fn add_up(items: impl Iterator<Item = u32>, sums: &mut [u32]) {
+    items.enumerate().for_each(|(nth, item)| sums[nth + 1] = sums[nth] + item);
 }

@@ -16,7 +16,7 @@ mod queue;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lockstep_graph::{Cuts, Partition};
+use lockstep_graph::Cuts;
 use lockstep_net::Mesh;
 use lockstep_program::{Datum, Fold, Program};
 use lockstep_protocol::{PartitionId, Rank};
@@ -27,12 +27,12 @@ use self::district::{District, Outcome, Scene};
 use self::limit::{Front, Limit};
 use self::queue::Key;
 use crate::barrier::{Note, Tally};
-use crate::slots::rows::Piece;
+use crate::slots::rows::by_partition;
 use crate::snapshot::Snapshotter;
 use crate::supersteps::Engine;
 use crate::{
-    Chore, Error, InitialValues, Plan, ReadPieces, Result, Snapshot, Step, Watched, frames, parallel_chores,
-    parallel_map, snapshot,
+    Chore, Error, InitialValues, PagedPartition, Plan, ReadPieces, Result, Snapshot, Step, Watched, frames,
+    parallel_chores, parallel_map, snapshot,
 };
 
 /// What a call or an edge costs here, in edges of a busy superstep.
@@ -128,20 +128,20 @@ impl<P: Program> Engine<P> for Settling<P> {
 }
 
 impl<P: Program> Settling<P> {
-    pub fn new(program: Arc<P>, plan: Arc<Plan>, initial: InitialValues) -> Self {
+    pub fn new(program: Arc<P>, plan: Arc<Plan>, initial: InitialValues) -> Result<Self> {
         let districts = parallel_map(group(&plan), |(), shards| {
-            let adjacency = Adjacency::new(&plan, shards);
+            let adjacency = Adjacency::new(&plan, shards)?;
             Ok(Chore::Data.run(|| District::new(adjacency)))
-        });
-        Settling {
+        })?;
+        Ok(Settling {
             program,
             plan,
             initial,
             limit: Limit::FIRST,
-            districts: districts.expect("nothing here fails"),
+            districts,
             unopened: Vec::new(),
             from_hubs: Vec::new(),
-        }
+        })
     }
 
     fn district_of(&self, shard: usize) -> &District<P> {
@@ -202,14 +202,20 @@ impl<P: Program> Settling<P> {
 /// Whether a quarter of all edges stay within their partitions. If not, nearly every step of a path waits
 /// for a barrier anyway, and strict supersteps pass over the edges more quickly. All members call this
 /// together, and the answer does not depend on who they are, so it holds for a whole job.
-pub fn settling_pays(mesh: &Mesh, cuts: &Cuts, partitions: &[(PartitionId, Arc<Partition>)]) -> Result<bool> {
-    let surplus = |(id, partition): &(_, Arc<Partition>)| {
-        let [pieces, _] = Piece::inner_and_leaving(0, *id, partition, cuts);
-        let inner: usize =
-            pieces.iter().map(|it| partition.blocks[it.block as usize].edges(it.rows).len()).sum();
-        4 * inner as i64 - partition.edges() as i64
-    };
-    Ok(mesh.all_reduce(partitions.iter().map(surplus).sum(), i64::wrapping_add)? >= 0)
+pub fn settling_pays(
+    mesh: &Mesh,
+    cuts: &Cuts,
+    partitions: &[(PartitionId, Arc<PagedPartition>)],
+) -> Result<bool> {
+    let surpluses = parallel_map(partitions, |buffer, (id, partition)| {
+        let mut inner = 0;
+        partition.own.visit(buffer, |_, block| {
+            let rows = by_partition(block, cuts).filter(|(target, _)| target == id);
+            inner += rows.map(|(_, rows)| block.edges(rows).len()).sum::<usize>();
+        })?;
+        Ok(4 * inner as i64 - partition.edges() as i64)
+    })?;
+    Ok(mesh.all_reduce(surpluses.into_iter().sum(), i64::wrapping_add)? >= 0)
 }
 
 /// Gives the notes as they are, and their fronts merged.

@@ -1,5 +1,6 @@
 //! Where the slots of several members meet: at the shard that they are for, or at a relay on the way.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_graph::Ascending;
@@ -10,25 +11,49 @@ use parking_lot::Mutex;
 use crate::bits::Set;
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 use crate::coding::{History, open_body};
-use crate::frames::Parcel;
+use crate::frames::{self, Parcel};
+use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
-pub(crate) type SlotLists = Vec<(Rank, Ascending)>;
-
-/// What the slots of each member stand for, by rank.
 #[derive(Default)]
-pub(crate) struct Inflows(Vec<Inflow>);
+pub(crate) struct SlotLists(Vec<SlotList>);
+
+struct SlotList {
+    from: Rank,
+    len: usize,
+    /// This holds an [`Ascending`].
+    ids: Page,
+}
+
+/// What the slots of each member stand for.
+pub(crate) struct Inflows {
+    /// These are in the order of their ranks.
+    inflows: Vec<Inflow>,
+    /// This holds a `u32` for each slot, which is a shard's vertex or a relay's own slot. They ascend within an inflow.
+    places: Page,
+}
 
 struct Inflow {
     from: Rank,
-    /// One for each slot, ascending: a shard's vertex, or a relay's own slot.
-    places: Vec<u32>,
+    slots: Range<usize>,
     history: Mutex<History>,
 }
 
 /// One superstep's, for one partition.
 #[derive(Default)]
-pub(crate) struct Parcels(Vec<(Rank, Parcel, Arc<Vec<u8>>)>);
+pub(crate) struct Parcels(Vec<Delivered>);
+
+/// A parcel that waits to be folded.
+pub(crate) struct Delivered {
+    from: Rank,
+    pub parcel: Parcel,
+    body: Body,
+}
+
+enum Body {
+    InFrame(Arc<(Vec<u8>, Reservation)>),
+    OnScratch(Page),
+}
 
 /// Of some parcels together.
 pub(crate) struct Folded {
@@ -38,74 +63,144 @@ pub(crate) struct Folded {
     pub all_full: bool,
 }
 
+impl SlotLists {
+    /// `coded` is an [`Ascending`] of so many ids.
+    pub fn push(&mut self, from: Rank, len: usize, coded: Page) {
+        let place = self.0.partition_point(|list| list.from <= from);
+        self.0.insert(place, SlotList { from, len, ids: coded });
+    }
+
+    pub fn ids(&self) -> usize {
+        self.0.iter().map(|list| list.len).sum()
+    }
+
+    /// Appends all lists to `ids`, in the order of their ranks.
+    pub fn append_to(&self, ids: &mut Vec<u64>, buffer: &mut PageBuffer) -> Result<()> {
+        self.0.iter().for_each(|list| _ = list.ids.read_ahead());
+        for list in &self.0 {
+            Ascending::borrow(&mut list.ids.read(buffer)?)
+                .expect("it was checked when it came")
+                .append_to(ids);
+        }
+        Ok(())
+    }
+}
+
 impl Inflows {
-    /// `places` has one for each id of the `lists`, which are in the order of ranks.
-    pub fn new(lists: &SlotLists, mut places: &[u32]) -> Inflows {
-        let mut next = |count| places.split_off(..count).expect("a place for each id").to_vec();
-        let inflow = |(from, ids): &(Rank, Ascending)| Inflow {
-            from: *from,
-            places: next(ids.len()),
-            history: Mutex::default(),
+    /// `places` has one for each id of the `lists`.
+    pub fn new(lists: &SlotLists, places: &[u32], pager: &Arc<Pager>) -> Result<Inflows> {
+        let mut end = 0;
+        let inflow = |list: &SlotList| {
+            end += list.len;
+            Inflow { from: list.from, slots: end - list.len..end, history: Mutex::default() }
         };
-        Inflows(lists.iter().map(inflow).collect())
+        Ok(Inflows {
+            inflows: lists.0.iter().map(inflow).collect(),
+            places: pager.keep(PageKind::Tape, places.to_vec())?,
+        })
+    }
+
+    /// Returns the pages that folding the `parcels` reads.
+    pub fn pages_for<'a>(&'a self, parcels: &'a Parcels) -> impl Iterator<Item = &'a Page> {
+        let bodies = parcels.0.iter().filter_map(|delivered| match &delivered.body {
+            Body::InFrame(_) => None,
+            Body::OnScratch(page) => Some(page),
+        });
+        (!parcels.is_empty()).then_some(&self.places).into_iter().chain(bodies)
     }
 
     /// Whether there are as many `parcels` as can come in one superstep: one from each member that has slots here.
     pub fn are_all_in(&self, parcels: &Parcels) -> bool {
-        parcels.0.len() == self.0.len()
+        parcels.0.len() == self.inflows.len()
     }
 
     /// Returns each member that has slots here, with their number.
     pub fn slots(&self) -> impl Iterator<Item = (Rank, usize)> {
-        self.0.iter().map(|inflow| (inflow.from, inflow.places.len()))
+        self.inflows.iter().map(|inflow| (inflow.from, inflow.slots.len()))
     }
 
-    /// Folds `parcels` into `combined`, by rank. Unless they are all full, adds the places that they
-    /// reached to `mail`. Gives `None` if one does not fit the plan.
+    /// Folds `parcels` into `combined`, by rank. Unless they are all full, adds the places that they reached to `mail`.
     pub fn fold<P: Program>(
         &self,
         parcels: Parcels,
         combined: &mut [P::Message],
         mail: &mut Set,
-    ) -> Option<Folded> {
+        [places_buffer, body_buffer]: &mut [PageBuffer; 2],
+    ) -> Result<Folded> {
         let parcels = parcels.by_rank();
-        let all_full = parcels.len() == self.0.len()
-            && parcels
-                .iter()
-                .zip(&self.0)
-                .all(|((_, parcel, _), inflow)| parcel.entries == inflow.places.len());
-        let (mut inflows, mut messages, mut scratch) = (self.0.iter(), 0, Vec::new());
-        for (from, parcel, frame) in parcels {
-            let Inflow { places, history, .. } = inflows.find(|inflow| inflow.from == from)?;
-            let (mut history, counts) = (history.lock(), (parcel.entries, places.len()));
-            let mut input = open_body::<P::Message>(&frame[parcel.body], counts, &mut history, &mut scratch)?;
-            if parcel.entries == places.len() {
-                for places in places.chunks(32) {
-                    prefetch_all(places, STREAM_AHEAD_BYTES);
-                    prefetch_all(&input[..input.len().min(32 * size_of::<P::Message>())], STREAM_AHEAD_BYTES);
-                    for &place in places {
-                        P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
-                    }
-                }
-                if !all_full {
-                    places.iter().for_each(|&place| mail.insert(place as usize));
-                }
-            } else {
-                for slot in input.split_off(..parcel.entries.checked_mul(4)?)?.as_chunks().0 {
-                    let place = *places.get(u32::from_le_bytes(*slot) as usize)? as usize;
-                    P::Combiner::combine(&mut combined[place], Datum::decode(&mut input)?);
-                    mail.insert(place);
-                }
-            }
+        let is_full =
+            |(delivered, inflow): (&Delivered, &Inflow)| delivered.parcel.entries == inflow.slots.len();
+        let all_full = parcels.len() == self.inflows.len() && parcels.iter().zip(&self.inflows).all(is_full);
+        let all_places: &[u32] = if parcels.is_empty() { &[] } else { self.places.read_as(places_buffer)? };
+        let (mut inflows, mut messages, mut scratch) = (self.inflows.iter(), 0, Vec::new());
+        for Delivered { from, parcel, body } in parcels {
+            let inflow = inflows.find(|inflow| inflow.from == from).ok_or_else(Error::malformed_frame)?;
+            let body = match &body {
+                Body::InFrame(frame) => &frame.0[parcel.body],
+                Body::OnScratch(page) => page.read(body_buffer)?,
+            };
+            let (places, mut history) = (&all_places[inflow.slots.clone()], inflow.history.lock());
+            open_body::<P::Message>(body, (parcel.entries, places.len()), &mut history, &mut scratch)
+                .and_then(|input| {
+                    fold_body::<P>(input, parcel.entries, places, combined, (!all_full).then_some(mail))
+                })
+                .ok_or_else(Error::malformed_frame)?;
             messages += parcel.messages;
         }
-        Some(Folded { messages, all_full })
+        Ok(Folded { messages, all_full })
+    }
+}
+
+/// Folds a plain body with so many `entries`. There must be `mail` unless it has one for each of the `places`.
+#[inline]
+fn fold_body<P: Program>(
+    mut input: &[u8],
+    entries: usize,
+    places: &[u32],
+    combined: &mut [P::Message],
+    mail: Option<&mut Set>,
+) -> Option<()> {
+    if entries == places.len() {
+        for places in places.chunks(32) {
+            prefetch_all(places, STREAM_AHEAD_BYTES);
+            prefetch_all(&input[..input.len().min(32 * size_of::<P::Message>())], STREAM_AHEAD_BYTES);
+            for &place in places {
+                P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
+            }
+        }
+        if let Some(mail) = mail {
+            places.iter().for_each(|&place| mail.insert(place as usize));
+        }
+        return Some(());
+    }
+    let mail = mail?;
+    for slot in input.split_off(..entries.checked_mul(4)?)?.as_chunks().0 {
+        let place = *places.get(u32::from_le_bytes(*slot) as usize)? as usize;
+        P::Combiner::combine(&mut combined[place], Datum::decode(&mut input)?);
+        mail.insert(place);
+    }
+    Some(())
+}
+
+impl Delivered {
+    /// Returns the parcels of a `BY_SLOT` frame. If memory has no room for the frame, each gets a page on scratch, since they are read at different times.
+    pub fn all(from: Rank, frame: Vec<u8>, pager: &Arc<Pager>) -> Result<Vec<Delivered>> {
+        let parcels = frames::parcels(&frame).ok_or_else(Error::malformed_frame)?.into_iter();
+        let Some(reservation) = pager.reserve(PageKind::Messages, frame.capacity() as u64)? else {
+            let spill = |parcel: Parcel| {
+                let body = Body::OnScratch(pager.write(PageKind::Messages, &frame[parcel.body.clone()])?);
+                Ok(Delivered { from, parcel, body })
+            };
+            return parcels.map(spill).collect();
+        };
+        let frame = Arc::new((frame, reservation));
+        Ok(parcels.map(|parcel| Delivered { from, parcel, body: Body::InFrame(frame.clone()) }).collect())
     }
 }
 
 impl Parcels {
-    pub fn push(&mut self, from: Rank, parcel: Parcel, frame: Arc<Vec<u8>>) {
-        self.0.push((from, parcel, frame));
+    pub fn push(&mut self, parcel: Delivered) {
+        self.0.push(parcel);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -113,8 +208,8 @@ impl Parcels {
     }
 
     /// Not generic, since a sort is a lot to compile again for each program.
-    fn by_rank(mut self) -> Vec<(Rank, Parcel, Arc<Vec<u8>>)> {
-        self.0.sort_by_key(|&(from, ..)| from);
+    fn by_rank(mut self) -> Vec<Delivered> {
+        self.0.sort_by_key(|parcel| parcel.from);
         self.0
     }
 }

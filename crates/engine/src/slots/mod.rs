@@ -2,7 +2,7 @@
 //!
 //! A member has a *slot* for each distinct target of its edges. The edge loop (`totals.rs`) combines the messages of
 //! each row, and those totals are folded into the rows' slots (`rows.rs`), a stripe of them at a time (`stripe.rs`).
-//! Totals that a stripe would be slow to compute are left for it in bins (`bins.rs`). A relay may combine slots again
+//! Totals that a stripe would be slow to compute are left for it in bins (`bins.rs`). All this reads pages in order (`wave.rs`). A relay may combine slots again
 //! (`relay.rs`), and the target's owner folds them into its vertices (`inflow.rs`). The plan has fixed what each slot
 //! stands for.
 
@@ -12,3 +12,4 @@ pub mod relay;
 pub mod rows;
 pub mod stripe;
 pub mod totals;
+pub mod wave;

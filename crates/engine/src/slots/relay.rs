@@ -17,11 +17,11 @@ use lockstep_program::{Combiner, Program};
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use super::inflow::{Inflows, Parcels, SlotLists};
+use super::inflow::{Delivered, Inflows, Parcels, SlotLists};
 use crate::bits::Set;
 use crate::coding::{Encoder, Filled, SenderState};
-use crate::frames::{self, BY_SLOT, Parcel, put_parcel};
-use crate::{Caller, Error, Result, Watched, parallel_chores, parallel_map_on};
+use crate::frames::{self, BY_SLOT, put_parcel};
+use crate::{Caller, Error, PageBuffer, Pager, Result, Watched, parallel_chores, parallel_map_on};
 
 /// A frame leaves once it has this much, so that the network works while the rest is folded.
 const FRAME_BYTES: usize = 256 << 10;
@@ -47,19 +47,19 @@ impl Junctions {
         mut lists: BTreeMap<Key, SlotLists>,
         crossing: &Crossing<Error>,
         threads: usize,
+        pager: &Arc<Pager>,
     ) -> Result<Junctions> {
         // From the next rank on, so that a column's relays do not all turn to the same owner first.
         let in_turn = lists.split_off(&(own, PartitionId(0))).into_iter().chain(lists);
-        let mut junctions = parallel_map_on(threads, in_turn, |memory, (key, mut lists)| {
-            let (ids, numbering): &mut (Vec<u64>, Numbering) = memory;
-            lists.sort_by_key(|&(from, _)| from);
+        let mut junctions = parallel_map_on(threads, in_turn, |memory, (key, lists)| {
+            let (ids, numbering, buffer): &mut (Vec<u64>, Numbering, _) = memory;
             ids.clear();
-            lists.iter().for_each(|(_, named)| named.append_to(ids));
+            lists.append_to(ids, buffer)?;
             numbering.number_mostly_distinct(ids);
             let (slots, mut frame) = (numbering.distinct.len(), Vec::new());
             frames::put_slot_list(&mut frame, key.1, ids.len() as u32, &numbering.distinct);
             crossing.send(key.0, slots as u64, frame)?;
-            let inflows = Inflows::new(&lists, &numbering.numbers);
+            let inflows = Inflows::new(&lists, &numbering.numbers, pager)?;
             Ok(Junction { key, inflows, slots, coding: SenderState::default() })
         })?;
         junctions.sort_by_key(|junction| junction.key);
@@ -95,19 +95,17 @@ impl<'a, M: Default + Send> Relay<'a, M> {
         Relay { junctions, encoder, waiting, trays: Mutex::default() }
     }
 
-    /// Takes the parcels of one `frame`, and forwards the junctions that they complete.
+    /// Takes the parcels of one frame, and forwards the junctions that they complete.
     pub fn receive<P: Program<Message = M>>(
         &self,
-        from: Rank,
-        parcels: Vec<(Key, Parcel)>,
-        frame: &Arc<Vec<u8>>,
+        parcels: Vec<(Key, Delivered)>,
         forward: Forward,
     ) -> Result<()> {
         let (mut waiting, mut complete) = (self.waiting.lock(), Vec::new());
         for (key, parcel) in parcels {
             let index = self.junctions.binary_search_by_key(&key, |junction| junction.key);
             let index = index.map_err(|_| Error::malformed_frame())?;
-            waiting[index].push(from, parcel, frame.clone());
+            waiting[index].push(parcel);
             if self.junctions[index].inflows.are_all_in(&waiting[index]) {
                 complete.push((&self.junctions[index], std::mem::take(&mut waiting[index])));
             }
@@ -170,6 +168,7 @@ fn fold_and_send<P: Program>(
 struct Tray<M> {
     totals: Vec<M>,
     slots: Vec<u32>,
+    buffers: [PageBuffer; 2],
 }
 
 impl Junction {
@@ -181,12 +180,11 @@ impl Junction {
         tray: &mut Tray<P::Message>,
         frame: &mut Vec<u8>,
     ) -> Result<u64> {
-        let Tray { totals, slots } = tray;
+        let Tray { totals, slots, buffers } = tray;
         totals.clear();
         totals.resize(self.slots, P::Combiner::empty());
         let mut reached = Set::none(self.slots);
-        let folded =
-            self.inflows.fold::<P>(parcels, totals, &mut reached).ok_or_else(Error::malformed_frame)?;
+        let folded = self.inflows.fold::<P>(parcels, totals, &mut reached, buffers)?;
         slots.clear();
         if !folded.all_full {
             reached.sort();
@@ -207,19 +205,21 @@ impl Junction {
 mod tests {
     use std::cell::RefCell;
 
-    use lockstep_graph::Ascending;
     use lockstep_net::Routes;
     use lockstep_program::Parameters;
     use lockstep_programs::PageRank;
 
     use super::*;
+    use crate::PageKind;
     use crate::coding::{Compression, Policy};
 
     #[test]
     fn a_junction_leaves_with_its_last_parcel_and_is_folded_by_rank() {
         let key = (Rank(7), PartitionId(9));
-        let lists = Vec::from_iter((0..3).map(|rank| (Rank(rank), Ascending::new(&[5]))));
-        let (inflows, coding) = (Inflows::new(&lists, &[0; 3]), SenderState::default());
+        let (pager, mut lists) = (Pager::new(Default::default()), SlotLists::default());
+        let unread = pager.keep(PageKind::Temporary, vec![0u8]).unwrap();
+        (0..3).for_each(|rank| lists.push(Rank(rank), 1, unread.clone()));
+        let (inflows, coding) = (Inflows::new(&lists, &[0; 3], &pager).unwrap(), SenderState::default());
         let junctions = Junctions(vec![Junction { key, inflows, slots: 1, coding }]);
         let routes = Routes::new([0; 8].into(), 2);
         let encoder = Policy::new(&Parameters::build::<PageRank>([].into()).unwrap(), Compression::NONE);
@@ -240,10 +240,10 @@ mod tests {
             let forward = |to, messages, frame| sent.borrow_mut().push((to, messages, frame));
             for rank in order {
                 assert!(sent.borrow().is_empty());
-                let frame = Arc::new(frame_of(2, values[rank as usize]));
-                let parcels =
-                    frames::parcels(&frame).unwrap().into_iter().map(|parcel| (key, parcel)).collect();
-                relay.receive::<PageRank>(Rank(rank), parcels, &frame, &forward).unwrap();
+                let parcels = Delivered::all(Rank(rank), frame_of(2, values[rank as usize]), &pager).unwrap();
+                relay
+                    .receive::<PageRank>(parcels.into_iter().map(|parcel| (key, parcel)).collect(), &forward)
+                    .unwrap();
             }
             assert_eq!(sent.into_inner(), [(key.0, 6, frame_of(6, 1.0))]);
         }

@@ -1,12 +1,17 @@
 //! Runs of a block's rows, and the slots that their totals are folded into.
 
-use lockstep_graph::{Block, Cuts, Partition, Rows};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use lockstep_graph::{BlockView, Cuts, Rows, words};
 use lockstep_program::{Combiner, Program};
 use lockstep_protocol::PartitionId;
 
 use super::totals::{Pass, Source};
 use crate::bits::Set;
 use crate::cache::prefetch_all;
+use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
 /// Rows are totalled so many at a time, and then folded into their slots. Two short loops overlap more of their
 /// loads than one long one does.
@@ -27,153 +32,131 @@ impl<M: Clone + Default> Broadcast<M> {
     }
 }
 
-/// A run of rows of one block.
-#[derive(Clone, Copy)]
+/// Returns a block's rows in ascending runs, each of one class and with the partition of its targets.
+pub fn by_partition(block: BlockView, cuts: &Cuts) -> impl Iterator<Item = (PartitionId, Rows)> {
+    block.classes().flat_map(move |mut rest| {
+        std::iter::from_fn(move || {
+            let partition = cuts.partition_of(block.targets.get(rest.range().next()?));
+            let rows = cuts.end_of(partition).map_or(rest, |end| block.split(rest, end).0);
+            Some((partition, rest.take_first(rows.range().len())))
+        })
+    })
+}
+
+/// Some rows of one class.
 pub struct Piece {
-    pub shard: u32,
-    pub block: u32,
-    pub rows: Rows,
+    /// This is the number of their block or tile.
+    pub source: u32,
+    pub rows: Range<usize>,
 }
 
-impl Piece {
-    /// The rows of a shard's own senders: the *inner* ones, whose targets are in its own range, and those
-    /// that leave it.
-    pub fn inner_and_leaving(
-        shard: u32,
-        id: PartitionId,
-        partition: &Partition,
-        cuts: &Cuts,
-    ) -> [Vec<Piece>; 2] {
-        let (mut inner, mut leaving) = (Vec::new(), Vec::new());
-        for (block, edges) in (0..).zip(&partition.blocks) {
-            let piece = |rows: Rows| (!rows.range().is_empty()).then_some(Piece { shard, block, rows });
-            for rows in edges.classes() {
-                let (below, rest) = edges.split(rows, cuts.start_of(id));
-                let halves = cuts.end_of(id).map(|end| edges.split(rest, end));
-                inner.extend(piece(halves.map_or(rest, |(within, _)| within)));
-                leaving.extend(piece(below).into_iter().chain(halves.and_then(|(_, above)| piece(above))));
-            }
-        }
-        [inner, leaving]
-    }
-
-    /// Returns how many rows it has.
-    #[inline]
-    pub fn len(&self) -> usize {
-        self.rows.range().len()
-    }
-
-    #[inline]
-    pub fn has_block_of(&self, other: &Piece) -> bool {
-        (self.shard, self.block) == (other.shard, other.block)
-    }
-
-    /// Of its rows, if it is of one of these `blocks`.
-    pub fn targets<'a>(&self, blocks: &'a [Block]) -> impl Iterator<Item = u64> + use<'a> {
-        blocks[self.block as usize].targets.slice(self.rows.range())
-    }
-}
-
-/// A piece whose rows' slots all lie among the 65,536 from `first_slot` on.
-#[derive(Clone, Copy)]
+/// A piece whose rows' slots all lie among the 65,536 from a multiple of that.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 pub struct Span {
-    pub piece: Piece,
-    pub first_slot: u32,
-    /// Where its rows begin in [`RowMap::slots`].
-    start: usize,
+    source: u32,
+    first_row: u32,
+    later_rows: u16,
+    high_slot_bits: u16,
 }
 
-/// Some rows, each with the slot that it is folded into.
-pub struct RowMap {
-    spans: Vec<Span>,
+impl Span {
+    #[inline]
+    pub fn source(&self) -> usize {
+        self.source as usize
+    }
+
+    #[inline]
+    pub fn rows(&self) -> Range<usize> {
+        self.first_row as usize..self.first_row as usize + usize::from(self.later_rows) + 1
+    }
+
+    #[inline]
+    pub fn first_slot(&self) -> usize {
+        usize::from(self.high_slot_bits) << 16
+    }
+}
+
+/// Some rows, each with the slot that it is folded into. It is read in place from a page.
+#[derive(Clone, Copy)]
+pub struct RowMap<'a> {
+    spans: &'a [Span],
     /// The slot of each row, counted from its span's first, span after span.
-    slots: Vec<u16>,
+    slots: &'a [u16],
 }
 
-impl RowMap {
+impl<'a> RowMap<'a> {
     /// `slots` has one for each row, piece after piece. They ascend within a piece, as targets do.
-    pub fn new(pieces: impl IntoIterator<Item = Piece>, slots: &[u32]) -> RowMap {
-        let (mut later_slots, mut spans, mut start) = (slots, Vec::new(), 0);
-        for mut piece in pieces {
-            let mut slots = later_slots.split_off(..piece.len()).expect("a slot for each row");
-            while let Some(page) = slots.first().map(|slot| slot >> 16) {
-                let count = slots.partition_point(|slot| slot >> 16 == page);
-                let piece = Piece { rows: piece.rows.take_first(count), ..piece };
-                spans.push(Span { piece, first_slot: page << 16, start });
-                (slots, start) = (&slots[count..], start + count);
+    pub fn write(pieces: Vec<Piece>, slots: &[u32], pager: &Arc<Pager>, kind: PageKind) -> Result<Page> {
+        let (mut later_slots, mut spans) = (slots, Vec::new());
+        for Piece { source, rows } in pieces {
+            let mut slots = later_slots.split_off(..rows.len()).expect("a slot for each row");
+            while let Some(high) = slots.first().map(|slot| slot >> 16) {
+                let (first_row, count) =
+                    ((rows.end - slots.len()) as u32, slots.partition_point(|slot| slot >> 16 == high));
+                let later_rows = u16::try_from(count - 1).expect("the rows of a piece have different slots");
+                spans.push(Span { source, first_row, later_rows, high_slot_bits: high as u16 });
+                slots = &slots[count..];
             }
         }
-        RowMap { spans, slots: slots.iter().map(|&slot| slot as u16).collect() }
+        let mut out = Vec::with_capacity((size_of_val(&*spans) + 2 * slots.len()) / size_of::<u64>() + 4);
+        words::put(&mut out, &spans);
+        words::put(&mut out, &Vec::from_iter(slots.iter().map(|&slot| slot as u16)));
+        pager.keep(kind, out)
     }
 
-    pub fn rows(&self) -> u64 {
-        self.slots.len() as u64
+    pub fn read(page: &Page, buffer: &'a mut PageBuffer) -> Result<RowMap<'a>> {
+        let input = &mut page.read_as(buffer)?;
+        Ok(RowMap { spans: words::take(input), slots: words::take(input) })
     }
 
-    pub fn spans(&self) -> &[Span] {
-        &self.spans
-    }
-
-    /// Returns the spans in runs that each belong to one block.
-    pub fn by_block(&self) -> impl Iterator<Item = &[Span]> {
-        self.spans.chunk_by(|a, b| a.piece.has_block_of(&b.piece))
-    }
-
-    /// Returns the slots of a span's rows, counted from its first.
+    /// Returns each span with its rows' slots, which are counted from its first.
     #[inline]
-    pub fn slots(&self, span: &Span) -> &[u16] {
-        &self.slots[span.start..][..span.piece.len()]
+    pub fn iter(self) -> impl Iterator<Item = (&'a Span, &'a [u16])> {
+        let mut slots = self.slots;
+        self.spans
+            .iter()
+            .map(move |span| (span, slots.split_off(..span.rows().len()).expect("a slot for each row")))
     }
 
-    /// Each piece, a first slot, and its rows' slots counted from that.
-    pub fn iter(&self) -> impl Iterator<Item = (&Piece, u32, &[u16])> {
-        self.spans.iter().map(|span| (&span.piece, span.first_slot, self.slots(span)))
-    }
-
-    /// The slots of some ascending `rows` of a block, if the map has all rows of one shard, in order.
-    pub fn slots_of(&self, block: usize, rows: &[u32]) -> impl Iterator<Item = u32> {
-        let mut spans = &self.spans[..];
-        rows.iter().map(move |&row| {
-            let is_before = |Span { piece, .. }: &Span| {
-                (piece.block as usize, piece.rows.range().end) <= (block, row as usize)
-            };
-            if is_before(&spans[0]) {
-                spans = &spans[spans.partition_point(is_before)..];
-            }
-            let Span { piece, first_slot, start } = spans[0];
-            first_slot + u32::from(self.slots[start + row as usize - piece.rows.range().start])
+    /// Divides the map into those of each block or tile.
+    #[inline]
+    pub fn by_source(self) -> impl Iterator<Item = (usize, RowMap<'a>)> {
+        let mut slots = self.slots;
+        self.spans.chunk_by(|a, b| a.source == b.source).map(move |spans| {
+            let rows = spans.iter().map(|span| span.rows().len()).sum();
+            (
+                spans[0].source(),
+                RowMap { spans, slots: slots.split_off(..rows).expect("a slot for each row") },
+            )
         })
     }
 
-    /// Folds all rows into their slots' `totals`, if they are rows of these `blocks`.
-    pub fn fold<P: Program, K: Pass<P>>(
-        &self,
-        program: &P,
-        blocks: &[Block],
-        broadcast: &Broadcast<P::Message>,
-        totals: &mut [K::Total],
-    ) {
-        let mut scratch = Vec::new();
-        for spans in self.by_block() {
-            let source = Source::new(blocks, spans[0].piece.block, broadcast);
-            self.fold_block::<P, K>(program, &source, spans, totals, &mut scratch);
-        }
+    /// Returns the slots of some ascending `rows`, if the map has all rows of one block, in order.
+    pub fn slots_of(self, rows: &[u32]) -> impl Iterator<Item = u32> {
+        let mut spans = self.spans;
+        rows.iter().map(move |&row| {
+            let is_before = |span: &Span| span.rows().end <= row as usize;
+            if is_before(&spans[0]) {
+                spans = &spans[spans.partition_point(is_before)..];
+            }
+            spans[0].first_slot() as u32 + u32::from(self.slots[row as usize])
+        })
     }
 
-    /// Folds the rows of some `spans` of one block into their slots' `totals`. `scratch` is working memory.
-    pub fn fold_block<P: Program, K: Pass<P>>(
-        &self,
+    /// Folds the rows, which must all be of the `source`, into their slots' `totals`. `scratch` is working memory.
+    pub fn fold<P: Program, K: Pass<P>>(
+        self,
         program: &P,
         source: &Source<P::Message>,
-        spans: &[Span],
         totals: &mut [K::Total],
         scratch: &mut Vec<K::Total>,
     ) {
         scratch.resize_with(CHUNK_ROWS, Default::default);
-        source.load_for(spans.iter().map(|span| span.piece.rows));
-        for span in spans {
-            let totals = &mut totals[span.first_slot as usize..];
-            for (rows, slots) in span.piece.rows.chunks(CHUNK_ROWS).zip(self.slots(span).chunks(CHUNK_ROWS)) {
+        source.load_for(self.spans.iter().map(|span| source.rows(span.rows())));
+        for (span, slots) in self.iter() {
+            let totals = &mut totals[span.first_slot()..];
+            for (rows, slots) in source.rows(span.rows()).chunks(CHUNK_ROWS).zip(slots.chunks(CHUNK_ROWS)) {
                 prefetch_all(slots, 0);
                 K::totals(program, source, rows, &mut scratch[..slots.len()]);
                 scatter::<_, K::Combiner>(scratch.iter_mut().map(move_out), slots, totals);

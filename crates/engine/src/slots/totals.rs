@@ -6,8 +6,9 @@
 use std::hint::{black_box, select_unpredictable};
 use std::marker::PhantomData;
 use std::mem::needs_drop;
+use std::ops::Range;
 
-use lockstep_graph::{BLOCK_SENDERS, Block, RowShape, Rows};
+use lockstep_graph::{BLOCK_SENDERS, BlockView, RowShape, Rows};
 use lockstep_program::{Combiner, Datum, Fold, Program, Weights};
 
 use super::rows::Broadcast;
@@ -15,20 +16,24 @@ use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 
 /// A block with what its senders sent. The fields are private because unchecked indexing relies on their agreeing.
 pub struct Source<'a, M> {
-    block: &'a Block,
-    /// There are exactly [`Block::sender_count`] of these.
+    block: BlockView<'a>,
+    /// There are exactly [`BlockView::sender_count`] of these.
     messages: &'a [M],
     /// This is as long as `messages`, or empty if the broadcast has no mask.
     mask: &'a [bool],
 }
 
 impl<'a, M: Clone> Source<'a, M> {
-    /// The `broadcast` is that of all the senders of the `blocks`.
-    pub fn new(blocks: &'a [Block], number: u32, broadcast: &'a Broadcast<M>) -> Self {
-        let (block, first) = (&blocks[number as usize], number as usize * BLOCK_SENDERS);
+    /// The `block` has rows of the block of this `number` among the senders of the `broadcast`.
+    pub fn new(block: BlockView<'a>, number: usize, broadcast: &'a Broadcast<M>) -> Self {
+        let first = number * BLOCK_SENDERS;
         let senders = first..first + block.sender_count();
         let mask = if broadcast.mask.is_empty() { &[] } else { &broadcast.mask[senders.clone()] };
         Source { block, messages: &broadcast.messages[senders], mask }
+    }
+
+    pub fn rows(&self, numbers: Range<usize>) -> Rows {
+        self.block.rows(numbers)
     }
 
     /// Reads the messages into cache if these `rows` have an edge for each of their cache lines. In order that is
@@ -75,7 +80,7 @@ impl<P: Program> Pass<P> for All {
     }
 
     fn totals(program: &P, source: &Source<P::Message>, rows: Rows, out: &mut [P::Message]) {
-        let Source { block, messages, .. } = *source;
+        let Source { ref block, messages, .. } = *source;
         // SAFETY: `total` passes only senders of the block, which are below its count, and there are that many messages.
         let sent_by = move |sender: u16| unsafe { messages.get_unchecked(usize::from(sender)) }.clone();
         // Two loops, so that a program which declares its weights at run time is not asked at every edge. The
@@ -98,7 +103,7 @@ impl<P: Program> Pass<P> for Masked {
     }
 
     fn totals(program: &P, source: &Source<P::Message>, rows: Rows, out: &mut [Self::Total]) {
-        let Source { block, messages, mask } = *source;
+        let Source { ref block, messages, mask } = *source;
         assert_eq!(mask.len(), messages.len());
         // SAFETY: `total` passes only senders of the block, which are below its count, and both slices are that long.
         let sent_by = move |sender: u16| unsafe {
@@ -108,7 +113,7 @@ impl<P: Program> Pass<P> for Masked {
             && (needs_drop::<P::Message>() || uses_weights(program))
         {
             let term = move |edge, sender| match sent_by(sender) {
-                (message, true) => (along(program, message, &block.weights, edge), 1),
+                (message, true) => (along(program, message, block.weights, edge), 1),
                 (_, false) => Counting::<P>::identity(),
             };
             total::<_, Counting<P>>(block, rows, out, term);
@@ -136,7 +141,7 @@ fn uses_weights<P: Program>(program: &P) -> bool {
 
 /// `term` gives what an edge carries, from its index and its sender. It is only ever given senders of the `block`.
 #[inline(always)]
-fn total<T, C: Combiner<T>>(block: &Block, rows: Rows, out: &mut [T], term: impl Fn(usize, u16) -> T) {
+fn total<T, C: Combiner<T>>(block: &BlockView, rows: Rows, out: &mut [T], term: impl Fn(usize, u16) -> T) {
     assert_eq!(out.len(), rows.range().len());
     match block.shape(rows) {
         RowShape::Long { bounds } => total_long::<T, C>(block.senders(), bounds, out, term),

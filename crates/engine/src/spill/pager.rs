@@ -284,7 +284,7 @@ impl Page {
     }
 
     /// Has the kernel begin to read the page if it is on scratch, and returns whether it is.
-    pub(super) fn read_ahead(&self) -> bool {
+    pub fn read_ahead(&self) -> bool {
         let Place::Scratch(extent) = self.0.place() else { return false };
         Caller::waiting(|| extent.read_ahead());
         true

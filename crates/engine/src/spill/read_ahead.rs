@@ -23,6 +23,12 @@ impl<'a> ReadAhead<'a> {
 
     /// Reads one of the pages as [`Page::read`] does, after asking for later ones.
     pub fn read<'b>(&self, page: &Page, buffer: &'b mut PageBuffer) -> Result<&'b [u8]> {
+        self.reach(page);
+        page.read(buffer)
+    }
+
+    /// Asks for later pages, since this one is about to be read.
+    pub fn reach(&self, page: &Page) {
         let mut lead = Caller::waiting(|| self.0.lock());
         if page.is_on_scratch() {
             lead.bytes = lead.bytes.saturating_sub(page.len());
@@ -32,7 +38,5 @@ impl<'a> ReadAhead<'a> {
         {
             lead.bytes += if later.read_ahead() { later.len() } else { 0 };
         }
-        drop(lead);
-        page.read(buffer)
     }
 }

@@ -3,15 +3,16 @@
 //! A shard passes over all its edges from hubs only if a fair share of them carry a message. Otherwise it
 //! walks those of the hubs that sent.
 
-use lockstep_graph::{BLOCK_SENDERS, OutEdges};
+use lockstep_graph::{BLOCK_SENDERS, OutEdges, Sender};
 use lockstep_program::{Combiner, Datum, Program};
 
 use super::inbox::Received;
 use crate::bits::Set;
+use crate::partition::BlockPage;
 use crate::plan::shard::Shard;
-use crate::slots::rows::Broadcast;
-use crate::slots::totals::{All, Masked, along};
-use crate::{Error, Result};
+use crate::slots::rows::{Broadcast, RowMap};
+use crate::slots::totals::{All, Masked, Pass, Source, along};
+use crate::{Error, Page, PageBuffer, Result};
 
 /// Walking an edge costs about as much as passing over this many.
 const WALK_COST: u64 = 16;
@@ -59,8 +60,15 @@ impl<M: Datum> FromHubs<M> {
         layer.senders.insert(hub);
     }
 
+    /// Returns the pages that a pass over the shard's edges from hubs reads, if all hubs have sent.
+    pub fn pages_for<'a>(&self, shard: &'a Shard) -> impl Iterator<Item = &'a Page> + use<'a, M> {
+        let is_read = self.layers_for(shard).any(|layer| layer.senders.len() == self.hubs);
+        let blocks = shard.partition.from_hubs.pages.iter().map(BlockPage::page);
+        std::iter::once(&shard.hub_rows).chain(blocks).filter(move |_| is_read)
+    }
+
     fn layers_for(&self, shard: &Shard) -> impl Iterator<Item = &Broadcast<M>> {
-        self.layers.iter().take_while(|layer| shard.hub_edges > 0 && !layer.senders.is_empty())
+        self.layers.iter().take_while(|layer| shard.hub_edges() > 0 && !layer.senders.is_empty())
     }
 
     /// Folds them along the shard's hub edges into its vertices' `combined`.
@@ -70,6 +78,7 @@ impl<M: Datum> FromHubs<M> {
         shard: &Shard,
         combined: &mut [M],
         mail: &mut Set,
+        buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
         let mut received = Received::default();
         for layer in self.layers_for(shard) {
@@ -77,19 +86,18 @@ impl<M: Datum> FromHubs<M> {
                 P::Combiner::combine(&mut combined[vertex], message);
                 mail.insert(vertex);
             };
-            let blocks = &shard.partition.hub_blocks;
             if layer.senders.len() == self.hubs {
-                shard.hub_rows.fold::<P, All>(program, blocks, layer, combined);
+                pass::<P, All>(program, shard, layer, combined, buffers)?;
                 mail.insert_all(&shard.reached_by_hubs);
-                received += Received { messages: shard.hub_edges, work: shard.hub_edges };
+                received += Received { messages: shard.hub_edges(), work: shard.hub_edges() };
             } else if is_busy(shard, layer) {
                 let mut totals = vec![(P::Combiner::empty(), 0); shard.ids.len()];
-                shard.hub_rows.fold::<P, Masked>(program, blocks, layer, &mut totals);
+                pass::<P, Masked>(program, shard, layer, &mut totals, buffers)?;
                 for (vertex, (total, count)) in totals.into_iter().enumerate().filter(|(_, it)| it.1 > 0) {
                     deliver(vertex, total);
                     received.messages += count;
                 }
-                received.work += shard.hub_edges;
+                received.work += shard.hub_edges();
             } else {
                 received += self.walk(program, shard, layer, |vertex, message| {
                     deliver(vertex as usize, message);
@@ -121,18 +129,40 @@ impl<M: Datum> FromHubs<M> {
         layer: &Broadcast<M>,
         mut take: impl FnMut(u32, M) -> Result<()>,
     ) -> Result<Received> {
-        let has_edges = |&hub: &usize| shard.partition.hub_degrees.get(hub) > 0;
-        let (hubs, mut messages) = (Vec::from_iter(layer.senders.members().filter(has_edges)), 0);
-        let send = |OutEdges { sender: hub, rows, weights }: OutEdges| {
+        let sender = |number| Sender { number, degree: shard.partition.hub_degrees.get(number) as u32 };
+        let hubs = Vec::from_iter(layer.senders.members().map(sender).filter(|hub| hub.degree > 0));
+        if hubs.is_empty() {
+            return Ok(Received::default());
+        }
+        let (mut buffer, mut messages) = (PageBuffer::default(), 0);
+        let mut maps = RowMap::read(&shard.hub_rows, &mut buffer)?.by_source().peekable();
+        let send = |OutEdges { sender: hub, rows, weights, .. }: OutEdges| {
             messages += rows.len() as u64;
-            let mut vertices = shard.hub_rows.slots_of(hub / BLOCK_SENDERS, rows).enumerate();
+            while maps.next_if(|&(block, _)| block < hub / BLOCK_SENDERS).is_some() {}
+            let mut vertices = maps.peek().expect("the hub's block has rows").1.slots_of(rows).enumerate();
             vertices.try_for_each(|(nth, vertex)| {
                 take(vertex, along(program, &layer.messages[hub], weights, nth))
             })
         };
-        let finding = shard.partition.find_hub_edges(&hubs, self.may_index, send)?;
+        let finding = shard.partition.from_hubs.find_edges(&hubs, self.may_index, send)?;
         Ok(Received { messages, work: finding + messages * WALK_COST })
     }
+}
+
+/// Folds the `layer` along all of the shard's edges from hubs into its vertices' `totals`.
+fn pass<P: Program, K: Pass<P>>(
+    program: &P,
+    shard: &Shard,
+    layer: &Broadcast<P::Message>,
+    totals: &mut [K::Total],
+    [map_buffer, block_buffer]: &mut [PageBuffer; 2],
+) -> Result<()> {
+    let mut scratch = Vec::new();
+    for (number, map) in RowMap::read(&shard.hub_rows, map_buffer)?.by_source() {
+        let block = shard.partition.from_hubs.pages[number].read(block_buffer)?;
+        map.fold::<P, K>(program, &Source::new(block, number, layer), totals, &mut scratch);
+    }
+    Ok(())
 }
 
 /// Whether walking the layer's edges would cost more than a pass over all edges from hubs, and all vertices.
@@ -140,6 +170,6 @@ fn is_busy<M>(shard: &Shard, layer: &Broadcast<M>) -> bool {
     let mut edges = 0;
     layer.senders.members().any(|hub| {
         edges += shard.partition.hub_degrees.get(hub);
-        edges * WALK_COST >= shard.hub_edges + shard.ids.len() as u64
+        edges * WALK_COST >= shard.hub_edges() + shard.ids.len() as u64
     })
 }

@@ -18,12 +18,12 @@ use super::hubs::FromHubs;
 use super::requests::Asked;
 use crate::bits::Set;
 use crate::coding::Encoder;
-use crate::frames::{self, BY_SLOT, Parcel, REQUESTS};
+use crate::frames::{self, BY_SLOT, REQUESTS};
 use crate::plan::shard::Shard;
-use crate::slots::inflow::Parcels;
+use crate::slots::inflow::{Delivered, Parcels};
 use crate::slots::relay::{Key, Relay};
 use crate::spill::sorter::{Merge, Run, Sorter};
-use crate::{Caller, Error, Plan, Result, Spill, bits, parallel_chores};
+use crate::{Caller, Error, Page, PageBuffer, Plan, Result, Spill, bits, parallel_chores};
 
 pub(super) struct Inbox<M> {
     /// What is still to be folded into the rest.
@@ -72,6 +72,7 @@ impl<M: Datum> Inbox<M> {
         shard: &Shard,
         from_hubs: &FromHubs<M>,
         trays: &Trays<M>,
+        buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
         if let Waiting::Combined(tray) = &mut self.messages
             && tray.is_empty()
@@ -79,9 +80,14 @@ impl<M: Datum> Inbox<M> {
             *tray = trays.0.lock().pop().unwrap_or_default();
             tray.resize(tray.len().max(shard.ids.len()), P::Combiner::empty());
         }
-        self.unopened
-            .take()
-            .map_or(Ok(Received::default()), |arrived| arrived.deliver(program, shard, from_hubs, self))
+        self.unopened.take().map_or(Ok(Received::default()), |arrived| {
+            arrived.deliver(program, shard, from_hubs, self, buffers)
+        })
+    }
+
+    /// Returns the pages that opening it reads for its parcels.
+    pub fn pages<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a Page> {
+        self.unopened.iter().flat_map(|arrived| shard.inflows.pages_for(&arrived.parcels))
     }
 
     /// For an inbox whose messages have all been read.
@@ -165,9 +171,9 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         forward: Forward,
     ) -> Result<()> {
         if frame.first() == Some(&BY_SLOT) {
-            let frame = Arc::new(frame);
-            let for_others = self.keep_own_parcels(from, &frame).ok_or_else(Error::malformed_frame)?;
-            return self.relay.receive::<P>(from, for_others, &frame, forward);
+            let parcels = Delivered::all(from, frame, &self.plan.pager)?;
+            let for_others = self.keep_own_parcels(parcels).ok_or_else(Error::malformed_frame)?;
+            return self.relay.receive::<P>(for_others, forward);
         }
         if frame.first() == Some(&REQUESTS) {
             let shard = frames::addressee(&frame).and_then(|partition| self.plan.shard_index(partition));
@@ -203,13 +209,13 @@ impl<'a, M: Datum> Arrivals<'a, M> {
     }
 
     /// Gives the parcels that are for other members' partitions.
-    fn keep_own_parcels(&self, from: Rank, frame: &Arc<Vec<u8>>) -> Option<Vec<(Key, Parcel)>> {
+    fn keep_own_parcels(&self, parcels: Vec<Delivered>) -> Option<Vec<(Key, Delivered)>> {
         let mut for_others = Vec::new();
-        for parcel in frames::parcels(frame)? {
-            match self.plan.shard_index(parcel.partition) {
-                Some(shard) => self.lock(shard).parcels.push(from, parcel, frame.clone()),
-                None => for_others
-                    .push(((*self.plan.owners.get(parcel.partition.index())?, parcel.partition), parcel)),
+        for delivered in parcels {
+            let partition = delivered.parcel.partition;
+            match self.plan.shard_index(partition) {
+                Some(shard) => self.lock(shard).parcels.push(delivered),
+                None => for_others.push(((*self.plan.owners.get(partition.index())?, partition), delivered)),
             }
         }
         Some(for_others)
@@ -245,18 +251,22 @@ impl<M: Datum> Arrived<M> {
         shard: &Shard,
         from_hubs: &FromHubs<M>,
         inbox: &mut Inbox<M>,
+        buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
         let mut received = Received { messages: self.addressed, work: 0 };
         match &mut inbox.messages {
             Waiting::Combined(combined) => {
-                let by_slot =
-                    shard.inflows.fold::<P>(std::mem::take(&mut self.parcels), combined, &mut inbox.mail);
-                let by_slot = by_slot.ok_or_else(Error::malformed_frame)?;
+                let by_slot = shard.inflows.fold::<P>(
+                    std::mem::take(&mut self.parcels),
+                    combined,
+                    &mut inbox.mail,
+                    buffers,
+                )?;
                 if by_slot.all_full && by_slot.messages > 0 {
                     inbox.mail.insert_all(&shard.reached);
                 }
                 received.messages += by_slot.messages;
-                received += from_hubs.fold(program, shard, combined, &mut inbox.mail)?;
+                received += from_hubs.fold(program, shard, combined, &mut inbox.mail, buffers)?;
             }
             Waiting::Singly(_) => {
                 received +=

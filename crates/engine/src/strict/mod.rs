@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 use lockstep_net::{Cost, Forward, Mesh, Round};
 use lockstep_program::host::Superstep;
-use lockstep_program::{Datum, Fold, Program};
+use lockstep_program::{Datum, Edges, Fold, Program};
 
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays, Waiting};
@@ -39,17 +39,18 @@ use self::state::{Computed, State};
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
 use crate::coding::{Encoder, Policy};
-use crate::plan::shard::HUB;
-use crate::slots::bins::{Bins, Wave};
+use crate::plan::shard::{HUB, Outlet};
+use crate::slots::bins::Bins;
 use crate::slots::rows::Broadcast;
 use crate::slots::stripe::Sending;
 use crate::slots::totals::{All, Masked};
+use crate::slots::wave;
 use crate::snapshot::{Snapshotter, Writer};
 use crate::spill::sorter::Run;
 use crate::supersteps::Engine;
 use crate::{
-    Chore, Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, Watched,
-    parallel_chores,
+    Chore, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step,
+    Watched, parallel_chores, parallel_map,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -67,7 +68,6 @@ pub(crate) struct Strict<P: Program> {
     /// The last superstep's.
     from_hubs: FromHubs<P::Message>,
     trays: Trays<P::Message>,
-    waves: Vec<Wave>,
     bins: Bins<P::Message>,
     coding: Policy,
     /// Whether the `broadcasts` hold all that this member sent in the last superstep.
@@ -92,8 +92,8 @@ struct Outcome<P: Program> {
 
 impl<P: Program> Outcome<P> {
     /// For a shard that calls no vertex, and only sends a `broadcast` that was regenerated from a snapshot.
-    fn of_regenerated((shard, broadcast): (&Shard, &Broadcast<P::Message>)) -> Self {
-        let degrees = broadcast.senders.members().map(|vertex| shard.outlets[vertex].degree);
+    fn of_regenerated(outlets: &[Outlet], broadcast: &Broadcast<P::Message>) -> Self {
+        let degrees = broadcast.senders.members().map(|vertex| outlets[vertex].degree);
         let to_neighbours = degrees.filter(|&degree| degree != HUB).map(u64::from).sum();
         let computed =
             Computed { aggregate: P::Aggregator::identity(), calls: 0, any_awake: false, to_neighbours };
@@ -117,8 +117,8 @@ impl<P: Program> Engine<P> for Strict<P> {
 
     fn take_in(&mut self) -> Result<u64> {
         let received =
-            parallel_chores(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
-                state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
+            parallel_chores(self.plan.shards.iter().zip(&mut self.states), |buffers, (shard, state)| {
+                state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays, buffers)
             })?;
         Ok(received.iter().map(|received| received.messages).sum())
     }
@@ -134,15 +134,20 @@ impl<P: Program> Engine<P> for Strict<P> {
         tally: &mut Tally<P>,
     ) -> Result<Option<Snapshot>> {
         let shards = self.plan.shards.iter().zip(&self.states).zip(&self.broadcasts);
-        let rules = parallel_chores(shards, |(), ((shard, state), broadcast)| {
-            Ok(self.only_broadcast.then(|| Rule::find(shard, &state.values, broadcast)).flatten())
+        let rules = parallel_chores(shards, |buffer, ((shard, state), broadcast)| {
+            if !self.only_broadcast {
+                return Ok(None);
+            }
+            let outlets = shard.read_outlets(buffer)?;
+            let rule = Rule::find(shard, outlets, &state.values, broadcast);
+            Ok(rule.map(|rule| (rule, resend::have_all_sent(outlets, &broadcast.senders))))
         })?;
-        let rules: Option<Vec<Rule>> = rules.into_iter().collect();
+        let rules: Option<Vec<(Rule, bool)>> = rules.into_iter().collect();
         let all_have_rules = tally.is_unanimous(mesh, rules.is_some())?;
         let Some(rules) = rules.filter(|_| all_have_rules) else { return Ok(None) };
         let put = |index: usize, out: &mut Writer| {
-            let sent = (rules[index], &self.broadcasts[index].senders);
-            saved::put_with_rule(&self.plan.shards[index], &self.states[index], sent, out);
+            let senders = &self.broadcasts[index].senders;
+            saved::put_with_rule(&self.plan.shards[index], &self.states[index], rules[index], senders, out);
             Vec::new()
         };
         snapshotter.take(tally.header(), put).map(Some)
@@ -161,7 +166,11 @@ impl<P: Program> Engine<P> for Strict<P> {
     fn resend(&mut self, mesh: &Mesh, superstep: u64) -> Result<u64> {
         let regenerated = |engine: &mut Self, _: &Round<Error>| {
             let shards = engine.plan.shards.iter().zip(&engine.broadcasts);
-            Ok(Chore::Aggregating.run(|| shards.map(Outcome::of_regenerated).collect()))
+            let mut buffer = PageBuffer::default();
+            let outcome = |(shard, broadcast): (&Shard, _)| {
+                Ok(Outcome::of_regenerated(shard.read_outlets(&mut buffer)?, broadcast))
+            };
+            Chore::Aggregating.run(|| shards.map(outcome).collect())
         };
         let (rows, ..) = self.exchange(mesh, superstep, &regenerated, &Note::default)?;
         let (all, _) = Note::merge::<P>(rows)?;
@@ -179,16 +188,18 @@ impl<P: Program> Engine<P> for Strict<P> {
 }
 
 impl<P: Program> Strict<P> {
-    pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Self {
+    pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Result<Self> {
+        if Chore::Building.run(|| program.declarations().edges) == Edges::Own {
+            parallel_map(&plan.shards, |(), shard| shard.partition.own.index_by_target())?;
+        }
+        let bins = Bins::new(&plan.waves, &plan.pager)?;
         let fresh = parallel_chores(&plan.shards, |(), shard| {
             Ok((State::new(shard, settings.combine), Broadcast::new(shard.ids.len(), shard.outlet_places())))
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
-        let waves = Wave::all::<P::Message>(&plan, settings.bin_bytes);
-        Strict {
+        Ok(Strict {
             coding: Chore::Building.run(|| Policy::new(&*program, settings.compression)),
-            bins: Bins::new(&waves),
-            waves,
+            bins,
             program,
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,
@@ -197,7 +208,7 @@ impl<P: Program> Strict<P> {
             broadcasts,
             trays: Trays::default(),
             only_broadcast: true,
-        }
+        })
     }
 
     /// Runs the round of a `superstep`, and leaves what arrives in the inboxes, except for the hubs' messages. Returns
@@ -247,20 +258,41 @@ impl<P: Program> Strict<P> {
         round: &Round<Error>,
     ) -> Result<Vec<Outcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
-        let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
-        parallel_chores(shards.enumerate(), |(), (first_shard, ((shard, state), broadcast))| {
-            mesh.interrupt().check()?;
-            let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays)?;
-            let responses = std::mem::take(&mut state.responses);
-            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).with(responses);
-            let stint = Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
-            let computed = stint
-                .run(|caller| state.compute(program, superstep, shard, broadcast, &mut outbox, caller))??;
-            state.inbox.close(&self.trays);
-            let mut sent = outbox.finish()?;
-            state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
-            Ok(Outcome { received, computed, sent, by_slot: 0 })
-        })
+        let mut to_read = self.pages_to_compute().into_iter();
+        to_read.next().iter().flatten().for_each(|page| _ = page.read_ahead());
+        let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).enumerate();
+        let shards = shards.map(move |shard| (shard, to_read.next().unwrap_or_default()));
+        parallel_chores(
+            shards,
+            |buffers: &mut [PageBuffer; 2], ((first_shard, ((shard, state), broadcast)), next_pages)| {
+                mesh.interrupt().check()?;
+                next_pages.into_iter().for_each(|page| _ = page.read_ahead());
+                let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays, buffers)?;
+                let outlets = if state.has_active() { shard.read_outlets(&mut buffers[0])? } else { &[] };
+                let responses = std::mem::take(&mut state.responses);
+                let mut outbox =
+                    Outbox::new(program, plan, (shard, outlets), round, &self.settings).with(responses);
+                let stint =
+                    Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
+                let computed = stint.run(|caller| {
+                    state.compute(program, superstep, shard, broadcast, &mut outbox, caller)
+                })??;
+                state.inbox.close(&self.trays);
+                let mut sent = outbox.finish()?;
+                state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
+                Ok(Outcome { received, computed, sent, by_slot: 0 })
+            },
+        )
+    }
+
+    /// Returns the pages on scratch that computing each shard is sure to read, so that they can be read ahead.
+    fn pages_to_compute(&self) -> Vec<Vec<Page>> {
+        let of_shard = |(shard, state): (&Shard, &State<P>)| {
+            let mut pages = Vec::from_iter(state.inbox.pages(shard).chain(self.from_hubs.pages_for(shard)));
+            pages.extend((!pages.is_empty() || state.has_active()).then_some(&shard.outlets));
+            pages.into_iter().filter(|page| page.is_on_scratch()).cloned().collect()
+        };
+        self.plan.shards.iter().zip(&self.states).map(of_shard).collect()
     }
 
     /// Chooses each shard's way, and sends all that does not go by slot.
@@ -270,9 +302,10 @@ impl<P: Program> Strict<P> {
         let by_slot = neighbours::by_slot(plan, &self.settings, &messages);
         let shards = plan.shards.iter().zip(&self.broadcasts).zip(shards.iter_mut().zip(by_slot));
         let sending = shards.filter(|((_, broadcast), _)| !broadcast.senders.is_empty());
-        parallel_chores(sending, |(), ((shard, broadcast), (outcome, by_slot))| {
+        parallel_chores(sending, |buffer, ((shard, broadcast), (outcome, by_slot))| {
+            let outlets = if by_slot > 0 { &[] } else { shard.read_outlets(buffer)? };
             let sent = std::mem::take(&mut outcome.sent);
-            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).after(sent);
+            let mut outbox = Outbox::new(program, plan, (shard, outlets), round, &self.settings).after(sent);
             neighbours::send_rest(shard, broadcast, by_slot > 0, &mut outbox);
             (outcome.sent, outcome.by_slot) = (outbox.finish()?, by_slot);
             Ok(())
@@ -286,31 +319,37 @@ impl<P: Program> Strict<P> {
         if by_slot == 0 {
             return Ok(());
         }
-        let all_sent = by_slot == plan.shards.iter().map(|shard| shard.block_edges).sum::<u64>();
+        let all_sent = by_slot == plan.shards.iter().map(|shard| shard.block_edges()).sum::<u64>();
         if !all_sent {
             let shards = self.broadcasts.iter_mut().zip(shards).zip(&plan.shards);
-            parallel_chores(shards, |(), ((broadcast, outcome), shard)| {
-                broadcast.mask =
-                    if outcome.by_slot > 0 { neighbours::mask(shard, broadcast) } else { Vec::new() };
+            parallel_chores(shards, |buffer, ((broadcast, outcome), shard)| {
+                broadcast.mask = if outcome.by_slot > 0 {
+                    neighbours::mask(shard, shard.read_outlets(buffer)?, broadcast)
+                } else {
+                    Vec::new()
+                };
                 Ok(())
             })?;
         }
-        let sending = Sending { program, plan, broadcasts: &self.broadcasts, round, encoder };
-        self.waves.iter().try_for_each(|wave| match all_sent {
-            true => wave.run::<P, All>(&sending, self.bins.plain(), |stripe, totals| {
+        let sending = Sending { program, broadcasts: &self.broadcasts, round, encoder };
+        match all_sent {
+            true => wave::run_all::<P, All>(&plan.waves, &sending, self.bins.plain(), |stripe, totals| {
                 stripe.send_all(&sending, totals)
             }),
-            false => wave.run::<P, Masked>(&sending, self.bins.counted(), |stripe, totals| {
-                stripe.send_masked(&sending, totals)
-            }),
-        })
+            false => {
+                wave::run_all::<P, Masked>(&plan.waves, &sending, self.bins.counted()?, |stripe, totals| {
+                    stripe.send_masked(&sending, totals)
+                })
+            }
+        }
     }
 
     /// Roughly what the superstep took, in edges. A shard that goes by slot passes over all its edges,
     /// whoever sent. Messages that are read singly are as dear to receive as to send.
     fn work(&self, shards: &[Outcome<P>]) -> u64 {
         let work = |(Outcome { received, computed, sent, by_slot }, shard): (&Outcome<P>, &Shard)| {
-            let passed_over = sent.finding + received.work + if *by_slot > 0 { shard.block_edges } else { 0 };
+            let passed_over =
+                sent.finding + received.work + if *by_slot > 0 { shard.block_edges() } else { 0 };
             let singly = sent.addressed + if self.settings.combine { 0 } else { received.messages };
             computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
         };

@@ -5,7 +5,7 @@
 //!
 //! Invariant: the way decides the order of a fold, so it depends only on who sent, and on the plan.
 
-use lockstep_graph::BLOCK_SENDERS;
+use lockstep_graph::{BLOCK_SENDERS, Sender};
 use lockstep_program::Program;
 
 use super::outbox::Outbox;
@@ -19,14 +19,14 @@ const BUSY_SHARE: u64 = 32;
 /// Given how many `messages` each shard's senders have, hubs aside, gives how many go by slot: all or none.
 pub(super) fn by_slot(plan: &Plan, settings: &Settings, messages: &[u64]) -> Vec<u64> {
     let if_busy = |(shard, &messages): (&Shard, &u64)| {
-        if messages * BUSY_SHARE >= shard.block_edges { messages } else { 0 }
+        if messages * BUSY_SHARE >= shard.block_edges() { messages } else { 0 }
     };
     let busy = Vec::from_iter(plan.shards.iter().zip(messages).map(if_busy));
     let is_worth_it = settings.combine && busy.iter().sum::<u64>() * BUSY_SHARE >= plan.slots;
     if is_worth_it { busy } else { vec![0; busy.len()] }
 }
 
-/// Puts all of the `broadcast` that does not go by slot in the `outbox`.
+/// Puts all of the `broadcast` that does not go by slot in the `outbox`, which needs the shard's outlets unless `by_slot`.
 pub(super) fn send_rest<P: Program>(
     shard: &Shard,
     broadcast: &Broadcast<P::Message>,
@@ -35,37 +35,38 @@ pub(super) fn send_rest<P: Program>(
 ) {
     let Broadcast { senders, messages, .. } = broadcast;
     if by_slot {
-        for (hub, message) in shard.hubs.iter().zip(&messages[shard.partition.senders.len()..]) {
+        for (hub, message) in shard.hubs.iter().zip(&messages[shard.partition.sender_count..]) {
             if senders.contains(hub.vertex as usize) {
                 outbox.send_from_hub(hub, message.clone());
             }
         }
         return;
     }
-    let from_block = |places: &mut Vec<usize>, outbox: &mut Outbox<P>| {
+    let from_block = |places: &mut Vec<Sender>, outbox: &mut Outbox<P>| {
         places.sort_unstable();
         outbox.send_along_edges(places, |place| &messages[place]);
         places.clear();
     };
     // Ascending vertices come block by block, though in no order within one.
-    let mut places = Vec::new();
+    let mut places = Vec::<Sender>::new();
     for vertex in senders.members() {
-        let outlet @ Outlet { place, degree } = shard.outlets[vertex];
+        let outlet @ Outlet { place, degree } = outbox.outlets[vertex];
         if degree == HUB {
             outbox.send_from_hub(shard.hub_at(outlet), messages[place as usize].clone());
         } else if degree > 0 {
-            if places.last().is_some_and(|last| last / BLOCK_SENDERS != place as usize / BLOCK_SENDERS) {
+            if places.last().is_some_and(|last| last.number / BLOCK_SENDERS != place as usize / BLOCK_SENDERS)
+            {
                 from_block(&mut places, outbox);
             }
-            places.push(place as usize);
+            places.push(Sender { number: place as usize, degree });
         }
     }
     from_block(&mut places, outbox);
 }
 
 /// By outlet, the messages that were sent.
-pub(super) fn mask<M>(shard: &Shard, broadcast: &Broadcast<M>) -> Vec<bool> {
+pub(super) fn mask<M>(shard: &Shard, outlets: &[Outlet], broadcast: &Broadcast<M>) -> Vec<bool> {
     let mut mask = vec![false; shard.outlet_places()];
-    broadcast.senders.members().for_each(|vertex| mask[shard.outlets[vertex].place as usize] = true);
+    broadcast.senders.members().for_each(|vertex| mask[outlets[vertex].place as usize] = true);
     mask
 }

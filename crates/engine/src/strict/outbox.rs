@@ -1,15 +1,13 @@
 //! What one shard sends in a superstep, other than by slot.
 
-use std::convert::Infallible;
-
-use lockstep_graph::{BLOCK_SENDERS, OutEdges};
+use lockstep_graph::{OutEdges, Sender};
 use lockstep_net::Round;
 use lockstep_program::host::{Given, Host};
-use lockstep_program::{Edges, Program, VertexId, combine_all};
+use lockstep_program::{Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
-use crate::plan::shard::{HUB, Hub, Shard};
+use crate::plan::shard::{HUB, Hub, Outlet, Shard};
 use crate::slots::totals::along;
 use crate::{Caller, Error, Plan, Result, Settings, frames};
 
@@ -21,6 +19,8 @@ pub(super) struct Outbox<'a, P: Program> {
     program: &'a P,
     plan: &'a Plan,
     shard: &'a Shard,
+    /// These are the shard's, or none if nothing will be sent to neighbours but from hubs.
+    pub outlets: &'a [Outlet],
     round: &'a Round<'a, Error>,
     settings: &'a Settings,
     batch: Vec<(VertexId, P::Message)>,
@@ -49,7 +49,7 @@ impl<'a, P: Program> Outbox<'a, P> {
     pub fn new(
         program: &'a P,
         plan: &'a Plan,
-        shard: &'a Shard,
+        (shard, outlets): (&'a Shard, &'a [Outlet]),
         round: &'a Round<'a, Error>,
         settings: &'a Settings,
     ) -> Self {
@@ -57,6 +57,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             program,
             plan,
             shard,
+            outlets,
             round,
             settings,
             batch: Vec::new(),
@@ -88,19 +89,19 @@ impl<'a, P: Program> Outbox<'a, P> {
     }
 
     /// Addresses the message of each of some ascending `senders` to all its neighbours.
-    pub fn send_along_edges<'m>(&mut self, senders: &[usize], message_of: impl Fn(usize) -> &'m P::Message) {
-        let (partition, may_index) = (&self.shard.partition, self.settings.index.is_ok());
-        if self.program.declarations().edges == Edges::Own {
-            partition.index_by_target();
-        }
-        let Ok(finding) = partition.find_edges(senders, may_index, |OutEdges { sender, rows, weights }| {
-            let (targets, message) = (&partition.blocks[sender / BLOCK_SENDERS].targets, message_of(sender));
+    pub fn send_along_edges<'m>(&mut self, senders: &[Sender], message_of: impl Fn(usize) -> &'m P::Message) {
+        let (blocks, may_index) = (&self.shard.partition.own, self.settings.index.is_ok());
+        let found = blocks.find_edges(senders, may_index, |OutEdges { sender, rows, weights, targets }| {
+            let message = message_of(sender);
             for (nth, &row) in rows.iter().enumerate() {
                 self.send(targets.get(row as usize), along(self.program, message, weights, nth));
             }
-            Ok::<_, Infallible>(())
+            Ok(())
         });
-        self.sent.finding += finding;
+        match found {
+            Ok(finding) => self.sent.finding += finding,
+            Err(error) => _ = self.failure.get_or_insert(error),
+        }
     }
 
     fn flush(&mut self) {
@@ -170,7 +171,7 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     }
 
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message) {
-        let outlet = self.shard.outlets[vertex];
+        let outlet = self.outlets[vertex];
         if outlet.degree == HUB {
             self.send_from_hub(self.shard.hub_at(outlet), message);
         } else if outlet.degree > 0 && self.failure.is_none() {
@@ -179,7 +180,9 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
                 self.failure = Some(Error::Trouble(Trouble::OutOfMemory(footprint)));
                 return;
             }
-            self.send_along_edges(&[outlet.place as usize], |_| &message);
+            self.send_along_edges(&[Sender { number: outlet.place as usize, degree: outlet.degree }], |_| {
+                &message
+            });
         }
     }
 }

@@ -10,8 +10,8 @@ use std::ops::Range;
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
 
-use crate::Shard;
 use crate::bits::{self, Set};
+use crate::plan::shard::{Outlet, Shard};
 use crate::slots::rows::Broadcast;
 
 /// Fields are looked for in so many of a value's first bytes.
@@ -40,17 +40,21 @@ struct Batch {
 impl Rule {
     /// Returns a rule that holds for all of the `broadcast`, which the shard's vertices sent when they took these
     /// `values`.
-    pub fn find<V: Datum, M: Datum>(shard: &Shard, values: &[V], broadcast: &Broadcast<M>) -> Option<Rule> {
+    pub fn find<V: Datum, M: Datum>(
+        shard: &Shard,
+        outlets: &[Outlet],
+        values: &[V],
+        broadcast: &Broadcast<M>,
+    ) -> Option<Rule> {
         let (mut batch, mut messages, mut sent) = (Batch::default(), Vec::new(), Vec::new());
         let mut holds_in = |rule: Rule, span: Range<usize>| {
-            batch.choose(shard, &broadcast.senders, span);
-            let message_of =
-                |&vertex: &usize| broadcast.messages[shard.outlets[vertex].place as usize].clone();
+            batch.choose(outlets, &broadcast.senders, span);
+            let message_of = |&vertex: &usize| broadcast.messages[outlets[vertex].place as usize].clone();
             messages.clear();
             messages.extend(batch.senders.iter().map(message_of));
             sent.clear();
             M::encode_all(&messages, &mut sent);
-            batch.predict::<V, M>(rule, shard, values).is_some() && batch.predicted == sent
+            batch.predict::<V, M>(rule, shard, outlets, values).is_some() && batch.predicted == sent
         };
         let mut rules = (0..SEARCHED_VALUE_BYTES)
             .flat_map(|offset| [false, true].map(|divides| Rule { offset, divides }));
@@ -61,6 +65,7 @@ impl Rule {
     pub fn regenerate<V: Datum, M: Datum>(
         self,
         shard: &Shard,
+        outlets: &[Outlet],
         values: &[V],
         senders: &Set,
         broadcast: &mut Broadcast<M>,
@@ -68,11 +73,11 @@ impl Rule {
         let mut batch = Batch::default();
         broadcast.senders.clear();
         for span in senders.spans() {
-            batch.choose(shard, senders, span);
-            batch.predict::<V, M>(self, shard, values)?;
+            batch.choose(outlets, senders, span);
+            batch.predict::<V, M>(self, shard, outlets, values)?;
             let (mut predicted, mut word) = (&batch.predicted[..], 0);
             for &vertex in &batch.senders {
-                broadcast.messages[shard.outlets[vertex].place as usize] = M::decode(&mut predicted)?;
+                broadcast.messages[outlets[vertex].place as usize] = M::decode(&mut predicted)?;
                 word |= 1 << (vertex % 64);
             }
             broadcast.senders.insert_word(batch.vertices.start / 64, word);
@@ -92,16 +97,22 @@ impl Rule {
 
 impl Batch {
     /// `span` is one of those of the `senders`.
-    fn choose(&mut self, shard: &Shard, senders: &Set, span: Range<usize>) {
-        let word = senders.word(span.start / 64) & with_edges(shard, span.start / 64);
+    fn choose(&mut self, outlets: &[Outlet], senders: &Set, span: Range<usize>) {
+        let word = senders.word(span.start / 64) & with_edges(outlets, span.start / 64);
         self.senders.clear();
         self.senders.extend(bits::ones(word).map(|bit| span.start + bit));
-        self.vertices = span.start..span.end.min(shard.outlets.len());
+        self.vertices = span.start..span.end.min(outlets.len());
     }
 
     /// Leaves the senders' encoded messages in `predicted`. They depend only on the arguments, so a prediction that was
     /// right before a snapshot is right after a restore, even if it was right by chance for data that vary in length.
-    fn predict<V: Datum, M>(&mut self, rule: Rule, shard: &Shard, values: &[V]) -> Option<()> {
+    fn predict<V: Datum, M>(
+        &mut self,
+        rule: Rule,
+        shard: &Shard,
+        outlets: &[Outlet],
+        values: &[V],
+    ) -> Option<()> {
         self.values.clear();
         V::encode_all(&values[self.vertices.clone()], &mut self.values);
         let value_bytes = self.values.len() / self.vertices.len();
@@ -110,7 +121,8 @@ impl Batch {
             let value = &self.values[(vertex - self.vertices.start) * value_bytes..][..value_bytes];
             let field = value.get(rule.offset..)?.get(..size_of::<M>())?;
             if rule.divides {
-                let share = f64::from_le_bytes(field.try_into().ok()?) / shard.out_degree(vertex) as f64;
+                let share =
+                    f64::from_le_bytes(field.try_into().ok()?) / shard.out_degree(outlets[vertex]) as f64;
                 // Only the bits of a NaN could differ on the processor that restores it.
                 (!share.is_nan()).then_some(share)?.encode(&mut self.predicted);
             } else {
@@ -122,14 +134,13 @@ impl Batch {
 }
 
 /// Returns whether all of the shard's vertices that have edges are among the `senders`.
-pub(super) fn have_all_sent(shard: &Shard, senders: &Set) -> bool {
-    senders.len() == shard.outlets.len()
-        || (0..shard.outlets.len().div_ceil(64))
-            .all(|word| with_edges(shard, word) & !senders.word(word) == 0)
+pub(super) fn have_all_sent(outlets: &[Outlet], senders: &Set) -> bool {
+    senders.len() == outlets.len()
+        || (0..outlets.len().div_ceil(64)).all(|word| with_edges(outlets, word) & !senders.word(word) == 0)
 }
 
 /// Returns a bit for each vertex of that `word` that has edges.
-fn with_edges(shard: &Shard, word: usize) -> u64 {
-    let outlets = shard.outlets[word * 64..].iter().take(64).enumerate();
+fn with_edges(outlets: &[Outlet], word: usize) -> u64 {
+    let outlets = outlets[word * 64..].iter().take(64).enumerate();
     outlets.fold(0, |bits, (bit, outlet)| bits | u64::from(outlet.degree > 0) << bit)
 }

@@ -8,9 +8,10 @@ use lockstep_program::{Combiner, Datum, Program};
 
 use super::inbox::Waiting;
 use super::requests::Responses;
-use super::resend::{self, Rule};
+use super::resend::Rule;
 use super::state::State;
 use crate::bits::{self, Set};
+use crate::plan::shard::Outlet;
 use crate::slots::rows::Broadcast;
 use crate::snapshot::{Writer, read_shard, take_values};
 use crate::spill::sorter::{Run, Sorter};
@@ -36,15 +37,16 @@ pub(super) fn put_with_inbox<P: Program>(state: &State<P>, writer: &mut Writer) 
     }
 }
 
-/// The `rule` must hold for all that the `senders` have just sent.
+/// The `rule` must hold for all that the `senders` have just sent. `have_all_sent` tells whether they include every vertex with edges.
 pub(super) fn put_with_rule<P: Program>(
     shard: &Shard,
     state: &State<P>,
-    (rule, senders): (Rule, &Set),
+    (rule, have_all_sent): (Rule, bool),
+    senders: &Set,
     writer: &mut Writer,
 ) {
     // It makes no difference whether a vertex without edges has sent.
-    let all = resend::have_all_sent(shard, senders).then(|| Set::from(bits::all(shard.ids.len())));
+    let all = have_all_sent.then(|| Set::from(bits::all(shard.ids.len())));
     put_vertices(state, writer, |out| {
         out.push(RULE);
         rule.put(out);
@@ -77,7 +79,8 @@ pub(super) fn restore<P: Program>(
     states: &mut [State<P>],
     broadcasts: &mut [Broadcast<P::Message>],
 ) -> Result<()> {
-    parallel_map(plan.shards.iter().zip(states).zip(broadcasts), |(), ((shard, state), broadcast)| {
+    parallel_map(plan.shards.iter().zip(states).zip(broadcasts), |buffer, ((shard, state), broadcast)| {
+        let outlets = shard.read_outlets(buffer)?;
         let mut sorter = Sorter::new(spill, plan.shards.len());
         let take_page = |mut page: &[u8]| {
             while !page.is_empty() {
@@ -89,7 +92,12 @@ pub(super) fn restore<P: Program>(
             }
             Ok(Some(()))
         };
-        read_shard(read, shard, |input| restore_vertices(input, shard, state, broadcast), take_page)?;
+        read_shard(
+            read,
+            shard,
+            |input| restore_vertices(input, shard, outlets, state, broadcast),
+            take_page,
+        )?;
         if let Waiting::Singly(runs) = &mut state.inbox.messages {
             *runs = Chore::Data.run(|| sorter.finish())?;
         }
@@ -101,6 +109,7 @@ pub(super) fn restore<P: Program>(
 fn restore_vertices<P: Program>(
     mut input: &[u8],
     shard: &Shard,
+    outlets: &[Outlet],
     state: &mut State<P>,
     broadcast: &mut Broadcast<P::Message>,
 ) -> Option<()> {
@@ -120,9 +129,13 @@ fn restore_vertices<P: Program>(
                 }
             }
         }
-        RULE => {
-            Rule::take(input)?.regenerate(shard, &state.values, &Set::take(vertices, input)?, broadcast)?
-        }
+        RULE => Rule::take(input)?.regenerate(
+            shard,
+            outlets,
+            &state.values,
+            &Set::take(vertices, input)?,
+            broadcast,
+        )?,
         _ => return None,
     }
     input.is_empty().then_some(())

@@ -46,6 +46,11 @@ impl<P: Program> State<P> {
         }
     }
 
+    /// Returns whether any vertex will be called, once the inbox is open.
+    pub fn has_active(&self) -> bool {
+        !self.awake.is_empty() || !self.inbox.mail.is_empty()
+    }
+
     /// Calls the program for each active vertex, which empties the opened inbox. Messages to all neighbours are
     /// left in `broadcast`, one for each vertex at most. The rest go to the `outbox`.
     pub fn compute(
@@ -124,7 +129,7 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     mut run: R,
 ) -> Computed<P> {
     let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
-    let outlets = &shard.outlets[..values.len()];
+    let outlets = if active.is_empty() { &[] } else { &outbox.outlets[..values.len()] };
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
     for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
@@ -144,7 +149,7 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             };
             let value = &mut values[vertex];
             let edge = &move |nth| {
-                let (target, weight) = shard.partition.out_edge(outlet.place as usize, nth as usize);
+                let (target, weight) = shard.partition.own.out_edge(outlet.place as usize, nth as usize);
                 Edge { target, weight }
             };
             let call =

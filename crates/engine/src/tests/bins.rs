@@ -41,8 +41,11 @@ impl Program for Intermittent {
 fn assert_bins_change_nothing<P: Program>() {
     // Several threads make for several stripes.
     let cluster = Cluster { members: 2, threads: 4, ..THREE };
-    let run = |bin_bytes| Cluster { bin_bytes, ..cluster }.run(program::<P>(&[]), &graph()).unwrap();
-    let (without, few, plenty) = (run(0), run(VERTICES * 12), run(1 << 30));
+    let run = |wave_rows, page_bytes| {
+        Cluster { wave_rows, page_bytes, ..cluster }.run(program::<P>(&[]), &graph()).unwrap()
+    };
+    // Without an allowance there are no bins.
+    let (without, few, plenty) = (run(u64::MAX, 0), run(VERTICES * 3 / 4, u64::MAX), run(u64::MAX, u64::MAX));
     assert!(few.waves > 1 && plenty.waves == 1, "{} and {} waves", few.waves, plenty.waves);
     for binned in [few, plenty] {
         assert!(binned.values == without.values);

@@ -9,11 +9,11 @@ use lockstep_graph::{Alone, Chunk, Cuts, Names, Packed, Partition, Renumbering};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
+use parking_lot::Mutex;
 
-use crate::slots::bins::Wave;
 use crate::{
-    AnyProgram, Compression, InitialValues, KnownVertices, Plan, Result, Settings, Shard, Snapshot, Spill,
-    Traits, erase,
+    AnyProgram, Compression, InitialValues, KnownVertices, PagedPartition, Pager, Plan, PlanRoom, Result,
+    Settings, Shard, Snapshot, Spill, Traits, erase,
 };
 
 const PARTITIONS: u32 = 12;
@@ -29,7 +29,9 @@ pub struct Cluster<'a> {
     pub strict: bool,
     pub compression: Compression,
     pub index: Result<(), Footprint>,
-    pub bin_bytes: u64,
+    pub wave_rows: u64,
+    /// This is the allowance of each member's pager.
+    pub page_bytes: u64,
     pub allowance_bytes: usize,
     pub stop_at: Option<u64>,
     pub initial: fn(u64) -> Option<Number>,
@@ -50,7 +52,8 @@ pub const THREE: Cluster = Cluster {
     strict: true,
     compression: Compression::NONE,
     index: Ok(()),
-    bin_bytes: 1 << 30,
+    wave_rows: u64::MAX,
+    page_bytes: u64::MAX,
     allowance_bytes: 1 << 30,
     stop_at: None,
     initial: |_| None,
@@ -74,8 +77,10 @@ pub struct Outcome {
     pub restore_spilled_bytes: u64,
     /// Of the member whose plan has the most.
     pub arrivals: u64,
-    /// This is the most waves that any member has, if its messages have 8 bytes.
+    /// This is the most waves that any member has.
     pub waves: usize,
+    /// This is what the members' pagers have on scratch at the end.
+    pub paged_out_bytes: u64,
 }
 
 impl Cluster<'_> {
@@ -92,14 +97,18 @@ impl Cluster<'_> {
         let owners: Vec<Rank> =
             (0..PARTITIONS).map(|partition| Rank(partition * self.members as u32 / PARTITIONS)).collect();
         let scratch = tempfile::tempdir().unwrap();
+        let by_rank = Vec::from_iter((0..self.members).map(|_| Mutex::new(Vec::new())));
+        partitions.into_iter().for_each(|it| by_rank[owners[it.0.index()].index()].lock().push(it));
         let member = |mesh: &Mesh| {
-            let own =
-                partitions.iter().filter(|(id, _)| owners[id.index()] == mesh.rank()).cloned().collect();
+            let pager = Pager::new(scratch.path().into());
+            pager.allow(self.page_bytes)?;
+            let own = paged(std::mem::take(&mut *by_rank[mesh.rank().index()].lock()), &pager);
+            let room = PlanRoom { pager, working_bytes: 1 << 30, wave_rows: self.wave_rows };
             let (cuts, owners) = (cuts.clone(), owners.clone());
             let plan = Arc::new(match self.known_vertices {
-                None => Plan::agree(mesh, cuts, owners, own, combine && !settle, 1 << 30)?,
+                None => Plan::agree(mesh, cuts, owners, own, combine && !settle, &room)?,
                 Some(known) => {
-                    Plan::agree_on_vertices(mesh, cuts, owners, own, &known[mesh.rank().index()], 1 << 30)?
+                    Plan::agree_on_vertices(mesh, cuts, owners, own, &known[mesh.rank().index()], &room)?
                 }
             });
             let spill = Arc::new(Spill::new(scratch.path().into()));
@@ -116,11 +125,10 @@ impl Cluster<'_> {
                     combine,
                     compression: self.compression,
                     index: self.index,
-                    bin_bytes: self.bin_bytes,
                     spill: spill.clone(),
                     initial,
                 },
-            );
+            )?;
             if let Some(any) = self.resume_from.first() {
                 let holder = |partition| {
                     self.resume_from.iter().find(|snapshot| snapshot.partitions().any(|id| id == partition))
@@ -154,7 +162,8 @@ impl Cluster<'_> {
                 work,
                 restore_spilled_bytes,
                 arrivals: plan.arrivals,
-                waves: Wave::all::<u64>(&plan, self.bin_bytes).len(),
+                waves: plan.waves.len(),
+                paged_out_bytes: room.pager.scratch_bytes(),
             })
         };
 
@@ -173,6 +182,7 @@ impl Cluster<'_> {
             all.values.extend(outcome.values);
             all.arrivals = all.arrivals.max(outcome.arrivals);
             all.restore_spilled_bytes += outcome.restore_spilled_bytes;
+            all.paged_out_bytes += outcome.paged_out_bytes;
             all.waves = all.waves.max(outcome.waves);
             all.snapshots.extend(outcome.snapshots);
             all.vertices.extend(outcome.vertices);
@@ -192,10 +202,20 @@ pub fn bits(column: Column) -> Vec<u64> {
     }
 }
 
+pub fn paged(
+    partitions: Vec<(PartitionId, Partition)>,
+    pager: &Arc<Pager>,
+) -> Vec<(PartitionId, Arc<PagedPartition>)> {
+    partitions
+        .into_iter()
+        .map(|(id, partition)| (id, Arc::new(PagedPartition::new(partition, pager).unwrap())))
+        .collect()
+}
+
 pub fn partition<P: Program>(
     edges: &[Edge],
     renumbering: fn(PartitionId) -> Option<Renumbering>,
-) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Partition>)>) {
+) -> (Arc<Cuts>, Vec<(PartitionId, Partition)>) {
     partition_for(&Traits::of::<P>(), edges, renumbering)
 }
 
@@ -203,7 +223,7 @@ fn partition_for(
     traits: &Traits,
     edges: &[Edge],
     renumbering: fn(PartitionId) -> Option<Renumbering>,
-) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Partition>)>) {
+) -> (Arc<Cuts>, Vec<(PartitionId, Partition)>) {
     let (sources, targets, weights) = edges.iter().copied().collect();
     let mut chunk = Chunk { sources, targets, weights, vertices: Vec::new() };
     chunk.weights.retain(|_| traits.weights != Weights::Ignored);
@@ -217,7 +237,7 @@ fn partition_for(
             let own = ids.iter().filter(|&&vertex| cuts.partition_of(vertex) == id);
             Names { renumbering, by_vertex: Packed::new(&own.map(|vertex| !vertex).collect::<Vec<_>>()) }
         });
-        (id, Arc::new(partition))
+        (id, partition)
     };
     let partitions = (0..).map(PartitionId).zip(Alone::build(&chunk, &cuts)).map(name).collect();
     (Arc::new(cuts), partitions)

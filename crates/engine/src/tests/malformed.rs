@@ -11,17 +11,20 @@ use lockstep_programs::PageRank;
 use lockstep_protocol::Exchange::Direct;
 use lockstep_protocol::{PartitionId, Rank, Trouble};
 
+use super::cluster::paged;
 use super::cluster::partition;
 use super::{graph, program};
 use crate::barrier::Note;
-use crate::{Error, InitialValues, Plan, Result, Settings, Snapshot, Spill, erase, frames};
+use crate::{Error, InitialValues, Pager, Plan, PlanRoom, Result, Settings, Snapshot, Spill, erase, frames};
 
 /// Member 0 has all of the graph.
 fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
     let (cuts, mut partitions) = partition::<PageRank>(&graph()[2990..3020], |_| None);
     let owners = vec![Rank(0); partitions.len()];
     partitions.retain(|_| mesh.rank() == Rank(0));
-    Plan::agree(mesh, cuts, owners, partitions, true, 1 << 30).map(Arc::new)
+    let room =
+        PlanRoom { pager: Pager::new(Default::default()), working_bytes: 1 << 30, wave_rows: u64::MAX };
+    Plan::agree(mesh, cuts, owners, paged(partitions, &room.pager), true, &room).map(Arc::new)
 }
 
 fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
@@ -31,11 +34,10 @@ fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
         combine: true,
         compression: crate::Compression::NONE,
         index: Ok(()),
-        bin_bytes: 1 << 30,
         spill,
         initial,
     };
-    Ok(erase(program::<PageRank>(&[])).start(plan(mesh)?, settings))
+    erase(program::<PageRank>(&[])).start(plan(mesh)?, settings)
 }
 
 /// How the first superstep ends for a member whose one peer acts so.

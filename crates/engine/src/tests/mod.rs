@@ -8,6 +8,7 @@ mod large_counts;
 mod malformed;
 mod master;
 mod names;
+mod paging;
 mod quiet;
 mod requests;
 mod resending;

@@ -1,6 +1,6 @@
 //! Supersteps in which few vertices send.
 
-use lockstep_graph::{Alone, Chunk};
+use lockstep_graph::{Alone, Block, Chunk};
 use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, Weights};
 use lockstep_protocol::Exchange::Relayed;
 use lockstep_protocol::Footprint;
@@ -8,6 +8,7 @@ use lockstep_protocol::Footprint;
 use super::cluster::{Cluster, Edge, THREE};
 use super::{scramble, serial};
 use crate::slots::rows::{Piece, RowMap};
+use crate::{PageBuffer, PageKind, Pager};
 
 const HUBS: u64 = 60;
 const SPEAKERS: u64 = 2 * HUBS;
@@ -98,13 +99,18 @@ fn a_rows_slot_is_found_in_any_block_and_beyond_16_bits() {
     let (sources, targets) = (0..250_000).map(|nth| (nth % 100_000, scramble(nth) % 200_000)).collect();
     let chunk = Chunk { sources, targets, ..Chunk::default() };
     let blocks = Alone::build(&chunk, &Alone::cut(&chunk, 64, 1, false)).remove(0).blocks;
+    let blocks = Vec::from_iter(blocks.iter().map(Block::view));
     let pieces = (0..)
         .zip(&blocks)
-        .flat_map(|(block, edges)| edges.classes().map(move |rows| Piece { shard: 0, block, rows }));
+        .flat_map(|(source, block)| block.classes().map(move |rows| Piece { source, rows: rows.range() }));
     let slots = Vec::from_iter(blocks.iter().flat_map(|block| block.targets.iter().map(|id| id as u32)));
-    let map = RowMap::new(pieces, &slots);
-    for (number, block) in blocks.iter().enumerate() {
-        let rows = Vec::from_iter((0..block.targets.len() as u32).step_by(3));
-        assert!(map.slots_of(number, &rows).map(u64::from).eq(block.targets.iter().step_by(3)));
+    let page =
+        RowMap::write(pieces.collect(), &slots, &Pager::new(Default::default()), PageKind::Tape).unwrap();
+    let mut buffer = PageBuffer::default();
+    let maps = Vec::from_iter(RowMap::read(&page, &mut buffer).unwrap().by_source());
+    assert_eq!(maps.len(), blocks.len());
+    for (number, map) in maps {
+        let rows = Vec::from_iter((0..blocks[number].row_count() as u32).step_by(3));
+        assert!(map.slots_of(&rows).map(u64::from).eq(blocks[number].targets.iter().step_by(3)));
     }
 }

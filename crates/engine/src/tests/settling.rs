@@ -217,7 +217,8 @@ fn settling_pays_on_a_grid_unless_its_ids_are_scrambled() {
         let edges =
             grid(70, true, |_| 1.0).into_iter().map(|(from, to, weight)| (name(from), name(to), weight));
         let (cuts, partitions) = partition::<ShortestPaths>(&edges.collect::<Vec<_>>(), |_| None);
-        settling_pays(mesh, &cuts, &partitions).unwrap()
+        settling_pays(mesh, &cuts, &super::cluster::paged(partitions, &crate::Pager::new(Default::default())))
+            .unwrap()
     };
     assert_eq!([pays(|id| id), pays(scramble)], [true, false]);
 }

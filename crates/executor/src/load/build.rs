@@ -27,7 +27,7 @@ pub fn run(
     builders: usize,
     pages: Vec<(PartitionId, [Arrivals; 2])>,
     UsersIds { mut names, mut strings }: UsersIds,
-    keep: impl Fn(PartitionId, Partition) + Sync,
+    keep: impl Fn(PartitionId, Partition) -> Result<()> + Sync,
 ) -> Result<()> {
     let stretch = Stretch::new(assignment, BUILDING, pages.len());
     let parts = pages.into_iter().map(|(id, pages)| (id, pages, names.remove(&id), strings.remove(&id)));
@@ -40,7 +40,7 @@ pub fn run(
             }
         })?;
         (partition.names, partition.strings) = (names, strings.unwrap_or_default());
-        keep(id, partition);
+        keep(id, partition)?;
         stretch.step();
         Ok(())
     })

@@ -24,7 +24,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lockstep_engine::{Error, KnownVertices, Plan, Result};
+use lockstep_engine::{Error, KnownVertices, PagedPartition, Plan, Result};
 use lockstep_graph::{Demand, Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Resources};
@@ -45,7 +45,7 @@ use crate::replicas::{self, Replica};
 use crate::save;
 use crate::scratch::SpoolEvictor;
 
-pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
+pub type Partitions = Vec<(PartitionId, Arc<PagedPartition>)>;
 
 pub struct Loader {
     job: Arc<JobSetup>,
@@ -111,7 +111,7 @@ impl Loader {
 
     fn perform_task(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
         let read = match task {
-            Task::Adopt(copies) => return Ok(self.adopt(copies)),
+            Task::Adopt(copies) => return self.adopt(copies),
             Task::Transfer(outgoing) => {
                 let survey = self.survey.as_deref();
                 return replicas::transfer(assignment, &self.budget, &self.scratch, survey, outgoing);
@@ -136,7 +136,7 @@ impl Loader {
     }
 
     /// The survey sorts first among the `copies`, and the partitions need it.
-    fn adopt(&mut self, copies: Vec<(Item, Arc<Replica>)>) -> Event {
+    fn adopt(&mut self, copies: Vec<(Item, Arc<Replica>)>) -> Result<Event> {
         let (mut partitions, mut states) = (Vec::new(), Vec::new());
         let mut room = replicas::Room::for_owner(&self.scratch);
         for (item, copy) in copies {
@@ -147,9 +147,10 @@ impl Loader {
                 Item::Graph(id) => {
                     let renumbering = self.survey.as_ref()?.renumbering;
                     let partition = copy.decode(|mut bytes| Partition::take(&mut bytes));
-                    partition
-                        .filter(|it| it.renumbering() == renumbering)
-                        .map(|it| partitions.push((id, Arc::new(it))))
+                    partition.filter(|it| it.renumbering() == renumbering).map(|it| {
+                        partitions
+                            .push(PagedPartition::new(it, self.budget.pager).map(|it| (id, Arc::new(it))))
+                    })
                 }
                 Item::State(..) => copy.adopt(&mut room).map(|it| states.push((item, Arc::new(it)))),
             });
@@ -157,7 +158,8 @@ impl Loader {
                 replicas::warn_of_damage(item);
             }
         }
-        Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions, states }
+        let partitions = partitions.into_iter().collect::<Result<_>>()?;
+        Ok(Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions, states })
     }
 
     pub fn survey(&self) -> &Arc<Survey> {
@@ -251,7 +253,13 @@ impl Loader {
             room.builders,
             pages,
             UsersIds { names, strings },
-            |id, partition| assignment.tell(Event::PartitionBuilt(id, Arc::new(partition))),
+            |id, partition| {
+                assignment.tell(Event::PartitionBuilt(
+                    id,
+                    Arc::new(PagedPartition::new(partition, self.budget.pager)?),
+                ));
+                Ok(())
+            },
         )?;
         Ok(built)
     }
@@ -316,19 +324,15 @@ pub fn agree_on_plan(
     partitions: Partitions,
     purpose: Purpose,
 ) -> Result<Plan> {
-    let working_bytes = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
+    let room = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
     let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
     let mesh = &assignment.mesh;
     // A member that has missed an attempt may have its graph from an earlier reading of the input than the others.
     mesh.all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
         .ok_or_else(Error::input_changed)?;
     let mut plan = match purpose {
-        Purpose::Supersteps { by_slot } => {
-            Plan::agree(mesh, cuts, owners, partitions, by_slot, working_bytes)?
-        }
-        Purpose::Writing(known) => {
-            Plan::agree_on_vertices(mesh, cuts, owners, partitions, known, working_bytes)?
-        }
+        Purpose::Supersteps { by_slot } => Plan::agree(mesh, cuts, owners, partitions, by_slot, &room)?,
+        Purpose::Writing(known) => Plan::agree_on_vertices(mesh, cuts, owners, partitions, known, &room)?,
     };
     plan.signedness = survey.ids.signedness();
     plan.input_digest = survey.input_digest;
@@ -356,7 +360,9 @@ mod tests {
         let ring =
             Chunk { sources: (0..100).collect(), targets: (1..100).chain([0]).collect(), ..Chunk::default() };
         let cuts = Arc::new(Alone::cut(&ring, 1, 2, false));
-        let partitions = Vec::from_iter(Alone::build(&ring, &cuts).into_iter().map(Arc::new));
+        let pager = lockstep_engine::Pager::new(PathBuf::new());
+        let paged = |partition| Arc::new(PagedPartition::new(partition, &pager).unwrap());
+        let partitions = Vec::from_iter(Alone::build(&ring, &cuts).into_iter().map(paged));
         let meshes = Mesh::on_loopback(2, Exchange::Direct, Duration::from_secs(60)).unwrap();
         let resources = Resources {
             local_address: String::new(),

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
+use lockstep_engine::PagedPartition;
 use lockstep_engine::{Result, Traits, parallel_map};
 use lockstep_formats::prepared::PartitionReader;
-use lockstep_graph::Partition;
 use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, PartitionId, PreparedGraph};
 
@@ -59,7 +59,7 @@ impl Loader {
         &mut self,
         assignment: &Assignment,
         missing: &[PartitionId],
-    ) -> Result<Vec<(PartitionId, Partition)>> {
+    ) -> Result<Vec<(PartitionId, PagedPartition)>> {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
@@ -89,7 +89,7 @@ impl Loader {
             let partition = persist(assignment, || reader.read(id, with_weights, buffer))?;
             assignment.count_input(reader.bytes(id, with_weights));
             stretch.step();
-            Ok((id, partition))
+            Ok((id, PagedPartition::new(partition, self.budget.pager)?))
         };
         let readers = if reader.is_remote() { self.budget.bucket_readers() } else { 1 };
         overlap::on_threads(readers, || parallel_map(missing, read))

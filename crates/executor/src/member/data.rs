@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use lockstep_engine::PagedPartition;
 use lockstep_engine::Snapshot;
-use lockstep_graph::Partition;
 use lockstep_protocol::PartitionId;
 use lockstep_recovery::Changes;
 
@@ -21,14 +21,14 @@ pub type Restore = lockstep_recovery::Restore<Data>;
 pub struct Data;
 
 impl lockstep_recovery::Data for Data {
-    type Partition = Arc<Partition>;
+    type Partition = Arc<PagedPartition>;
     type Snapshot = Arc<Snapshot>;
     type Copy = Arc<Replica>;
 
     const GRAPH_FILE_BYTES: usize = 64 << 20;
 
-    fn bytes_of(partition: &Arc<Partition>) -> usize {
-        partition.heap_bytes()
+    fn bytes_of(partition: &Arc<PagedPartition>) -> usize {
+        partition.bytes()
     }
 
     fn is_spoilt(snapshot: &Arc<Snapshot>) -> bool {

@@ -3,12 +3,11 @@
 //! That goes first to an index of edges by sender, without which quiet supersteps are slower, then to the histories that
 //! compress values, then to the bins that speed up busy supersteps, and then to addressed messages, which can go to disk.
 
-use lockstep_engine::{Compression, Plan, Result, span_bytes, useful_bin_bytes};
-use lockstep_graph::Partition;
+use lockstep_engine::{Compression, PagedPartition, Plan, PlanRoom, Result, wave_rows};
 use lockstep_protocol::{Compress, Footprint};
 use lockstep_store::BUCKET_WRITER_BYTES;
 
-use super::budget::THREAD_BYTES;
+use super::budget::{MIB, THREAD_BYTES};
 use super::need::{LEAST_MESSAGE_BYTES, Sizes, own_sum};
 use super::{Budget, lend_to_links};
 use crate::load::Survey;
@@ -21,7 +20,6 @@ pub struct Room {
     pub uploads: usize,
     /// Or what it would take.
     pub for_index: Result<(), Footprint>,
-    pub bin_bytes: u64,
     /// This is the job's, unless that is `auto` and any member lacks the memory for it.
     pub compression: Compression,
     pub replicas: ReplicaRoom,
@@ -43,8 +41,8 @@ impl Budget {
         &self,
         assignment: &Assignment,
         survey: &Survey,
-        partitions: impl Iterator<Item = &'a Partition>,
-    ) -> Result<u64> {
+        partitions: impl Iterator<Item = &'a PagedPartition>,
+    ) -> Result<PlanRoom> {
         let mut sizes = Sizes::of(&survey.cuts, partitions);
         sizes.vertices = own_sum(assignment, survey.cuts.vertices());
         sizes.inflow_slots = (sizes.rows * 2 / 3).min(sizes.vertices * assignment.mesh.members() as u64);
@@ -54,9 +52,15 @@ impl Budget {
         }
         let spare_bytes = self.admit(assignment, &[self.computing(sizes, self.needs_index())])?;
         // Values and messages do not exist yet.
-        Ok(spare_bytes
+        let working_bytes = spare_bytes / 2
             + self.threads * THREAD_BYTES
-            + sizes.vertices * (self.value_bytes + self.message_bytes))
+            + sizes.vertices * (self.value_bytes + self.message_bytes);
+        self.pager.allow(self.paged_bytes(sizes) + spare_bytes / 2)?;
+        Ok(PlanRoom {
+            pager: self.pager.clone(),
+            working_bytes,
+            wave_rows: wave_rows(self.pager.allowance_bytes(), self.message_bytes),
+        })
     }
 
     /// Before the first superstep. All members call this together.
@@ -64,7 +68,6 @@ impl Budget {
         let sizes = Sizes::of(&plan.cuts, plan.shards.iter().map(|shard| &*shard.partition));
         let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
         let sizes = Sizes { exits: plan.most_exits(), arrivals: plan.arrivals, ..sizes };
-        let sizes = Sizes { span_bytes: span_bytes(plan), ..sizes };
         let (mesh, routes) = (&assignment.mesh, assignment.mesh.routes());
         let coded_slots = plan.slots_shared_with(|peer| wanted.may_code(routes, mesh.rank(), peer));
         // Each thread also holds a plain copy of the parcel that it codes, which is for one partition.
@@ -89,17 +92,19 @@ impl Budget {
         let spare_bytes = spare_with(sizes, indexed).expect("these sizes were found to fit");
         let spare_bytes = self.beside_stranded(assignment, spare_bytes)?;
         let for_index = if indexed { Ok(()) } else { Err(self.computing(needed, true)) };
-        // Bins leave at least half to the links and the messages, which lose more by having too little.
-        let bin_bytes = useful_bin_bytes(plan, self.message_bytes, spare_bytes / 2);
+        // The tape's edges and the bins leave at least half to the links and the messages, which lose more by having too little.
+        let useful_bytes =
+            sizes.edges * (2 + self.weight_bytes) + sizes.rows * (20 + self.message_bytes) + 16 * MIB;
+        let tape_bytes = useful_bytes.min(spare_bytes / 2);
+        self.pager.allow(self.paged_bytes(sizes) + tape_bytes)?;
         let snapshot_bytes = sizes.vertices * (self.value_bytes + self.message_bytes);
         let replicas = self.room_for_replicas(self.limit_bytes - spare_bytes, snapshot_bytes);
         // The quarter that is held back is for what the allocator cannot reuse.
-        let spare_bytes = lend_to_links(assignment, spare_bytes - bin_bytes - replicas.bytes) / 4 * 3;
+        let spare_bytes = lend_to_links(assignment, spare_bytes - tape_bytes - replicas.bytes) / 4 * 3;
         Ok(Room {
             message_bytes: (LEAST_MESSAGE_BYTES + spare_bytes) as usize,
             uploads: 1 + (spare_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
-            bin_bytes,
             compression,
             replicas,
         })

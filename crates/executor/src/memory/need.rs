@@ -1,7 +1,7 @@
 //! Works out what computing on some partitions takes, from their sizes or from an estimate of those.
 
-use lockstep_engine::{STRIPE_SLOTS, history_bytes};
-use lockstep_graph::{Cuts, Partition};
+use lockstep_engine::{PagedPartition, STRIPE_SLOTS, history_bytes};
+use lockstep_graph::Cuts;
 use lockstep_protocol::Footprint;
 use lockstep_store::BUCKET_WRITER_BYTES;
 
@@ -34,8 +34,6 @@ pub(super) struct Sizes {
     pub rows: u64,
     pub hub_rows: u64,
     pub inflow_slots: u64,
-    /// This grows with the number of blocks times the number of stripes. It is unknown before the plan.
-    pub span_bytes: u64,
     /// The slots, inwards and outwards, whose last message is kept for compression. Unknown before the plan.
     pub coded_slots: u64,
     /// Of a job that settles: the targets of edges that leave a district, and the messages that can come
@@ -47,12 +45,12 @@ pub(super) struct Sizes {
 }
 
 impl Sizes {
-    pub fn of<'a>(cuts: &Cuts, partitions: impl IntoIterator<Item = &'a Partition>) -> Sizes {
+    pub fn of<'a>(cuts: &Cuts, partitions: impl IntoIterator<Item = &'a PagedPartition>) -> Sizes {
         let mut sizes = Sizes { hubs: cuts.hubs().ids().len() as u64, ..Sizes::default() };
         for partition in partitions {
             sizes.partitions += 1;
             // The strings for the output are fetched while the runs are still held.
-            sizes.partition_bytes += (partition.heap_bytes() + partition.strings.heap_bytes()) as u64;
+            sizes.partition_bytes += (partition.bytes() + partition.strings.heap_bytes()) as u64;
             sizes.edges += partition.edges();
             sizes.rows += partition.rows();
             sizes.hub_rows += partition.hub_rows();
@@ -76,6 +74,15 @@ impl Budget {
             inflow_slots: rows / 2,
             ..Sizes::of(cuts, [])
         }
+    }
+
+    /// Returns how much of what [`Self::computing`] counts is in pages.
+    pub(super) fn paged_bytes(&self, sizes: Sizes) -> u64 {
+        let slot_bytes = if self.combine && !self.settles { 8 + self.message_bytes } else { 0 };
+        sizes.partition_bytes
+            + (sizes.rows + sizes.hub_rows) * 2
+            + sizes.vertices * 8
+            + sizes.inflow_slots * slot_bytes
     }
 
     pub(super) fn needs_index(&self) -> bool {
@@ -116,7 +123,6 @@ impl Budget {
             sizes.edges * (4 + self.weight_bytes) + (sizes.vertices + hub_indexes * sizes.hubs) * 4;
         let bytes = sizes.partition_bytes
             + (sizes.rows + sizes.hub_rows) * 2
-            + sizes.span_bytes
             + sizes.vertices * vertex_bytes
             + combining_bytes
             + index_bytes * u64::from(indexed);

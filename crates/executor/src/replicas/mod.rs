@@ -106,7 +106,7 @@ fn encode(
         }
         Source::Partition(partition) => {
             buffer.clear();
-            partition.put(buffer);
+            partition.put(buffer)?;
             frames::encode(item, |take| take(Change::Piece(buffer)), send)?;
         }
         Source::Snapshot(snapshot) => encode_state(item, &snapshot, has_base, send)?,
@@ -153,7 +153,7 @@ fn exchange(
         Ok(())
     };
     let partition_bytes = outgoing.iter().filter_map(|outgoing| match &outgoing.source {
-        Source::Partition(partition) => Some(partition.heap_bytes() + partition.strings.heap_bytes()),
+        Source::Partition(partition) => Some(2 * partition.bytes()),
         _ => None,
     });
     let threads = partition_bytes.max().map_or(usize::MAX, |bytes| budget.partition_encoders(bytes));

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lockstep_engine::PagedPartition;
 use lockstep_engine::{Computation, Error, Result, parallel_map};
 use lockstep_graph::Partition;
 use lockstep_protocol::{PartitionId, SavedFile, Trouble};
@@ -15,7 +16,7 @@ use crate::memory::Budget;
 use crate::replicas;
 use crate::storage::{failure, overlap};
 
-type Found = Vec<(PartitionId, Partition)>;
+type Found = Vec<(PartitionId, PagedPartition)>;
 
 /// Reads those of the `missing` partitions that are sound in `files`, and the `survey` if this member has none.
 pub fn read_graph(
@@ -52,7 +53,7 @@ pub fn read_graph(
             assignment.check()?;
             let copies = opened.iter().filter(|it| it.file.partitions.contains(&id));
             let partition = first_sound(copies.map(|it| it.decode(id.0.into(), take)))?;
-            Ok(partition.map(|partition| (id, partition)))
+            partition.map(|partition| Ok((id, PagedPartition::new(partition, budget.pager)?))).transpose()
         })?;
         Ok(found.into_iter().flatten().collect())
     })

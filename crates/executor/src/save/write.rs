@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use lockstep_engine::PagedPartition;
 use lockstep_engine::{Error, Result};
-use lockstep_graph::Partition;
 use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleWriter;
 use lockstep_store::{Pace, Store, calls};
@@ -54,7 +54,7 @@ impl Uploads {
     }
 
     /// An upload may outlast its attempt while it waits for the store, and must not keep partitions in memory meanwhile.
-    fn save_graph(&self, path: String, partitions: Vec<(PartitionId, Arc<Partition>)>) -> Result<()> {
+    fn save_graph(&self, path: String, partitions: Vec<(PartitionId, Arc<PagedPartition>)>) -> Result<()> {
         let (ids, mut bytes) = (partitions.iter().map(|&(id, _)| id).collect(), Vec::new());
         let partitions = Vec::from_iter(partitions.into_iter().map(|(_, it)| Arc::downgrade(&it)));
         let file = self.upload(
@@ -64,7 +64,7 @@ impl Uploads {
             |nth| Ok(nth == 0 || !self.assignment.ends_graph_file()),
             |nth, append| {
                 bytes.clear();
-                partitions[nth].upgrade().ok_or(Error::Interrupted)?.put(&mut bytes);
+                partitions[nth].upgrade().ok_or(Error::Interrupted)?.put(&mut bytes)?;
                 append(&bytes)
             },
         )?;

@@ -23,20 +23,36 @@ pub struct Draft<'a> {
     pub graph_id: &'a str,
 }
 
-impl<'a> Draft<'a> {
-    /// There must be at least one.
-    pub fn write_partitions(self, partitions: &[(PartitionId, &Partition)]) -> Result<File> {
-        let name = format!("partitions-{:05}{EXTENSION}", partitions[0].0.0);
-        let (mut bundle, mut bytes) = (self.create(&name)?, Vec::new());
-        for &(id, partition) in partitions {
-            for (key, put) in keys(id).into_iter().zip([Partition::put_unweighted, Partition::put_weights]) {
-                bytes.clear();
-                put(partition, &mut bytes);
-                bundle.append(key, &bytes)?;
-            }
+/// Writes a file of partitions, one at a time.
+pub struct PartitionWriter {
+    bundle: BundleWriter,
+    name: String,
+    ids: Vec<PartitionId>,
+    /// This is working memory.
+    bytes: Vec<u8>,
+}
+
+impl PartitionWriter {
+    pub fn add(&mut self, id: PartitionId, partition: &Partition) -> Result<()> {
+        for (key, put) in keys(id).into_iter().zip([Partition::put_unweighted, Partition::put_weights]) {
+            self.bytes.clear();
+            put(partition, &mut self.bytes);
+            self.bundle.append(key, &self.bytes)?;
         }
-        let holds = Holds::Partitions(partitions.iter().map(|&(id, _)| id).collect());
-        finish(bundle, name, holds)
+        self.ids.push(id);
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<File> {
+        finish(self.bundle, self.name, Holds::Partitions(self.ids))
+    }
+}
+
+impl<'a> Draft<'a> {
+    /// Begins a file of partitions, which is named after the `first` of them.
+    pub fn write_partitions(self, first: PartitionId) -> Result<PartitionWriter> {
+        let name = format!("partitions-{:05}{EXTENSION}", first.0);
+        Ok(PartitionWriter { bundle: self.create(&name)?, name, ids: Vec::new(), bytes: Vec::new() })
     }
 
     /// Each copier of a graph needs a `number` of its own.

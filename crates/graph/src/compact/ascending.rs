@@ -72,7 +72,7 @@ impl Ascending {
     }
 
     /// As [`Self::take`], without a copy.
-    pub(crate) fn borrow<'a>(input: &mut &'a [u8]) -> Option<Ascending<&'a [u8]>> {
+    pub fn borrow<'a>(input: &mut &'a [u8]) -> Option<Ascending<&'a [u8]>> {
         let len = take_count(input)? as usize;
         if len == 0 {
             return Some(Ascending::default());

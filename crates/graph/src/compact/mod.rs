@@ -8,3 +8,4 @@ pub mod packed;
 pub mod strings;
 pub mod weights;
 pub mod widths;
+pub mod words;

@@ -4,13 +4,14 @@
 use std::ops::Range;
 
 use crate::bytes::{put_count, take_bytes, take_count};
+use crate::words;
 
 /// Encoded as the count, the width, the common high bits, and each id's low `width` bytes.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Packed {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Packed<Bytes = Vec<u8>> {
     shape: Shape,
     /// Followed by [`SLACK`] bytes, so that the last id too can be loaded as a whole word.
-    low_bytes: Vec<u8>,
+    low_bytes: Bytes,
 }
 
 const SLACK: usize = 8;
@@ -97,6 +98,33 @@ impl Packed {
         Packed { shape, low_bytes }
     }
 
+    pub fn take(input: &mut &[u8]) -> Option<Packed> {
+        let (shape, low_bytes) = Shape::take(input)?;
+        Some(Packed { shape, low_bytes: [low_bytes, &[0; SLACK]].concat() })
+    }
+
+    /// As `Packed::new(ids).put(out)`, without the copy.
+    pub fn put_ids(ids: &[u64], out: &mut Vec<u8>) {
+        let shape = Shape::of(ids);
+        shape.put(out);
+        shape.pack(ids, out);
+        out.truncate(out.len() - SLACK);
+    }
+
+    /// As `ids.extend(Packed::take(input)?.iter())`, without the copy.
+    pub fn take_ids(input: &mut &[u8], ids: &mut Vec<u64>) -> Option<()> {
+        let (shape, low_bytes) = Shape::take(input)?;
+        // The last few ids have no whole word behind them, and are read from a padded copy.
+        let whole = low_bytes.len().saturating_sub(SLACK) / shape.width;
+        ids.extend(shape.unpack(low_bytes, 0..whole));
+        let (rest, mut padded) = (&low_bytes[whole * shape.width..], [0; 3 * SLACK]);
+        padded[..rest.len()].copy_from_slice(rest);
+        ids.extend(shape.unpack(&padded, 0..shape.len - whole));
+        Some(())
+    }
+}
+
+impl<Bytes: AsRef<[u8]>> Packed<Bytes> {
     pub fn len(&self) -> usize {
         self.shape.len
     }
@@ -106,18 +134,18 @@ impl Packed {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.low_bytes.len()
+        self.low_bytes.as_ref().len()
     }
 
     #[inline]
     pub fn get(&self, index: usize) -> u64 {
         debug_assert!(index < self.len());
-        self.shape.get(&self.low_bytes, index)
+        self.shape.get(self.low_bytes.as_ref(), index)
     }
 
     pub fn slice(&self, range: Range<usize>) -> impl ExactSizeIterator<Item = u64> {
         assert!(range.end <= self.len());
-        self.shape.unpack(&self.low_bytes, range)
+        self.shape.unpack(self.low_bytes.as_ref(), range)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = u64> {
@@ -157,31 +185,36 @@ impl Packed {
 
     pub fn put(&self, out: &mut Vec<u8>) {
         self.shape.put(out);
-        out.extend_from_slice(&self.low_bytes[..self.low_bytes.len() - SLACK]);
+        out.extend_from_slice(self.low_bytes_of(0..self.len()));
     }
 
-    pub fn take(input: &mut &[u8]) -> Option<Packed> {
-        let (shape, low_bytes) = Shape::take(input)?;
-        Some(Packed { shape, low_bytes: [low_bytes, &[0; SLACK]].concat() })
+    /// Appends a list that has the ids in these `ranges`, for [`Packed::view`].
+    pub fn put_words(&self, ranges: impl Iterator<Item = Range<usize>> + Clone, out: &mut Vec<u64>) {
+        words::put(out, &[self.shape.width as u64, self.shape.high_bits]);
+        words::put_parts(out, ranges.map(|range| self.low_bytes_of(range)).chain([&[0; SLACK][..]]));
     }
 
-    /// As `Packed::new(ids).put(out)`, without the copy.
-    pub fn put_ids(ids: &[u64], out: &mut Vec<u8>) {
-        let shape = Shape::of(ids);
-        shape.put(out);
-        shape.pack(ids, out);
-        out.truncate(out.len() - SLACK);
+    pub fn with_own_bytes(&self) -> Packed {
+        Packed { shape: self.shape, low_bytes: self.low_bytes.as_ref().to_vec() }
     }
 
-    /// As `ids.extend(Packed::take(input)?.iter())`, without the copy.
-    pub fn take_ids(input: &mut &[u8], ids: &mut Vec<u64>) -> Option<()> {
-        let (shape, low_bytes) = Shape::take(input)?;
-        // The last few ids have no whole word behind them, and are read from a padded copy.
-        let whole = low_bytes.len().saturating_sub(SLACK) / shape.width;
-        ids.extend(shape.unpack(low_bytes, 0..whole));
-        let (rest, mut padded) = (&low_bytes[whole * shape.width..], [0; 3 * SLACK]);
-        padded[..rest.len()].copy_from_slice(rest);
-        ids.extend(shape.unpack(&padded, 0..shape.len - whole));
-        Some(())
+    pub(crate) fn as_view(&self) -> Packed<&[u8]> {
+        Packed { shape: self.shape, low_bytes: self.low_bytes.as_ref() }
+    }
+
+    fn low_bytes_of(&self, range: Range<usize>) -> &[u8] {
+        &self.low_bytes.as_ref()[range.start * self.shape.width..range.end * self.shape.width]
+    }
+}
+
+impl<'a> Packed<&'a [u8]> {
+    /// Removes from the front of `input` what [`Self::put_words`] has put there.
+    pub fn view(input: &mut &'a [u64]) -> Self {
+        let (head, low_bytes): (&[u64], &[u8]) = (words::take(input), words::take(input));
+        let width = head[0] as usize;
+        Packed {
+            shape: Shape { len: (low_bytes.len() - SLACK) / width, width, high_bits: head[1] },
+            low_bytes,
+        }
     }
 }

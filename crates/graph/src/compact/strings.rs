@@ -10,7 +10,7 @@ use crate::bytes::{put_array, put_count, take_array, take_bytes, take_count};
 const BLOCK_STRINGS: usize = 16;
 const PIECE_BYTES: usize = 48 << 10;
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Strings {
     bytes: Vec<u8>,
     block_starts: Vec<u64>,

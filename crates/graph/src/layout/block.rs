@@ -5,90 +5,24 @@
 //! length, so that the loop over a row's edges has no surprises for the branch predictor, and within
 //! a class their targets ascend, so that the rows for any range of ids are one run in each class.
 
+use std::iter::{empty, once};
 use std::ops::Range;
 
 use multiversion::multiversion;
 
-use super::by_sender::Index;
-use crate::Packed;
+use super::view::LONG;
 use crate::bytes::{put_array, take_array};
 use crate::prefetch::{ITEMS_AHEAD, prefetch_at, prefetch_for_sort};
+use crate::{BlockView, Packed, Rows, words};
 
 pub const BLOCK_SENDERS: usize = 1 << 16;
 
-/// Class `c` holds the rows of `c + 1` edges, and class `LONG` all longer ones.
-const LONG: usize = 16;
+/// The arrays of fixed length, and the lengths and padding of all, take fewer words than this.
+const HEAD_WORDS: usize = 40;
 
+/// It is one array of words, which can be moved to a file and back, and is read through a [`BlockView`].
 #[derive(Debug, PartialEq)]
-pub struct Block {
-    /// The first row of each class, and the end of the last.
-    class_rows: [u32; LONG + 2],
-    /// The first edge of each class.
-    class_edges: [u32; LONG + 1],
-    /// The first edge of each long row, and the end of the last.
-    long_edges: Vec<u32>,
-    /// One for each row.
-    pub targets: Packed,
-    /// One for each edge, ascending within a row.
-    senders: Vec<u16>,
-    /// Invariant: every sender is below this. The engine's edge loop relies on that instead of checking its indices.
-    sender_count: usize,
-    /// One for each edge, or none.
-    pub weights: Vec<f64>,
-    pub(crate) index: Index,
-}
-
-/// A run of rows of one class.
-#[derive(Clone, Copy, Debug)]
-pub struct Rows {
-    class: u32,
-    first: u32,
-    end: u32,
-}
-
-impl Rows {
-    #[inline]
-    pub fn range(self) -> Range<usize> {
-        self.first as usize..self.end as usize
-    }
-
-    /// Takes in the `next` rows if they follow these in the same class, and tells whether they do.
-    pub fn append(&mut self, next: Rows) -> bool {
-        let follows = (self.class, self.end) == (next.class, next.first);
-        if follows {
-            self.end = next.end;
-        }
-        follows
-    }
-
-    /// Divides the rows into runs of `count`, of which the last may be shorter.
-    #[inline]
-    pub fn chunks(self, count: usize) -> impl Iterator<Item = Rows> {
-        let chunk =
-            move |first: u32| Rows { first, end: first + (self.end - first).min(count as u32), ..self };
-        (self.first..self.end).step_by(count).map(chunk)
-    }
-
-    /// Removes the first `count` rows, and gives them.
-    pub fn take_first(&mut self, count: usize) -> Rows {
-        assert!(count <= self.range().len());
-        let first = self.first;
-        self.first += count as u32;
-        Rows { first, end: self.first, ..*self }
-    }
-}
-
-/// Where the edges of some [`Rows`] are.
-pub enum RowShape<'a> {
-    Short {
-        edges: Range<usize>,
-        length: usize,
-    },
-    /// Row `r` has the edges from `bounds[r]` to `bounds[r + 1]`.
-    Long {
-        bounds: &'a [u32],
-    },
-}
+pub struct Block(Vec<u64>);
 
 /// Working memory for laying blocks out.
 #[derive(Default)]
@@ -98,6 +32,8 @@ pub(crate) struct Memory {
     /// The numbers of the targets that the block has edges to.
     reached: Vec<u32>,
     row_targets: Vec<u64>,
+    senders: Vec<u16>,
+    row_weights: Vec<f64>,
 }
 
 impl Block {
@@ -108,7 +44,7 @@ impl Block {
         numbers: &[u32],
         weights: &[f64],
         targets: &[u64],
-        Memory { cursors, reached, row_targets }: &mut Memory,
+        Memory { cursors, reached, row_targets, senders, row_weights }: &mut Memory,
     ) -> Block {
         assert!(degrees.len() <= BLOCK_SENDERS);
         cursors.clear();
@@ -150,11 +86,13 @@ impl Block {
         }
         *long_edges.last_mut().expect("it ends the last row") = next_edge[LONG];
 
-        let (mut senders, mut row_weights) = (vec![0; numbers.len()], vec![0.0; weights.len()]);
+        senders.resize(numbers.len(), 0);
+        row_weights.resize(weights.len(), 0.0);
+        let (senders, row_weights) = (&mut senders[..], &mut row_weights[..]);
         let mut edge = 0;
         for (sender, &degree) in degrees.iter().enumerate() {
             for &number in &numbers[edge..edge + degree as usize] {
-                prefetch_for_sort(numbers, edge, cursors, &senders);
+                prefetch_for_sort(numbers, edge, cursors, senders);
                 let cursor = &mut cursors[number as usize];
                 senders[*cursor as usize] = sender as u16;
                 if let Some(&weight) = weights.get(edge) {
@@ -164,110 +102,114 @@ impl Block {
                 edge += 1;
             }
         }
-        Block {
-            class_rows,
-            class_edges,
-            long_edges,
-            sender_count: count_senders(&senders),
-            targets: Packed::new(row_targets),
+        Block::of(BlockView {
+            class_rows: &class_rows,
+            class_edges: &class_edges,
+            sender_count: count_senders(senders),
+            long_edges: &long_edges,
             senders,
+            targets: Packed::new(row_targets).as_view(),
             weights: row_weights,
-            index: Index::default(),
-        }
-    }
-
-    /// Returns the sender of each edge. They ascend within a row.
-    #[inline]
-    pub fn senders(&self) -> &[u16] {
-        &self.senders
-    }
-
-    /// Returns one more than the greatest of the [senders](Self::senders), or 0 if there are no edges.
-    #[inline]
-    pub fn sender_count(&self) -> usize {
-        self.sender_count
-    }
-
-    /// All rows, a run for each class that has any.
-    pub fn classes(&self) -> impl Iterator<Item = Rows> {
-        let classes = (0..).zip(self.class_rows.windows(2));
-        classes
-            .map(|(class, rows)| Rows { class, first: rows[0], end: rows[1] })
-            .filter(|rows| rows.first < rows.end)
-    }
-
-    /// Splits `rows` into those whose targets are below `id`, and the rest.
-    pub fn split(&self, rows: Rows, id: u64) -> (Rows, Rows) {
-        let middle = self.targets.seek(rows.range(), id) as u32;
-        (Rows { end: middle, ..rows }, Rows { first: middle, ..rows })
-    }
-
-    #[inline]
-    pub fn shape(&self, rows: Rows) -> RowShape<'_> {
-        let class = rows.class as usize;
-        let (first, end) =
-            ((rows.first - self.class_rows[class]) as usize, (rows.end - self.class_rows[class]) as usize);
-        if class == LONG {
-            return RowShape::Long { bounds: &self.long_edges[first..=end] };
-        }
-        let (start, length) = (self.class_edges[class] as usize, class + 1);
-        RowShape::Short { edges: start + first * length..start + end * length, length }
-    }
-
-    /// The edges of `rows`, which are consecutive.
-    pub fn edges(&self, rows: Rows) -> Range<usize> {
-        match self.shape(rows) {
-            RowShape::Short { edges, .. } => edges,
-            RowShape::Long { bounds } => bounds[0] as usize..bounds[bounds.len() - 1] as usize,
-        }
-    }
-
-    /// How many edges each of `rows` has.
-    pub fn lengths(&self, rows: Rows) -> impl Iterator<Item = usize> {
-        let shape = self.shape(rows);
-        (0..rows.range().len()).map(move |row| match shape {
-            RowShape::Short { length, .. } => length,
-            RowShape::Long { bounds } => (bounds[row + 1] - bounds[row]) as usize,
         })
     }
 
-    pub(crate) fn heap_bytes(&self) -> usize {
-        self.targets.heap_bytes()
-            + size_of_val(&*self.long_edges)
-            + size_of_val(&*self.senders)
-            + size_of_val(&*self.weights)
+    /// Returns a copy of a block.
+    pub fn of(view: BlockView) -> Block {
+        Block::from_parts(view, once(0..view.senders.len()), once(0..view.targets.len()))
     }
 
-    /// Without the weights.
+    /// Returns a block with only these `runs` of the rows of a `whole` one, and without targets. The classes of the runs must
+    /// not descend. Rows keep their order and their edges, so their totals have the same bits.
+    pub fn select(whole: BlockView, runs: &[Rows]) -> Block {
+        assert!(runs.is_sorted_by_key(|run| run.class));
+        let mut class_rows = [0; LONG + 2];
+        runs.iter().for_each(|run| class_rows[run.class as usize + 1] += run.range().len() as u32);
+        (0..=LONG).for_each(|class| class_rows[class + 1] += class_rows[class]);
+        let class_edges = class_edges(&class_rows).expect("a selection has no more edges than its block");
+        let long_runs = runs.iter().filter(|run| run.class as usize == LONG);
+        let mut long_edges = vec![class_edges[LONG]];
+        for length in long_runs.flat_map(|&run| whole.lengths(run)) {
+            long_edges.push(long_edges[long_edges.len() - 1] + length as u32);
+        }
+        let head = BlockView {
+            class_rows: &class_rows,
+            class_edges: &class_edges,
+            long_edges: &long_edges,
+            ..whole
+        };
+        Block::from_parts(head, runs.iter().map(|&run| whole.edges(run)), empty())
+    }
+
+    /// Takes only some ranges of the view's edges and targets.
+    fn from_parts(
+        view: BlockView,
+        edges: impl Iterator<Item = Range<usize>> + Clone,
+        targets: impl Iterator<Item = Range<usize>> + Clone,
+    ) -> Block {
+        let edge_bytes = size_of::<u16>() + if view.weights.is_empty() { 0 } else { size_of::<f64>() };
+        let target_bytes = view.targets.heap_bytes() * targets.clone().count();
+        let bytes = edges.clone().map(|it| it.len() * edge_bytes).sum::<usize>()
+            + target_bytes
+            + size_of_val(view.long_edges);
+        let mut out = Vec::with_capacity(bytes / size_of::<u64>() + HEAD_WORDS);
+        words::put(&mut out, view.class_rows);
+        words::put(&mut out, view.class_edges);
+        words::put(&mut out, &[view.sender_count]);
+        words::put(&mut out, view.long_edges);
+        words::put_parts(&mut out, edges.clone().map(|edges| &view.senders[edges]));
+        view.targets.put_words(targets, &mut out);
+        words::put_parts(&mut out, edges.map(|edges| view.weights.get(edges).unwrap_or_default()));
+        Block(out)
+    }
+
+    pub fn view(&self) -> BlockView<'_> {
+        // SAFETY: these are a block's words.
+        unsafe { BlockView::new(&self.0) }
+    }
+
+    pub fn into_words(self) -> Vec<u64> {
+        self.0
+    }
+
+    pub(crate) fn with_weights(&self, weights: &[f64]) -> Block {
+        Block::of(BlockView { weights, ..self.view() })
+    }
+
+    pub(crate) fn heap_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+
+    /// Appends the block's saved form, which has no weights.
     pub(crate) fn put(&self, out: &mut Vec<u8>) {
-        put_array(out, &self.class_rows);
-        put_array(out, &self.long_edges);
-        self.targets.put(out);
-        put_array(out, &self.senders);
+        let view = self.view();
+        put_array(out, view.class_rows);
+        put_array(out, view.long_edges);
+        view.targets.put(out);
+        put_array(out, view.senders);
     }
 
     /// Checks that every row's edges are among those there are.
     pub(crate) fn take(input: &mut &[u8]) -> Option<Block> {
         let class_rows: [u32; LONG + 2] = take_array(input)?.try_into().ok()?;
         let (long_edges, targets) = (take_array(input)?, Packed::take(input)?);
-        let senders = take_array(input)?;
-        let block = Block {
-            class_rows,
-            class_edges: class_edges(&class_rows)?,
-            long_edges,
-            targets,
-            sender_count: count_senders(&senders),
-            senders,
-            weights: Vec::new(),
-            index: Index::default(),
-        };
-        let (rows, long_edges) = (class_rows[LONG + 1], &block.long_edges);
-        let is_sound = (class_rows[0], rows as usize) == (0, block.targets.len())
+        let (senders, class_edges) = (take_array(input)?, class_edges(&class_rows)?);
+        let rows = class_rows[LONG + 1];
+        let is_sound = (class_rows[0], rows as usize) == (0, targets.len())
             && long_edges.len() == rows.checked_sub(class_rows[LONG])? as usize + 1
             && long_edges.is_sorted_by(|a, b| a < b)
-            && long_edges[0] == block.class_edges[LONG]
-            && long_edges[long_edges.len() - 1] as usize == block.senders.len();
-        is_sound.then_some(block)
+            && long_edges[0] == class_edges[LONG]
+            && long_edges[long_edges.len() - 1] as usize == senders.len();
+        is_sound.then(|| {
+            Block::of(BlockView {
+                class_rows: &class_rows,
+                class_edges: &class_edges,
+                sender_count: count_senders(&senders),
+                long_edges: &long_edges,
+                senders: &senders,
+                targets: targets.as_view(),
+                weights: &[],
+            })
+        })
     }
 }
 

@@ -17,37 +17,40 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::partition::bounds_of;
-use crate::{BLOCK_SENDERS, Block, RowShape, Rows};
+use crate::{BLOCK_SENDERS, BlockView, Packed, RowShape, Rows};
 
 /// Putting an edge with its sender's others costs as much as scanning this many.
 const GROUPING_COST: u64 = 16;
 
+/// A sender whose edges are wanted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sender {
+    /// Its number in its partition, or among the hubs.
+    pub number: usize,
+    pub degree: u32,
+}
+
 /// One sender's edges.
 pub struct OutEdges<'a> {
     pub sender: usize,
-    /// In the sender's block.
+    /// These are rows of the sender's block.
     pub rows: &'a [u32],
-    /// One for each row, or none.
+    /// One for each of the `rows`, or none.
     pub weights: &'a [f64],
+    /// One for each row of the block.
+    pub targets: Packed<&'a [u8]>,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Index {
-    all: OnceLock<BySender>,
+/// Finds the edges of one block by sender. Once it has built its index, it no longer reads the block.
+#[derive(Default)]
+pub struct SenderIndex {
+    all: OnceLock<(BySender, Packed)>,
     /// What searches have cost so far, in edges scanned.
     spent: AtomicU64,
 }
 
-/// An index follows from its block, and so tells no two apart.
-impl PartialEq for Index {
-    fn eq(&self, _: &Index) -> bool {
-        true
-    }
-}
-
 /// The edges of all of a block's senders, or of some.
-#[derive(Debug)]
-pub(crate) struct BySender {
+struct BySender {
     bounds: Vec<u32>,
     rows: Vec<u32>,
     weights: Vec<f64>,
@@ -55,62 +58,72 @@ pub(crate) struct BySender {
 
 /// The order of each sender's edges.
 #[derive(Clone, Copy)]
-pub(crate) enum Order {
+enum Order {
     ByRow,
     ByTarget,
 }
 
-/// The edges of a partition's own senders, or of the hubs.
-pub(crate) struct Side<'a, D> {
-    pub blocks: &'a [Block],
-    pub senders: usize,
-    pub degree: D,
-}
-
-impl<'a, D: Fn(usize) -> u32> Side<'a, D> {
-    pub fn find<E>(
+impl SenderIndex {
+    /// Hands the edges of each of the `senders` to `take`, and returns the cost of finding them, in edges scanned. That comes
+    /// to nothing in the long run, if there is memory so that it `may_index` them.
+    pub fn find<'a, E>(
         &self,
-        senders: &[usize],
+        read_block: impl FnOnce() -> Result<BlockView<'a>, E>,
+        senders: &[Sender],
         may_index: bool,
         mut take: impl FnMut(OutEdges) -> Result<(), E>,
     ) -> Result<u64, E> {
-        let mut cost = 0;
-        for senders in senders.chunk_by(|a, b| a / BLOCK_SENDERS == b / BLOCK_SENDERS) {
-            let number = senders[0] / BLOCK_SENDERS;
-            let (block, searched) = (&self.blocks[number], OnceLock::new());
-            let found = block.index.all.get().unwrap_or_else(|| {
-                let edges = block.senders().len() as u64;
-                let wanted: u64 = senders.iter().map(|&sender| u64::from((self.degree)(sender))).sum();
-                let (search_cost, index_cost) = (edges + wanted * GROUPING_COST, edges * GROUPING_COST);
-                if block.index.spent.fetch_add(search_cost, Relaxed) + search_cost > index_cost && may_index {
-                    cost += index_cost;
-                    return self.index(number, Order::ByRow);
-                }
-                cost += search_cost;
-                searched.get_or_init(|| self.group(number, senders.iter().copied(), Order::ByRow))
-            });
-            senders.iter().try_for_each(|&sender| take(found.of(sender)))?;
+        let mut take_all = |found: &BySender, targets| {
+            senders.iter().try_for_each(|sender| take(found.of(sender.number, targets)))
+        };
+        if let Some((all, targets)) = self.all.get() {
+            return take_all(all, targets.as_view()).map(|()| 0);
         }
-        Ok(cost)
+        let block = read_block()?;
+        let (edges, wanted) =
+            (block.senders().len() as u64, senders.iter().map(|it| u64::from(it.degree)).sum::<u64>());
+        let (search_cost, index_cost) = (edges + wanted * GROUPING_COST, edges * GROUPING_COST);
+        if self.spent.fetch_add(search_cost, Relaxed) + search_cost > index_cost && may_index {
+            let (all, targets) = self.build(block, Order::ByRow);
+            return take_all(all, targets.as_view()).map(|()| index_cost);
+        }
+        let mut degrees = vec![0; block.sender_count()];
+        senders.iter().for_each(|sender| degrees[sender.number % BLOCK_SENDERS] = sender.degree);
+        take_all(&BySender::new(block, &degrees, Order::ByRow), block.targets).map(|()| search_cost)
     }
 
-    /// The first call for a block decides the order.
+    /// Builds the index that [`Self::out_edge`] needs, unless there is one. It must come before any [`Self::find`].
+    pub fn build_by_target<'a, E>(
+        &self,
+        read_block: impl FnOnce() -> Result<BlockView<'a>, E>,
+    ) -> Result<(), E> {
+        if self.all.get().is_none() {
+            self.build(read_block()?, Order::ByTarget);
+        }
+        Ok(())
+    }
+
+    /// Returns the target and weight of one of a sender's edges, which are in ascending order of target. Duplicate edges
+    /// are in the order of their weights' bits.
     #[inline]
-    pub fn index(&self, block: usize, order: Order) -> &'a BySender {
-        let all = block * BLOCK_SENDERS..self.senders.min((block + 1) * BLOCK_SENDERS);
-        self.blocks[block].index.all.get_or_init(|| self.group(block, all, order))
+    pub fn out_edge(&self, sender: usize, nth: usize) -> (u64, f64) {
+        let (all, targets) = self.all.get().expect("a program that reads its edges declares that");
+        let OutEdges { rows, weights, .. } = all.of(sender, targets.as_view());
+        (targets.get(rows[nth] as usize), weights.get(nth).copied().unwrap_or(1.0))
     }
 
-    fn group(&self, block: usize, senders: impl Iterator<Item = usize>, order: Order) -> BySender {
-        let mut degrees = vec![0; BLOCK_SENDERS.min(self.senders - block * BLOCK_SENDERS)];
-        senders.for_each(|sender| degrees[sender % BLOCK_SENDERS] = (self.degree)(sender));
-        BySender::new(&self.blocks[block], &degrees, order)
+    fn build(&self, block: BlockView, order: Order) -> &(BySender, Packed) {
+        self.all.get_or_init(|| {
+            let mut degrees = vec![0; block.sender_count()];
+            block.senders().iter().for_each(|&sender| degrees[usize::from(sender)] += 1);
+            (BySender::new(block, &degrees, order), block.targets.with_own_bytes())
+        })
     }
 }
 
 impl BySender {
     /// Leaves out the senders whose `degrees` are given as 0.
-    fn new(block: &Block, degrees: &[u32], order: Order) -> BySender {
+    fn new(block: BlockView, degrees: &[u32], order: Order) -> BySender {
         let mut is_wanted = [false; BLOCK_SENDERS];
         is_wanted.iter_mut().zip(degrees).for_each(|(is_wanted, &degree)| *is_wanted = degree > 0);
         let bounds = bounds_of(degrees);
@@ -132,16 +145,16 @@ impl BySender {
     }
 
     #[inline]
-    pub fn of(&self, sender: usize) -> OutEdges<'_> {
+    fn of<'a>(&'a self, sender: usize, targets: Packed<&'a [u8]>) -> OutEdges<'a> {
         let within = sender % BLOCK_SENDERS;
         let edges = self.bounds[within] as usize..self.bounds[within + 1] as usize;
         let weights = self.weights.get(edges.clone()).unwrap_or_default();
-        OutEdges { sender, rows: &self.rows[edges], weights }
+        OutEdges { sender, rows: &self.rows[edges], weights, targets }
     }
 }
 
 /// Gives `place` each edge whose sender is wanted, and its row.
-fn visit_by_row(block: &Block, is_wanted: &[bool; BLOCK_SENDERS], mut place: impl FnMut(usize, usize)) {
+fn visit_by_row(block: BlockView, is_wanted: &[bool; BLOCK_SENDERS], mut place: impl FnMut(usize, usize)) {
     for class in block.classes() {
         let (edges, first_row) = (block.edges(class), class.range().start);
         let senders = &block.senders()[edges.clone()];
@@ -163,7 +176,7 @@ fn visit_by_row(block: &Block, is_wanted: &[bool; BLOCK_SENDERS], mut place: imp
 }
 
 /// As [`visit_by_row`], in ascending order of target. The targets ascend within each class, so this is a merge.
-fn visit_by_target(block: &Block, is_wanted: &[bool; BLOCK_SENDERS], mut place: impl FnMut(usize, usize)) {
+fn visit_by_target(block: BlockView, is_wanted: &[bool; BLOCK_SENDERS], mut place: impl FnMut(usize, usize)) {
     let mut classes = Vec::from_iter(block.classes());
     let head =
         |class: usize, rows: Rows| rows.range().next().map(|row| Reverse((block.targets.get(row), class)));

@@ -6,3 +6,4 @@ pub mod by_sender;
 pub mod names;
 pub mod partition;
 mod places;
+pub mod view;

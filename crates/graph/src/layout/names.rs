@@ -13,7 +13,7 @@ use crate::bytes::{put_count, take_count};
 pub struct Renumbering(pub u64);
 
 /// Of one partition.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Names {
     pub renumbering: Renumbering,
     /// One for each vertex in the partition's range, in the order of their new ids.

@@ -4,7 +4,6 @@
 //! changes once built. So it is valid on any worker and in any attempt of its job, and can be saved
 //! while supersteps read it.
 
-use super::by_sender::{Order, OutEdges, Side};
 use crate::bytes::{put_array, put_count, take_array, take_count};
 use crate::compact::weights;
 use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, Strings};
@@ -37,81 +36,23 @@ impl Partition {
 
     /// Those of its own senders.
     pub fn block_edges(&self) -> u64 {
-        self.blocks.iter().map(|block| block.senders().len() as u64).sum()
+        self.blocks.iter().map(|block| block.view().senders().len() as u64).sum()
     }
 
     pub fn hub_edges(&self) -> u64 {
-        self.hub_blocks.iter().map(|block| block.senders().len() as u64).sum()
+        self.hub_blocks.iter().map(|block| block.view().senders().len() as u64).sum()
     }
 
     pub fn edges(&self) -> u64 {
         self.block_edges() + self.hub_edges()
     }
 
-    /// Those of hubs' edges are not counted.
-    pub fn rows(&self) -> u64 {
-        self.blocks.iter().map(|block| block.targets.len() as u64).sum()
-    }
-
-    pub fn hub_rows(&self) -> u64 {
-        self.hub_blocks.iter().map(|block| block.targets.len() as u64).sum()
-    }
-
-    /// Without the edges by sender.
     pub fn heap_bytes(&self) -> usize {
         let ids =
             [&self.senders, &self.listed, &self.hub_degrees].map(Packed::heap_bytes).iter().sum::<usize>();
         let blocks = self.blocks.iter().chain(&self.hub_blocks).map(Block::heap_bytes).sum::<usize>();
         let names = self.names.as_ref().map_or(0, |names| names.by_vertex.heap_bytes());
         ids + names + self.strings.heap_bytes() + blocks + size_of_val(&*self.degrees)
-    }
-
-    /// The target and weight of one of a sender's edges, which are in ascending order of target. Duplicate edges
-    /// are in the order of their weights' bits. It indexes the sender's block.
-    ///
-    /// A caller that also uses [`Self::find_edges`] calls [`Self::index_by_target`] before that.
-    #[inline]
-    pub fn out_edge(&self, sender: usize, nth: usize) -> (u64, f64) {
-        let block = sender / BLOCK_SENDERS;
-        let OutEdges { rows, weights, .. } = self.own_side().index(block, Order::ByTarget).of(sender);
-        (self.blocks[block].targets.get(rows[nth] as usize), weights.get(nth).copied().unwrap_or(1.0))
-    }
-
-    /// Builds the index that [`Self::out_edge`] needs, so that [`Self::find_edges`] builds none in another order.
-    pub fn index_by_target(&self) {
-        for block in 0..self.blocks.len() {
-            self.own_side().index(block, Order::ByTarget);
-        }
-    }
-
-    /// Hands the edges of each of the ascending `senders` to `take`, and gives the cost of finding them, in
-    /// edges scanned. That comes to nothing in the long run, if there is memory so that it `may_index` them.
-    pub fn find_edges<E>(
-        &self,
-        senders: &[usize],
-        may_index: bool,
-        take: impl FnMut(OutEdges) -> Result<(), E>,
-    ) -> Result<u64, E> {
-        self.own_side().find(senders, may_index, take)
-    }
-
-    /// As [`Self::find_edges`], for the edges from `hubs` to this partition's vertices.
-    pub fn find_hub_edges<E>(
-        &self,
-        hubs: &[usize],
-        may_index: bool,
-        take: impl FnMut(OutEdges) -> Result<(), E>,
-    ) -> Result<u64, E> {
-        let degree = |hub| self.hub_degrees.get(hub) as u32;
-        Side { blocks: &self.hub_blocks, senders: self.hub_degrees.len(), degree }.find(hubs, may_index, take)
-    }
-
-    fn own_side(&self) -> Side<'_, impl Fn(usize) -> u32> {
-        Side {
-            blocks: &self.blocks,
-            senders: self.degrees.len(),
-            degree: |sender: usize| self.degrees[sender],
-        }
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {
@@ -127,7 +68,7 @@ impl Partition {
 
     /// Apart from the rest, so that a program that ignores them need not read them.
     pub fn put_weights(&self, out: &mut Vec<u8>) {
-        self.blocks.iter().chain(&self.hub_blocks).for_each(|block| weights::put(&block.weights, out));
+        self.blocks.iter().chain(&self.hub_blocks).for_each(|block| weights::put(block.view().weights, out));
     }
 
     pub fn take_weights(self, input: &mut &[u8]) -> Option<Partition> {
@@ -141,7 +82,10 @@ impl Partition {
 
     fn with_weights(mut self, mut for_edges: impl FnMut(usize) -> Option<Vec<f64>>) -> Option<Partition> {
         for block in self.blocks.iter_mut().chain(&mut self.hub_blocks) {
-            block.weights = for_edges(block.senders().len())?;
+            let weights = for_edges(block.view().senders().len())?;
+            if !weights.is_empty() {
+                *block = block.with_weights(&weights);
+            }
         }
         Some(self)
     }
@@ -183,9 +127,9 @@ impl Partition {
 fn add_up(mut degrees: impl ExactSizeIterator<Item = u64>, blocks: &[Block]) -> bool {
     degrees.len().div_ceil(BLOCK_SENDERS) == blocks.len()
         && blocks.iter().all(|block| {
-            block.sender_count() <= degrees.len()
+            block.view().sender_count() <= degrees.len()
                 && degrees.by_ref().take(BLOCK_SENDERS).fold(0, u64::saturating_add)
-                    == block.senders().len() as u64
+                    == block.view().senders().len() as u64
         })
 }
 

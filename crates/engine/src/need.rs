@@ -1,0 +1,177 @@
+//! What supersteps on one member's share of a graph take, in memory and in pages.
+//!
+//! Only the vertices' state must be in memory. The rest is in pages, which the member's [`Pager`](crate::Pager) keeps in
+//! whatever memory it is allowed, and otherwise on scratch. Snapshots, initial values, addressed messages and the links are not counted here.
+
+use lockstep_program::{Edges, Weights};
+
+use crate::plan::shard::Outlet;
+use crate::plan::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
+use crate::slots::stripe::STRIPE_SLOTS;
+use crate::{PagedPartition, Plan, Traits, history_bytes};
+
+/// A wave may have this many rows however short memory is, or the tape's pages would become too many and too small.
+const LEAST_WAVE_ROWS: u64 = 1 << 20;
+/// Bins for that many rows are done without if they would take more than this.
+const LEAST_PAGE_BYTES: u64 = 16 << 20;
+/// Each vertex is in five sets, and has a byte in a mask.
+const FLAG_BYTES: u64 = 2;
+/// A vertex of a job that settles has up to two entries in the queue.
+const QUEUE_BYTES: u64 = 24;
+/// A thread holds a message for each slot of a stripe this many times: in the totals, in a tray, and in entries and a frame that
+/// grow by doubling.
+const STRIPE_COPIES: u64 = 6;
+/// A thread's working memory for each request of the shard that it computes, at worst.
+const REQUEST_MERGING_BYTES: u64 = 72;
+/// Every member keeps each hub's id and its place in an index, and handles its degree and its message.
+const HUB_BYTES: u64 = 96;
+
+/// The size of one member's share. Before there is a plan, the caller estimates what it cannot count.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub partitions: u64,
+    /// This is the size of the partitions' own pages.
+    pub partition_bytes: u64,
+    /// This is the size of the ids, names, strings and hubs' degrees, which are always in memory.
+    pub resident_bytes: u64,
+    pub vertices: u64,
+    /// These are the vertices with out-edges.
+    pub senders: u64,
+    pub edges: u64,
+    pub rows: u64,
+    pub hub_rows: u64,
+    /// So many values arrive in a busy superstep, from this member too.
+    pub inflow_slots: u64,
+    /// These are the slots, inwards and outwards, whose last message is kept for compression.
+    pub coded_slots: u64,
+    /// For a job that settles, these are the targets of the edges that leave a district.
+    pub exits: u64,
+    /// For a job that settles, so many messages can come in by the others' exits.
+    pub arrivals: u64,
+    /// These are all of the graph's.
+    pub hubs: u64,
+    /// This is the most that any partition of the graph has.
+    pub largest_partition_vertices: u64,
+}
+
+/// How a job's supersteps run.
+#[derive(Clone, Copy)]
+pub struct Mode<'a> {
+    pub traits: &'a Traits,
+    pub threads: u64,
+    pub combine: bool,
+    pub settle: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    /// This memory is needed whatever the number of partitions.
+    pub fixed_bytes: u64,
+    /// This memory is needed too, and grows with the share.
+    pub share_bytes: u64,
+    /// An index by sender would take this much more. It is 0 for a job that cannot do without one, whose share includes it.
+    pub index_bytes: u64,
+    /// The pager must be allowed this much on top.
+    pub least_page_bytes: u64,
+    /// With this allowance, busy supersteps read nothing from scratch. Only the partitions' own pages go there.
+    pub busy_page_bytes: u64,
+    /// With this allowance, no page goes to scratch. What an allowance lacks of it must fit there.
+    pub all_page_bytes: u64,
+}
+
+impl Counts {
+    /// Counts all that the `partitions` tell by themselves.
+    pub fn of_partitions<'a>(partitions: impl IntoIterator<Item = &'a PagedPartition>) -> Counts {
+        let mut counts = Counts::default();
+        for partition in partitions {
+            counts.partitions += 1;
+            counts.partition_bytes += (partition.bytes() - partition.resident_bytes()) as u64;
+            counts.resident_bytes += partition.resident_bytes() as u64;
+            counts.senders += partition.senders();
+            counts.edges += partition.edges();
+            counts.rows += partition.rows();
+            counts.hub_rows += partition.hub_rows();
+        }
+        counts
+    }
+
+    /// Counts everything but the coded slots.
+    pub fn of_plan(plan: &Plan) -> Counts {
+        let counts = Counts::of_partitions(plan.shards.iter().map(|shard| &*shard.partition));
+        let id_bytes: usize = plan.shards.iter().map(|shard| shard.ids.heap_bytes()).sum();
+        Counts {
+            resident_bytes: counts.resident_bytes + id_bytes as u64,
+            vertices: plan.own_vertices(),
+            inflow_slots: plan.inflow_slots(),
+            exits: plan.most_exits(),
+            arrivals: plan.arrivals,
+            hubs: plan.cuts.hubs().ids().len() as u64,
+            largest_partition_vertices: plan.cuts.vertices().iter().copied().max().unwrap_or(0),
+            ..counts
+        }
+    }
+}
+
+/// Returns [`PlanRoom::wave_rows`](crate::PlanRoom::wave_rows) for supersteps whose pager will be allowed so many bytes.
+pub fn wave_rows(page_bytes: u64, message_bytes: u64) -> u64 {
+    // Bins may take half of the allowance. In a masked pass each holds a count too.
+    (page_bytes / 2 / (message_bytes.next_multiple_of(8) + 8)).max(LEAST_WAVE_ROWS)
+}
+
+impl Need {
+    pub fn of(counts: Counts, mode: Mode) -> Need {
+        let Counts { partitions, vertices, edges, rows, hubs, .. } = counts;
+        let Traits { value_bytes, message_bytes, .. } = *mode.traits;
+        let weight_bytes = if mode.traits.weights == Weights::Ignored { 0 } else { 8 };
+        let by_slot = mode.combine && !mode.settle;
+
+        let mut share_bytes = counts.resident_bytes + vertices * (value_bytes + FLAG_BYTES);
+        share_bytes += counts.coded_slots * history_bytes(message_bytes as usize) as u64;
+        if mode.settle {
+            // An exit has its id, and a message with its count. Frames that come in wait whole for the barrier.
+            share_bytes += vertices * (message_bytes + QUEUE_BYTES)
+                + counts.exits * (20 + message_bytes)
+                + counts.exits.max(counts.arrivals) * (8 + message_bytes);
+        } else {
+            share_bytes += (counts.senders + hubs.min(vertices)) * message_bytes;
+        }
+        if mode.traits.requests {
+            // A response has its asker and place. The last superstep's memory may not be reusable for this one's. A request has an id in a frame.
+            let merging_bytes = (REQUEST_MERGING_BYTES * mode.threads).div_ceil(partitions.max(mode.threads));
+            share_bytes += vertices * (2 * (8 + value_bytes) + 8 + merging_bytes);
+        }
+        // A job that settles indexes the hubs' edges once for each thread. Any other does for each partition, and keeps the rows' targets.
+        let (hub_indexes, target_bytes) = match mode.settle {
+            true => (mode.threads, 0),
+            false => (
+                partitions,
+                counts.partition_bytes.saturating_sub(edges * (2 + weight_bytes) + counts.senders * 4),
+            ),
+        };
+        let index_bytes = edges * (4 + weight_bytes) + (vertices + hub_indexes * hubs) * 4 + target_bytes;
+        let needs_index = !by_slot || mode.traits.edges == Edges::Own;
+
+        let outlet_bytes = vertices * size_of::<Outlet>() as u64;
+        let stripe_slots = counts.largest_partition_vertices.max(rows.min(STRIPE_SLOTS));
+        let stripe_bytes = if by_slot { stripe_slots * message_bytes * STRIPE_COPIES } else { 0 };
+        let bin_bytes = rows.min(SMALL_WAVE_ROWS.max(counts.senders * WAVE_ROWS_A_SENDER)) * message_bytes;
+        // A row has its slot and a share of a span. An incoming slot has its place, and a message in a parcel that may list it.
+        let tape_bytes = edges * (2 + weight_bytes)
+            + (rows + counts.hub_rows) * 3
+            + counts.inflow_slots * (8 + message_bytes);
+        let (least_page_bytes, busy_page_bytes) = match (by_slot, mode.settle) {
+            (true, _) => (LEAST_PAGE_BYTES.min(2 * bin_bytes), outlet_bytes + tape_bytes + bin_bytes),
+            (false, false) => (0, outlet_bytes + counts.hub_rows * 3),
+            (false, true) => (0, 0),
+        };
+        let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
+        Need {
+            fixed_bytes: mode.threads * stripe_bytes + hubs * HUB_BYTES,
+            share_bytes: share_bytes + if needs_index { index_bytes } else { 0 },
+            index_bytes: if needs_index { 0 } else { index_bytes },
+            least_page_bytes,
+            busy_page_bytes: busy_page_bytes.max(least_page_bytes),
+            all_page_bytes: busy_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes,
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! A [`Partition`] whose edges and senders are in pages, so that they need not be in memory and are read a block at a time.
+//!
+//! Invariant: as a partition does, it never changes, and it is valid in any attempt of its job.
+
+use std::sync::Arc;
+
+use lockstep_graph::{
+    BLOCK_SENDERS, Block, BlockView, Names, OutEdges, Packed, Partition, Renumbering, Sender, SenderIndex,
+    Strings, words,
+};
+
+use crate::{Page, PageBuffer, PageKind, Pager, Result};
+
+pub struct PagedPartition {
+    /// This holds a [`VertexTable`].
+    table: Page,
+    pub(crate) sender_count: usize,
+    pub(crate) listed_count: usize,
+    pub(crate) has_weights: bool,
+    /// These are the edges of the partition's own senders.
+    pub(crate) own: Blocks,
+    /// These are the edges from hubs to the partition's vertices, with the hubs' numbers for senders.
+    pub(crate) from_hubs: Blocks,
+    pub(crate) hub_degrees: Packed,
+    pub(crate) names: Option<Names>,
+    pub strings: Strings,
+}
+
+/// The vertices that a partition knows of by itself. Its fields are those of a [`Partition`].
+pub(crate) struct VertexTable<'a> {
+    pub senders: Packed<&'a [u8]>,
+    pub degrees: &'a [u32],
+    pub listed: Packed<&'a [u8]>,
+}
+
+/// Block `b` has the edges of the senders from `b * BLOCK_SENDERS` on.
+pub(crate) struct Blocks {
+    pub pages: Vec<BlockPage>,
+    indexes: Vec<SenderIndex>,
+    pub edges: u64,
+    pub rows: u64,
+}
+
+/// A page that holds a [`Block`].
+#[derive(Clone)]
+pub(crate) struct BlockPage {
+    page: Page,
+    rows: usize,
+}
+
+impl BlockPage {
+    pub fn new(block: Block, pager: &Arc<Pager>, kind: PageKind) -> Result<BlockPage> {
+        Ok(BlockPage { rows: block.view().row_count(), page: pager.keep(kind, block.into_words())? })
+    }
+
+    pub fn page(&self) -> &Page {
+        &self.page
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn read<'a>(&self, buffer: &'a mut PageBuffer) -> Result<BlockView<'a>> {
+        let words = self.page.read_as(buffer)?;
+        // SAFETY: the page was made of a block's words, and a read returns what was kept or fails its checksum.
+        Ok(unsafe { BlockView::new(words) })
+    }
+}
+
+impl PagedPartition {
+    pub fn new(partition: Partition, pager: &Arc<Pager>) -> Result<PagedPartition> {
+        let Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, names, strings } =
+            partition;
+        let mut table = Vec::new();
+        senders.put_words(std::iter::once(0..senders.len()), &mut table);
+        words::put(&mut table, &degrees);
+        listed.put_words(std::iter::once(0..listed.len()), &mut table);
+        Ok(PagedPartition {
+            table: pager.keep(PageKind::Partition, table)?,
+            sender_count: senders.len(),
+            listed_count: listed.len(),
+            has_weights: blocks.iter().chain(&hub_blocks).any(|block| !block.view().weights.is_empty()),
+            own: Blocks::new(blocks, pager, PageKind::Partition)?,
+            // Busy supersteps read these as they are.
+            from_hubs: Blocks::new(hub_blocks, pager, PageKind::Tape)?,
+            hub_degrees,
+            names,
+            strings,
+        })
+    }
+
+    /// Returns a copy that is all in memory, and takes about [`Self::bytes`].
+    pub fn load(&self) -> Result<Partition> {
+        self.pages().for_each(|page| _ = page.read_ahead());
+        let mut buffer = PageBuffer::default();
+        let VertexTable { senders, degrees, listed } = self.read_table(&mut buffer)?;
+        Ok(Partition {
+            senders: senders.with_own_bytes(),
+            degrees: degrees.to_vec(),
+            listed: listed.with_own_bytes(),
+            blocks: self.own.load()?,
+            hub_blocks: self.from_hubs.load()?,
+            hub_degrees: self.hub_degrees.clone(),
+            names: self.names.clone(),
+            strings: self.strings.clone(),
+        })
+    }
+
+    /// Appends the partition's saved form, as [`Partition::put`] does. It holds a [loaded](Self::load) copy meanwhile.
+    pub fn put(&self, out: &mut Vec<u8>) -> Result<()> {
+        out.reserve(self.bytes());
+        self.load().map(|partition| partition.put(out))
+    }
+
+    /// Returns whether any of its pages has failed to be read, in which case the partition is lost.
+    pub fn is_spoilt(&self) -> bool {
+        self.pages().any(Page::is_spoilt)
+    }
+
+    pub fn renumbering(&self) -> Option<Renumbering> {
+        self.names.as_ref().map(|names| names.renumbering)
+    }
+
+    /// Returns how many vertices have out-edges here, hubs aside.
+    pub fn senders(&self) -> u64 {
+        self.sender_count as u64
+    }
+
+    pub fn edges(&self) -> u64 {
+        self.own.edges + self.from_hubs.edges
+    }
+
+    /// Those of the hubs' edges are not counted.
+    pub fn rows(&self) -> u64 {
+        self.own.rows
+    }
+
+    pub fn hub_rows(&self) -> u64 {
+        self.from_hubs.rows
+    }
+
+    /// Returns its whole size, wherever its pages lie.
+    pub fn bytes(&self) -> usize {
+        self.pages().map(Page::len).sum::<usize>() + self.resident_bytes()
+    }
+
+    /// Returns the size of what is not in pages, without any index by sender.
+    pub fn resident_bytes(&self) -> usize {
+        let names = self.names.as_ref().map_or(0, |names| names.by_vertex.heap_bytes());
+        names + self.strings.heap_bytes() + self.hub_degrees.heap_bytes()
+    }
+
+    pub(crate) fn read_table<'a>(&self, buffer: &'a mut PageBuffer) -> Result<VertexTable<'a>> {
+        let input = &mut self.table.read_as(buffer)?;
+        Ok(VertexTable {
+            senders: Packed::view(input),
+            degrees: words::take(input),
+            listed: Packed::view(input),
+        })
+    }
+
+    fn pages(&self) -> impl Iterator<Item = &Page> {
+        let blocks = self.own.pages.iter().chain(&self.from_hubs.pages);
+        std::iter::once(&self.table).chain(blocks.map(BlockPage::page))
+    }
+}
+
+impl Blocks {
+    fn new(blocks: Vec<Block>, pager: &Arc<Pager>, kind: PageKind) -> Result<Blocks> {
+        Ok(Blocks {
+            edges: blocks.iter().map(|block| block.view().senders().len() as u64).sum(),
+            rows: blocks.iter().map(|block| block.view().row_count() as u64).sum(),
+            indexes: blocks.iter().map(|_| SenderIndex::default()).collect(),
+            pages: blocks
+                .into_iter()
+                .map(|block| BlockPage::new(block, pager, kind))
+                .collect::<Result<_>>()?,
+        })
+    }
+
+    fn load(&self) -> Result<Vec<Block>> {
+        let mut buffer = PageBuffer::default();
+        self.pages.iter().map(|page| page.read(&mut buffer).map(Block::of)).collect()
+    }
+
+    /// Hands each block to `visit` with its number.
+    pub fn visit(&self, buffer: &mut PageBuffer, mut visit: impl FnMut(u32, BlockView)) -> Result<()> {
+        self.pages.iter().for_each(|block| _ = block.page.read_ahead());
+        (0..)
+            .zip(&self.pages)
+            .try_for_each(|(number, page)| page.read(buffer).map(|block| visit(number, block)))
+    }
+
+    /// Does [`SenderIndex::find`] for ascending `senders` of any blocks. It reads only blocks that have one of them.
+    pub fn find_edges(
+        &self,
+        senders: &[Sender],
+        may_index: bool,
+        mut take: impl FnMut(OutEdges) -> Result<()>,
+    ) -> Result<u64> {
+        let (mut buffer, mut cost) = (PageBuffer::default(), 0);
+        for senders in senders.chunk_by(|a, b| a.number / BLOCK_SENDERS == b.number / BLOCK_SENDERS) {
+            let block = senders[0].number / BLOCK_SENDERS;
+            cost += self.indexes[block].find(
+                || self.pages[block].read(&mut buffer),
+                senders,
+                may_index,
+                &mut take,
+            )?;
+        }
+        Ok(cost)
+    }
+
+    /// Builds the indexes that [`Self::out_edge`] needs, so that [`Self::find_edges`] builds none in another order.
+    pub fn index_by_target(&self) -> Result<()> {
+        let mut buffer = PageBuffer::default();
+        self.indexes
+            .iter()
+            .zip(&self.pages)
+            .try_for_each(|(index, page)| index.build_by_target(|| page.read(&mut buffer)))
+    }
+
+    /// See [`SenderIndex::out_edge`].
+    #[inline]
+    pub fn out_edge(&self, sender: usize, nth: usize) -> (u64, f64) {
+        self.indexes[sender / BLOCK_SENDERS].out_edge(sender, nth)
+    }
+}

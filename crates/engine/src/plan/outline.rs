@@ -1,0 +1,193 @@
+//! Divides a member's rows into [stripes](crate::slots::stripe) by their targets' partitions, and puts those in order.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use lockstep_graph::{BlockView, Cuts, Rows};
+use lockstep_net::Mesh;
+use lockstep_protocol::{PartitionId, Rank};
+use parking_lot::Mutex;
+
+use crate::slots::rows::by_partition;
+use crate::slots::stripe::{Outflow, STRIPE_SLOTS};
+use crate::{PagedPartition, ReadAhead, Result, parallel_map_on};
+
+/// There are at least this many, so that threads end at about the same time.
+const STRIPES_A_THREAD: u64 = 4;
+/// A thread that works on a block holds it, a tile of it, and its runs of rows.
+const BLOCK_COPIES: u64 = 3;
+
+/// When a partition's slots are sent. All members of a row agree on the turns of other rows' partitions, so each
+/// junction gets its parcels at about the same time, and can leave while the row still computes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// Rows are served from the next one on, so that they do not all send to the same machine. Within a row the
+    /// owners alternate, which keeps all relays and links at work.
+    OtherRow { row: usize, nth_of_owner: u32, owner: usize },
+    /// These come last, since they need no relay. See [`Placement::turn_of`] for their order.
+    OwnRow(u32),
+}
+
+/// A stripe that has no slots yet.
+pub(super) struct Outline<'a> {
+    /// The earliest of its targets' turns, so that no junction waits for it longer than for the rest of the row.
+    turn: Turn,
+    pub rows: u64,
+    edges: u64,
+    pub targets: &'a [PartitionId],
+}
+
+/// What a member has for one partition.
+#[derive(Clone, Copy)]
+struct Load {
+    turn: Turn,
+    rows: u64,
+    edges: u64,
+}
+
+/// This member's partitions, among all.
+pub(super) struct Placement<'a> {
+    pub mesh: &'a Mesh,
+    pub own: &'a [(PartitionId, Arc<PagedPartition>)],
+    pub cuts: &'a Cuts,
+    pub owners: &'a [Rank],
+    /// Whether the rows that lead from one of its partitions to some partition are to have slots.
+    pub wants: &'a (dyn Fn(PartitionId, PartitionId) -> bool + Sync),
+}
+
+impl<'a> Placement<'a> {
+    /// A member that is alone in its row has nothing to combine its slots with, and sends them to their owner.
+    fn relay_of(&self, partition: PartitionId) -> Rank {
+        let owner = self.owners[partition.index()];
+        if self.mesh.routes().combines_for_others(self.mesh.rank()) {
+            self.mesh.routes().relay(self.mesh.rank(), owner)
+        } else {
+            owner
+        }
+    }
+
+    /// Returns the turn of every partition, in the order of their ids.
+    fn turns(&self) -> Vec<Turn> {
+        let (rows, members, own_row) = (
+            self.mesh.routes().rows(),
+            self.mesh.routes().members(),
+            self.mesh.routes().row_of(self.mesh.rank()),
+        );
+        let mut counts = vec![0; members];
+        let turn = |&partition: &PartitionId| {
+            let owner = self.owners[partition.index()];
+            counts[owner.index()] += 1;
+            match (self.mesh.routes().row_of(owner) + rows - own_row) % rows {
+                0 => Turn::OwnRow(self.turn_of(owner)),
+                // A stripe may reach into many rows, so each row also starts with a different owner.
+                row => Turn::OtherRow {
+                    row,
+                    nth_of_owner: counts[owner.index()],
+                    owner: (owner.index() + members - own_row * members / rows) % members,
+                },
+            }
+        };
+        self.cuts.in_id_order().iter().map(turn).collect()
+    }
+
+    /// Peers first, from the next rank on, so that the network works while this member does its own.
+    fn turn_of(&self, relay: Rank) -> u32 {
+        relay.0.wrapping_sub(self.mesh.rank().0 + 1)
+    }
+
+    /// Maps each block, with the numbers of its shard and of itself, and with its wanted rows in runs that each lead to one partition.
+    pub fn map_blocks<U: Send>(
+        &self,
+        working_bytes: u64,
+        map: impl Fn((u32, u32), BlockView, &[(PartitionId, Rows)]) -> Result<U> + Sync,
+    ) -> Result<Vec<U>> {
+        let mut blocks = Vec::new();
+        for (shard, (id, partition)) in (0..).zip(self.own) {
+            blocks.extend((0..).zip(&partition.own.pages).map(|(number, page)| ((shard, number), *id, page)));
+        }
+        let pages = blocks.iter().map(|(.., block)| block.page());
+        let largest_bytes = pages.clone().map(|page| page.len() as u64).max().unwrap_or(0);
+        let (threads, ahead) =
+            ((working_bytes / (largest_bytes * BLOCK_COPIES + 1)).max(1), ReadAhead::new(pages));
+        parallel_map_on(threads as usize, &blocks, |(buffer, runs): &mut (_, Vec<_>), &(place, id, page)| {
+            self.mesh.interrupt().check()?;
+            ahead.reach(page.page());
+            let block = page.read(buffer)?;
+            runs.clear();
+            runs.extend(by_partition(block, self.cuts).filter(|&(target, _)| (self.wants)(id, target)));
+            map(place, block, runs)
+        })
+    }
+
+    /// Returns the stripes in the order in which they are best done, and the edges that lead to each partition.
+    pub fn outline(&self, working_bytes: u64) -> Result<(Vec<Outline<'a>>, Vec<u64>)> {
+        let counts = Mutex::new((vec![0; self.cuts.partitions()], vec![0; self.cuts.partitions()]));
+        self.map_blocks(working_bytes, |_, block, runs| {
+            let (rows, edges) = &mut *counts.lock();
+            for &(target, run) in runs {
+                rows[target.index()] += run.range().len() as u64;
+                edges[target.index()] += block.edges(run).len() as u64;
+            }
+            Ok(())
+        })?;
+        let ((rows, edges), targets) = (counts.into_inner(), self.cuts.in_id_order());
+        let load = |(target, turn): (&PartitionId, Turn)| Load {
+            turn,
+            rows: rows[target.index()],
+            edges: edges[target.index()],
+        };
+        let loads = Vec::from_iter(targets.iter().zip(self.turns()).map(load));
+
+        let (threads, all_edges) = (rayon::current_num_threads() as u64, edges.iter().sum());
+        let most_edges = if threads == 1 { all_edges } else { all_edges / (threads * STRIPES_A_THREAD) };
+        let mut outlines = Vec::new();
+        self.divide(targets, &loads, most_edges, &mut outlines);
+        outlines.sort_by_key(|outline| outline.turn);
+        if threads > 1 {
+            let for_other_rows =
+                outlines.partition_point(|outline| matches!(outline.turn, Turn::OtherRow { .. }));
+            outlines[for_other_rows..].sort_by_key(|outline| Reverse(outline.edges.ilog2()));
+        }
+        Ok((outlines, edges))
+    }
+
+    /// There is one of the `loads` for each of the `targets`, which are neighbours in the order of ids.
+    fn divide(
+        &self,
+        targets: &'a [PartitionId],
+        loads: &[Load],
+        most_edges: u64,
+        outlines: &mut Vec<Outline<'a>>,
+    ) {
+        let (rows, edges) =
+            loads.iter().fold((0, 0), |(rows, edges), load| (rows + load.rows, edges + load.edges));
+        // Slots are not known yet. They are no more than the vertices, and no more than the rows.
+        let slots = u64::min(rows, targets.iter().map(|target| self.cuts.vertices()[target.index()]).sum());
+        if targets.len() == 1 || (slots <= STRIPE_SLOTS && edges <= most_edges) {
+            let turn = loads.iter().map(|load| load.turn).min().expect("a stripe has a target");
+            return outlines.extend((rows > 0).then_some(Outline { turn, rows, edges, targets }));
+        }
+        let half = targets.len() / 2;
+        self.divide(&targets[..half], &loads[..half], most_edges, outlines);
+        self.divide(&targets[half..], &loads[half..], most_edges, outlines);
+    }
+
+    /// Divides a stripe's slots, which stand for these ascending `ids`, by partition. `edges` is from [`Self::outline`].
+    pub fn outflows(&self, ids: &[u64], edges: &[u64]) -> Vec<Outflow> {
+        let (mut outflows, mut first) = (Vec::new(), 0);
+        while let Some(&id) = ids.get(first) {
+            let partition = self.cuts.partition_of(id);
+            let next_start = self.cuts.end_of(partition);
+            let end = ids.partition_point(|&id| next_start.is_none_or(|start| id < start));
+            outflows.push(Outflow::new(
+                self.relay_of(partition),
+                partition,
+                first..end,
+                edges[partition.index()],
+            ));
+            first = end;
+        }
+        outflows.sort_by_key(|outflow| self.turn_of(outflow.relay));
+        outflows
+    }
+}

@@ -1,0 +1,183 @@
+//! Writes the [tape](crate::slots::wave) within bounded memory.
+//!
+//! One pass over the member's blocks cuts each into tiles, and lists its rows' targets in a page for each wave. Then each wave
+//! by itself reads its lists, and numbers the targets of each of its stripes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use lockstep_graph::{Block, BlockView, Numbering, Packed, Rows, words};
+
+use super::outline::{Outline, Placement};
+use super::threads_for;
+use crate::partition::BlockPage;
+use crate::slots::rows::{Piece, RowMap};
+use crate::slots::stripe::{Outflow, Stripe, Tile};
+use crate::slots::wave::Wave;
+use crate::{Page, PageBuffer, PageKind, Pager, ReadAhead, Result, parallel_map_on};
+
+/// What one block has in one wave.
+struct Cell {
+    /// This holds [`Run`]s in the order of their stripes, and then their targets.
+    targets: Page,
+    sparse: Option<Tile>,
+    /// Each comes with its stripe, and they ascend.
+    dense: Vec<(u32, Tile)>,
+}
+
+/// Some rows of one block that are of one class and one stripe.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Run {
+    stripe: u32,
+    /// This counts the rows of their tile.
+    first_row: u32,
+    len: u32,
+    /// This counts the targets of their cell.
+    first_target: u32,
+}
+
+pub(super) struct Tiling<'a> {
+    pub placement: &'a Placement<'a>,
+    pub pager: &'a Arc<Pager>,
+    pub working_bytes: u64,
+    /// Without slots, only the targets are found, and no tape is written.
+    pub by_slot: bool,
+}
+
+/// Takes a stripe's outflows, and the id of each of its slots.
+type Announce<'a> = &'a (dyn Fn(&[Outflow], &[u64]) -> Result<()> + Sync);
+
+impl Tiling<'_> {
+    /// A wave has no more than `wave_rows`, unless a single stripe does.
+    pub fn write(&self, wave_rows: u64, announce: Announce) -> Result<Vec<Wave>> {
+        let (outlines, edges) = self.placement.outline(self.working_bytes)?;
+        let (mut waves, mut rows) = (Vec::<Range<usize>>::new(), 0);
+        let mut stripe_of = vec![0; self.placement.cuts.partitions()];
+        for (stripe, outline) in outlines.iter().enumerate() {
+            outline.targets.iter().for_each(|target| stripe_of[target.index()] = stripe as u32);
+            match waves.last_mut() {
+                Some(wave) if rows + outline.rows <= wave_rows => {
+                    (wave.end, rows) = (stripe + 1, rows + outline.rows)
+                }
+                _ => {
+                    waves.push(stripe..stripe + 1);
+                    rows = outline.rows;
+                }
+            }
+        }
+        let by_block = self.placement.map_blocks(self.working_bytes, |place, block, runs| {
+            let mut by_stripe = Vec::<(u32, Rows)>::new();
+            for &(target, rows) in runs {
+                let stripe = stripe_of[target.index()];
+                if !by_stripe.last_mut().is_some_and(|last| last.0 == stripe && last.1.append(rows)) {
+                    by_stripe.push((stripe, rows));
+                }
+            }
+            by_stripe.sort_by_key(|&(stripe, _)| stripe);
+            let (mut rest, mut cells) = (&by_stripe[..], Vec::new());
+            while let Some(&(stripe, _)) = rest.first() {
+                let wave = waves.partition_point(|wave| wave.end <= stripe as usize);
+                let count = rest.partition_point(|&(stripe, _)| (stripe as usize) < waves[wave].end);
+                cells.push((
+                    wave,
+                    self.cell(place, block, rest.split_off(..count).expect("a part of the rest"))?,
+                ));
+            }
+            Ok(cells)
+        })?;
+        let mut by_wave = Vec::from_iter(waves.iter().map(|_| Vec::new()));
+        by_block.into_iter().flatten().for_each(|(wave, cell)| by_wave[wave].push(cell));
+        let write = |(stripes, cells)| self.wave(stripes, &outlines, &edges, cells, announce);
+        waves.into_iter().zip(by_wave).map(write).collect()
+    }
+
+    /// The `rows` of the block, which has this `place` among the shards' blocks, are in the order of their stripes.
+    fn cell(&self, place: (u32, u32), block: BlockView, rows: &[(u32, Rows)]) -> Result<Cell> {
+        let (mut runs, mut first_target) = (Vec::with_capacity(rows.len()), 0);
+        for &(stripe, rows) in rows {
+            let len = rows.range().len() as u32;
+            runs.push(Run { stripe, first_row: 0, len, first_target });
+            first_target += len;
+        }
+        let mut tile_of = |members: &[usize]| {
+            let mut first_row = 0;
+            for &member in members {
+                runs[member].first_row = first_row;
+                first_row += runs[member].len;
+            }
+            let selection =
+                Block::select(block, &Vec::from_iter(members.iter().map(|&member| rows[member].1)));
+            let (shard, block) = place;
+            BlockPage::new(selection, self.pager, PageKind::Tape).map(|edges| Tile { shard, block, edges })
+        };
+        let (mut sparse, mut dense, mut first) = (Vec::new(), Vec::new(), 0);
+        for same in rows.chunk_by(|a, b| a.0 == b.0).filter(|_| self.by_slot) {
+            let members = first..first + same.len();
+            first = members.end;
+            if same.iter().map(|(_, rows)| rows.range().len()).sum::<usize>() < block.sender_count() {
+                sparse.extend(members);
+            } else {
+                dense.push((same[0].0, tile_of(&Vec::from_iter(members))?));
+            }
+        }
+        sparse.sort_unstable_by_key(|&member| rows[member].1.range().start);
+        let sparse = (!sparse.is_empty()).then(|| tile_of(&sparse)).transpose()?;
+        let mut targets = Vec::new();
+        words::put(&mut targets, &runs);
+        block.targets.put_words(rows.iter().map(|(_, rows)| rows.range()), &mut targets);
+        Ok(Cell { targets: self.pager.keep(PageKind::Temporary, targets)?, sparse, dense })
+    }
+
+    /// The `cells` are in the order of their blocks. `edges` has the member's edges to each partition.
+    fn wave(
+        &self,
+        stripes: Range<usize>,
+        outlines: &[Outline],
+        edges: &[u64],
+        cells: Vec<Cell>,
+        announce: Announce,
+    ) -> Result<Wave> {
+        let ahead = ReadAhead::new(cells.iter().map(|cell| &cell.targets));
+        let mut buffers = Vec::from_iter(cells.iter().map(|_| PageBuffer::default()));
+        let (mut lists, mut sparse) = (Vec::new(), Vec::new());
+        for (cell, buffer) in cells.iter().zip(&mut buffers) {
+            ahead.reach(&cell.targets);
+            let input = &mut cell.targets.read_as(buffer)?;
+            lists.push((words::take::<Run>(input), Packed::view(input), sparse.len()));
+            sparse.extend(cell.sparse.clone());
+        }
+        let threads = threads_for(self.working_bytes, outlines[stripes.clone()].iter().map(|it| it.rows));
+        let stripes =
+            parallel_map_on(threads, stripes, |(ids, numbering): &mut (Vec<u64>, Numbering), stripe| {
+                let (stripe, mut pieces, mut tiles) = (stripe as u32, Vec::new(), Vec::new());
+                ids.clear();
+                for (cell, &(runs, targets, sparse_source)) in cells.iter().zip(&lists) {
+                    let source = match cell.dense.binary_search_by_key(&stripe, |&(stripe, _)| stripe) {
+                        Ok(nth) => {
+                            tiles.push(cell.dense[nth].1.clone());
+                            sparse.len() + tiles.len() - 1
+                        }
+                        Err(_) => sparse_source,
+                    };
+                    let later = &runs[runs.partition_point(|run| run.stripe < stripe)..];
+                    for run in later.iter().take_while(|run| run.stripe == stripe) {
+                        let [first_row, first_target, len] =
+                            [run.first_row, run.first_target, run.len].map(|it| it as usize);
+                        ids.extend(targets.slice(first_target..first_target + len));
+                        pieces.push(Piece { source: source as u32, rows: first_row..first_row + len });
+                    }
+                }
+                numbering.number_mostly_distinct(ids);
+                let outflows = self.placement.outflows(&numbering.distinct, edges);
+                announce(&outflows, &numbering.distinct)?;
+                if !self.by_slot {
+                    return Ok(None);
+                }
+                let rows = RowMap::write(pieces, &numbering.numbers, self.pager, PageKind::Tape)?;
+                Ok(Some(Stripe { rows, tiles, slots: numbering.distinct.len(), outflows }))
+            })?;
+        Ok(Wave::new(sparse, stripes.into_iter().flatten().collect()))
+    }
+}

@@ -1,0 +1,54 @@
+//! Where pages lie must change no bit of an answer.
+
+use lockstep_program::Program;
+use lockstep_programs::{Components, PageRank, ShortestPaths};
+use lockstep_protocol::Exchange::{Direct, Relayed};
+use lockstep_protocol::Footprint;
+
+use super::cluster::{Cluster, THREE};
+use super::{Erratic, Trails, VERTICES, graph, program};
+
+/// Runs with all, some and none of the pages in memory, from the start and from a snapshot.
+fn assert_paging_changes_nothing<P: Program>(cluster: Cluster, options: &[(&str, &str)]) {
+    let run = |cluster: Cluster| cluster.run(program::<P>(options), &graph()).unwrap();
+    let ample = run(cluster);
+    let mut paged_out_bytes = ample.paged_out_bytes;
+    assert_eq!(paged_out_bytes, 0);
+    for (page_bytes, wave_rows) in [(20_000, VERTICES / 4), (0, 1)] {
+        let cluster = Cluster { page_bytes, wave_rows, ..cluster };
+        let (whole, stopped) = (run(cluster), run(Cluster { stop_at: Some(3), ..cluster }));
+        let resumed = run(Cluster { resume_from: &stopped.snapshots, ..cluster });
+        assert!(whole.values == ample.values && resumed.values == ample.values, "with {page_bytes} bytes");
+        assert_eq!(whole.totals.messages_received, ample.totals.messages_received);
+        assert!(whole.paged_out_bytes > paged_out_bytes, "with {page_bytes} bytes");
+        paged_out_bytes = whole.paged_out_bytes;
+    }
+}
+
+#[test]
+fn sums_of_floats_have_the_same_bits_from_scratch_directly_and_through_relays() {
+    for (members, exchange, threads) in [(1, Direct, 1), (3, Direct, 3), (5, Relayed, 2)] {
+        assert_paging_changes_nothing::<PageRank>(Cluster { members, exchange, threads, ..THREE }, &[]);
+    }
+}
+
+#[test]
+fn quiet_supersteps_find_their_weighted_edges_on_scratch_with_or_without_an_index() {
+    for index in [Ok(()), Err(Footprint::default())] {
+        assert_paging_changes_nothing::<ShortestPaths>(Cluster { index, ..THREE }, &[("source", "2")]);
+    }
+}
+
+#[test]
+fn a_job_that_settles_builds_its_districts_from_scratch() {
+    let cluster = Cluster { strict: false, threads: 2, ..THREE };
+    assert_paging_changes_nothing::<ShortestPaths>(cluster, &[("source", "2")]);
+}
+
+#[test]
+fn programs_that_address_request_or_read_their_edges_run_from_scratch_too() {
+    assert_paging_changes_nothing::<Erratic>(THREE, &[]);
+    assert_paging_changes_nothing::<Erratic>(Cluster { combine: false, ..THREE }, &[]);
+    assert_paging_changes_nothing::<Components>(THREE, &[]);
+    assert_paging_changes_nothing::<Trails>(THREE, &[]);
+}
