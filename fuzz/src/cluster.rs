@@ -85,7 +85,7 @@ impl Job {
         let plan = Plan::agree(mesh, self.cuts.clone(), owners, own, combine && !settle, &room)?;
         let spill = Arc::new(Spill::new(std::env::temp_dir()));
         spill.allow(1 << 20);
-        let compression = Compression { when: Compress::Always, may_round: true };
+        let compression = Compression { when: Compress::Always, may_round: true, with_history: true };
         let settings = Settings {
             settle,
             combine,

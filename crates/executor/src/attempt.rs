@@ -227,7 +227,11 @@ impl Executor {
                 (plan.own_vertices(), plan.own_edges() / self.loader.copies_of_edge());
             progress.last_superstep = self.traits.supersteps.map(|count| count.saturating_sub(1));
         });
-        let compression = Compression { when: self.job.spec.compress, may_round: !self.job.spec.repeatable };
+        let compression = Compression {
+            when: self.job.spec.compress,
+            may_round: !self.job.spec.repeatable,
+            with_history: true,
+        };
         let room = self.budget.admit_planned(assignment, &plan, compression)?;
         Ok((Arc::new(plan), room))
     }

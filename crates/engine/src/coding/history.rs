@@ -8,6 +8,8 @@
 //! *fields* of eight bytes, the last of which may be shorter. A field's change is the difference of its bits as an integer,
 //! which is small for floats that are close, too. The changes of each field are zigzag coded and [packed](super::packing).
 //!
+//! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes.
+//!
 //! Invariant: the two ends of a run of slots hold equal histories. Each parcel reaches its receiver once and in order,
 //! whatever happens to the link's connections, and both histories start empty with the attempt's plan. A parcel that
 //! is not coded changes neither. The checksum is of the messages, so histories that differed would end the attempt.
@@ -16,6 +18,7 @@ use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
 use multiversion::multiversion;
 
+use super::offsets::{put_offsets, take_offsets};
 use super::packing::{GROUP, put_group, take_group};
 use super::rounding::round;
 
@@ -26,6 +29,7 @@ type Field = [u8; FIELD_BYTES];
 /// The last coded message of each slot in a run, at the sender or at the receiver. It takes no memory until one is coded.
 #[derive(Default)]
 pub(crate) struct History {
+    is_forgetful: bool,
     message_bytes: usize,
     /// The first field of every slot, then the second, and so on.
     fields: Vec<u64>,
@@ -52,6 +56,11 @@ pub fn history_bytes(message_size: usize) -> usize {
 }
 
 impl History {
+    /// Returns one that codes each parcel by itself. It is only working memory, and serves any run of slots.
+    pub fn forgetful() -> History {
+        History { is_forgetful: true, ..History::default() }
+    }
+
     /// Appends a coded body for the encoded `messages`, which have `message_bytes` each.
     pub fn encode(
         &mut self,
@@ -65,7 +74,8 @@ impl History {
         out.push(dropped_bits as u8);
         put_slots(filled.listed, out);
         let mut checksum = 0;
-        for (nth, last) in self.fields_for(filled.slots, message_bytes).enumerate() {
+        let mut lasts = (!self.is_forgetful).then(|| self.fields_for(filled.slots, message_bytes));
+        for nth in 0..message_bytes.div_ceil(FIELD_BYTES) {
             let gathered;
             let fields = if message_bytes == FIELD_BYTES {
                 messages.as_chunks().0
@@ -74,7 +84,12 @@ impl History {
                     Vec::from_iter(messages.chunks(message_bytes).map(|message| field_of(message, nth)));
                 &gathered[..]
             };
-            let sum = at_slots(last, filled.listed, |last| put_changes(fields, dropped_bits, last, out));
+            let sum = match lasts.as_mut().and_then(Iterator::next) {
+                Some(last) => {
+                    at_slots(last, filled.listed, |last| put_changes(fields, dropped_bits, last, out))
+                }
+                None => put_offsets(fields, dropped_bits, out),
+            };
             checksum = add_to_checksum(checksum, sum);
         }
         checksum.encode(out);
@@ -99,8 +114,9 @@ impl History {
         }
         let listed = if entries < slots { take_slots(&mut body, entries, slots)? } else { Vec::new() };
         let mut checksum = 0;
+        let take = if self.is_forgetful { take_offsets } else { take_changes };
         for last in self.fields_for(slots, message_bytes) {
-            let sum = at_slots(last, &listed, |last| take_changes(&mut body, dropped_bits, last))?;
+            let sum = at_slots(last, &listed, |last| take(&mut body, dropped_bits, last))?;
             checksum = add_to_checksum(checksum, sum);
         }
         if body != checksum.to_le_bytes() {
@@ -121,9 +137,10 @@ impl History {
 
     /// Returns each field's last values. Messages of another length than the last ones start from zeros again.
     fn fields_for(&mut self, slots: usize, message_bytes: usize) -> impl Iterator<Item = &mut [u64]> {
-        if message_bytes != self.message_bytes {
-            *self = History { message_bytes, fields: vec![0; slots * message_bytes.div_ceil(FIELD_BYTES)] };
+        if std::mem::replace(&mut self.message_bytes, message_bytes) != message_bytes {
+            self.fields = Vec::new();
         }
+        self.fields.resize(slots * message_bytes.div_ceil(FIELD_BYTES), 0);
         self.fields.chunks_mut(slots)
     }
 }
@@ -220,7 +237,12 @@ mod tests {
 
     #[test]
     fn parcels_of_any_message_length_and_any_slots_read_back_one_after_another() {
-        let (mut sender, mut receiver, mut scratch) = (History::default(), History::default(), Vec::new());
+        assert_parcels_read_back(History::default);
+        assert_parcels_read_back(History::forgetful);
+    }
+
+    fn assert_parcels_read_back(new: fn() -> History) {
+        let (mut sender, mut receiver, mut scratch) = (new(), new(), Vec::new());
         for (turn, message_bytes) in [8, 8, 8, 8, 1, 1, 4, 9, 9, 9, 16, 16, 24, 8].into_iter().enumerate() {
             let listed =
                 Vec::from_iter((turn as u32..SLOTS as u32).step_by(turn + 1).filter(|_| turn % 3 > 0));

@@ -5,9 +5,11 @@
 //! sums are also rounded first, to as many bits as that error needs (`rounding.rs`).
 //!
 //! The sender decides for each parcel whether to code it, and the parcel says which it is, so members need not agree on
-//! anything but that all have the memory for their histories.
+//! anything but whether all have the memory for histories. Without them each parcel is coded by itself (`offsets.rs`), which
+//! saves fewer bytes and gives the same bits.
 
 mod history;
+mod offsets;
 pub(crate) mod packing;
 mod rounding;
 
@@ -42,12 +44,15 @@ pub struct Compression {
     pub when: Compress,
     /// Whether a program that declares a relative error may have its sums rounded.
     pub may_round: bool,
+    /// Whether both ends keep each slot's last message, which takes [`history_bytes`].
+    pub with_history: bool,
 }
 
 impl Compression {
-    pub const NONE: Compression = Compression { when: Compress::Never, may_round: false };
+    pub const NONE: Compression =
+        Compression { when: Compress::Never, may_round: false, with_history: false };
 
-    /// Whether parcels between two members can be coded at any time in an attempt, so that both need histories.
+    /// Whether parcels between two members can be coded at any time in an attempt, so that both need any histories.
     pub fn may_code(self, routes: &Routes, own: Rank, peer: Rank) -> bool {
         codes_link(self.when, routes.is_one_machine(), routes, own, peer)
     }
@@ -64,13 +69,17 @@ fn codes_link(when: Compress, is_machine_slow: bool, routes: &Routes, own: Rank,
 /// Decides, superstep by superstep, on which links to code and how much to round.
 pub(crate) struct Policy {
     when: Compress,
+    with_history: bool,
     budget: Option<ErrorBudget>,
     /// How many supersteps in a row have found the links slow. It stays at [`SLOW_SUPERSTEPS`] once it is there.
     slow_supersteps: u32,
 }
 
 impl Policy {
-    pub fn new<P: Program>(program: &P, Compression { when, may_round }: Compression) -> Policy {
+    pub fn new<P: Program>(
+        program: &P,
+        Compression { when, may_round, with_history }: Compression,
+    ) -> Policy {
         let sums_floats = TypeId::of::<P::Combiner>() == TypeId::of::<Sum<f64>>();
         let budget = match program.precision() {
             Precision::NonNegative { relative_error } if may_round && sums_floats => {
@@ -78,7 +87,7 @@ impl Policy {
             }
             _ => None,
         };
-        Policy { when, budget, slow_supersteps: 0 }
+        Policy { when, with_history, budget, slow_supersteps: 0 }
     }
 
     pub fn encoder<'a>(&self, routes: &'a Routes, own: Rank, superstep: u64) -> Encoder<'a> {
@@ -88,6 +97,7 @@ impl Policy {
             routes,
             own,
             when: self.when,
+            with_history: self.with_history,
             // With several machines, it is the links between them that the supersteps have timed.
             is_machine_slow: self.slow_supersteps == SLOW_SUPERSTEPS && routes.is_one_machine(),
             dropped_bits: budget.map_or(0, |budget| budget.dropped_bits(superstep)),
@@ -124,6 +134,7 @@ pub(crate) struct Encoder<'a> {
     routes: &'a Routes,
     own: Rank,
     when: Compress,
+    with_history: bool,
     is_machine_slow: bool,
     dropped_bits: u32,
 }
@@ -131,6 +142,7 @@ pub(crate) struct Encoder<'a> {
 /// The first byte of a parcel's body.
 const PLAIN: u8 = 0;
 const CODED: u8 = 1;
+const CODED_ALONE: u8 = 2;
 
 impl Encoder<'_> {
     /// Appends the body of a parcel for member `to`, which has one of the `messages` for each filled slot.
@@ -180,8 +192,13 @@ impl Encoder<'_> {
             return Ok(false);
         }
         let (start, dropped_bits) = (out.len(), self.dropped_bits_for(messages)?);
-        out.push(CODED);
-        sent.history.encode(filled, messages, message_bytes, dropped_bits, out);
+        let (kind, history) = if self.with_history {
+            (CODED, &mut sent.history)
+        } else {
+            (CODED_ALONE, &mut History::forgetful())
+        };
+        out.push(kind);
+        history.encode(filled, messages, message_bytes, dropped_bits, out);
         let plain_bytes = size_of_val(filled.listed) + messages.len();
         let has_paid = out.len() - start <= plain_bytes - plain_bytes / LEAST_SAVING;
         // A plain parcel is not rounded, and a rollback forgets which ones rest. So where sums are rounded, resting
@@ -207,19 +224,33 @@ impl Encoder<'_> {
     }
 }
 
+/// Working memory for [`open_body`].
+pub(crate) struct Decoder {
+    plain: Vec<u8>,
+    forgetful: History,
+}
+
+impl Default for Decoder {
+    fn default() -> Decoder {
+        Decoder { plain: Vec::new(), forgetful: History::forgetful() }
+    }
+}
+
 /// Returns the plain form of a parcel's `body`, which has so many `entries` for a run of so many `slots`: its slots unless
-/// all are filled, and then its messages. `scratch` is working memory.
+/// all are filled, and then its messages.
 pub(crate) fn open_body<'a, M>(
     body: &'a [u8],
     (entries, slots): (usize, usize),
     history: &'a mut History,
-    scratch: &'a mut Vec<u8>,
+    decoder: &'a mut Decoder,
 ) -> Option<&'a [u8]> {
-    match body.split_first()? {
-        (&PLAIN, plain) => Some(plain),
-        (&CODED, coded) => history.decode(coded, (entries, slots), history_bytes(size_of::<M>()), scratch),
-        _ => None,
-    }
+    let (history, coded) = match body.split_first()? {
+        (&PLAIN, plain) => return Some(plain),
+        (&CODED, coded) => (history, coded),
+        (&CODED_ALONE, coded) => (&mut decoder.forgetful, coded),
+        _ => return None,
+    };
+    history.decode(coded, (entries, slots), history_bytes(size_of::<M>()), &mut decoder.plain)
 }
 
 #[cfg(test)]
@@ -231,7 +262,7 @@ mod tests {
 
     fn auto() -> Policy {
         let program = Parameters::build::<Checksum>([].into()).unwrap();
-        Policy::new(&program, Compression { when: Compress::Auto, may_round: true })
+        Policy::new(&program, Compression { when: Compress::Auto, may_round: true, with_history: true })
     }
 
     fn superstep(megabytes_each: f64, network_seconds: f64) -> Span {
@@ -262,7 +293,8 @@ mod tests {
     #[test]
     fn auto_rounds_in_every_superstep_even_a_parcel_that_is_too_small_to_gain() {
         let program = Parameters::build::<PageRank>([].into()).unwrap();
-        let policy = Policy::new(&program, Compression { when: Compress::Auto, may_round: true });
+        let policy =
+            Policy::new(&program, Compression { when: Compress::Auto, may_round: true, with_history: true });
         let (routes, state) = (Routes::new([0, 1].into(), 1), SenderState::default());
         for superstep in 0..5 {
             let (encoder, mut body) = (policy.encoder(&routes, Rank(0), superstep), Vec::new());
@@ -283,7 +315,7 @@ mod tests {
             encoder
                 .put_body(Rank(1), &state, Filled { slots: 64, listed: &[] }, &messages, &mut body)
                 .unwrap();
-            let mut scratch = Vec::new();
+            let mut scratch = Decoder::default();
             assert_eq!(
                 open_body::<u64>(&body, (64, 64), &mut receiver, &mut scratch),
                 Some(bytemuck::cast_slice(&messages))

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::bits::Set;
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
-use crate::coding::{History, open_body};
+use crate::coding::{Decoder, History, open_body};
 use crate::frames::{self, Parcel};
 use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
 
@@ -132,7 +132,7 @@ impl Inflows {
             |(delivered, inflow): (&Delivered, &Inflow)| delivered.parcel.entries == inflow.slots.len();
         let all_full = parcels.len() == self.inflows.len() && parcels.iter().zip(&self.inflows).all(is_full);
         let all_places: &[u32] = if parcels.is_empty() { &[] } else { self.places.read_as(places_buffer)? };
-        let (mut inflows, mut messages, mut scratch) = (self.inflows.iter(), 0, Vec::new());
+        let (mut inflows, mut messages, mut decoder) = (self.inflows.iter(), 0, Decoder::default());
         for Delivered { from, parcel, body } in parcels {
             let inflow = inflows.find(|inflow| inflow.from == from).ok_or_else(Error::malformed_frame)?;
             let body = match &body {
@@ -140,7 +140,7 @@ impl Inflows {
                 Body::OnScratch(page) => page.read(body_buffer)?,
             };
             let (places, mut history) = (&all_places[inflow.slots.clone()], inflow.history.lock());
-            open_body::<P::Message>(body, (parcel.entries, places.len()), &mut history, &mut scratch)
+            open_body::<P::Message>(body, (parcel.entries, places.len()), &mut history, &mut decoder)
                 .and_then(|input| {
                     fold_body::<P>(input, parcel.entries, places, combined, (!all_full).then_some(mail))
                 })

@@ -9,7 +9,7 @@ use super::cluster::{Cluster, Edge, Outcome, THREE};
 use super::{graph, program, scramble, serial};
 use crate::{Compression, Error};
 
-pub const ROUNDING: Compression = Compression { when: Compress::Always, may_round: true };
+pub const ROUNDING: Compression = Compression { when: Compress::Always, may_round: true, with_history: true };
 const LOSSLESS: Compression = Compression { may_round: false, ..ROUNDING };
 
 const CHAIN: u64 = 1002;
@@ -114,6 +114,24 @@ fn lossless_coding_saves_bytes_and_rounding_saves_more_directly_and_through_rela
                 .network_bytes
         });
         assert!(bytes[1] < bytes[0] / 2 && bytes[2] < bytes[0] / 4, "{bytes:?}");
+    }
+}
+
+#[test]
+fn coding_without_history_gives_the_same_bits_and_still_saves_bytes() {
+    for (members, exchange, compression, percent) in
+        [(3, Direct, ROUNDING, 75), (4, Relayed, ROUNDING, 75), (3, Direct, LOSSLESS, 97)]
+    {
+        let run = |compression| {
+            Cluster { members, exchange, compression, ..THREE }
+                .run(program::<PageRank>(&[("iterations", "50")]), &random_graph())
+                .unwrap()
+        };
+        let [plain, remembering, alone] =
+            [Compression::NONE, compression, Compression { with_history: false, ..compression }].map(run);
+        assert!(alone.values == remembering.values);
+        let [plain, alone] = [plain, alone].map(|outcome| outcome.totals.network_bytes);
+        assert!(alone < plain * percent / 100, "{alone} of {plain}");
     }
 }
 
