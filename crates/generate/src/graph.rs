@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::ops::{Range, RangeInclusive};
 
+use crate::duplicates::Duplicates;
 use crate::power_law::PowerLaw;
 use crate::random::{Permutation, Random};
 use crate::road::Road;
@@ -37,6 +38,7 @@ enum Shape {
     Web(Web),
     Road(Road),
     Chain,
+    Duplicates(Duplicates),
 }
 
 impl Graph {
@@ -55,6 +57,7 @@ impl Graph {
                 Shape::Road(Road::new(grid, streets, for_shape))
             }
             Kind::Chain => Shape::Chain,
+            Kind::Duplicates => Shape::Duplicates(Duplicates::new(positions, for_shape)),
         };
         let renaming = match ids {
             Ids::Natural => None,
@@ -81,17 +84,18 @@ impl Graph {
             Shape::Web(web) => web.directory_links().saturating_add(16 * self.positions),
             Shape::Road(_) => 3 * self.positions,
             Shape::Chain => self.positions - 1,
+            Shape::Duplicates(_) => 3 * self.positions / 2,
         }
     }
 
     pub fn is_weighted(&self) -> bool {
-        matches!(self.shape, Shape::Road(_))
+        matches!(self.shape, Shape::Road(_) | Shape::Duplicates(_))
     }
 
     /// The id of a vertex from which much of the graph can be reached.
     pub fn source(&self) -> u64 {
         self.id(match &self.shape {
-            Shape::PowerLaw(_) | Shape::Chain => 0,
+            Shape::PowerLaw(_) | Shape::Chain | Shape::Duplicates(_) => 0,
             Shape::Web(web) => web.directory(),
             Shape::Road(road) => road.centre(),
         })
@@ -106,13 +110,24 @@ impl Graph {
             Shape::PowerLaw(power_law) => power_law.edges(positions, rename),
             Shape::Web(web) => web.edges(positions, rename),
             Shape::Road(road) => road.edges(positions, rename),
+            Shape::Duplicates(duplicates) => duplicates.edges(positions, rename),
             Shape::Chain => (positions.start..positions.end.min(self.positions - 1))
                 .map(|source| Edge { source, target: source + 1, weight: 1.0 })
                 .for_each(rename),
         }
     }
 
-    fn id(&self, position: u64) -> u64 {
+    pub(crate) fn duplicates(&self) -> Option<&Duplicates> {
+        if let Shape::Duplicates(duplicates) = &self.shape { Some(duplicates) } else { None }
+    }
+
+    /// Gives `None` if no position has this id.
+    pub fn position_of(&self, id: u64) -> Option<u64> {
+        let position = self.renaming.as_ref().map_or(id, |renaming| renaming.invert(id));
+        (position < self.positions && self.id(position) == id).then_some(position)
+    }
+
+    pub fn id(&self, position: u64) -> u64 {
         self.renaming.as_ref().map_or(position, |renaming| renaming.apply(position))
     }
 }

@@ -6,8 +6,10 @@
 //! a larger one whose PageRank is known, and a [`Hashing`] hides its locality. A [`Recipe`] names any of these in a
 //! URL that a job takes as its input.
 
+mod duplicates;
 mod graph;
 mod hashing;
+mod labels;
 mod lift;
 mod power_law;
 mod random;
@@ -23,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::graph::{Edge, Graph};
 pub use self::hashing::Hashing;
+pub use self::labels::Labels;
 pub use self::lift::Lift;
 pub use self::recipe::{Base, Recipe};
 pub use self::road::{StreetWeights, Streets};
@@ -73,6 +76,8 @@ pub enum Kind {
     Road,
     /// An edge from each vertex to the next: the longest component that so many vertices can make.
     Chain,
+    /// Matches between records, weighted by probability, whose components are known: see [`Labels`].
+    Duplicates,
 }
 
 /// How vertices are named. The graph's structure is the same under each.
@@ -87,8 +92,13 @@ pub enum Ids {
 }
 
 impl Kind {
-    pub const NAMES: [(&str, Kind); 4] =
-        [("power-law", Kind::PowerLaw), ("web", Kind::Web), ("road", Kind::Road), ("chain", Kind::Chain)];
+    pub const NAMES: [(&str, Kind); 5] = [
+        ("power-law", Kind::PowerLaw),
+        ("web", Kind::Web),
+        ("road", Kind::Road),
+        ("chain", Kind::Chain),
+        ("duplicates", Kind::Duplicates),
+    ];
 }
 
 impl Ids {

@@ -1,7 +1,7 @@
 //! The URL of a graph that is made as it is read.
 //!
 //! ```text
-//! generated:web?scale=24&seed=1&ids=natural&copies=17      also power-law and road
+//! generated:web?scale=24&seed=1&ids=natural&copies=17      also power-law, road and duplicates
 //! generated:road?side=30000&weights=spread&one-way=20       also times, zero and fractional
 //! generated:chain?length=10000000&ids=scrambled
 //! generated:files?scale=24&copies=17&base=s3://crawl/links

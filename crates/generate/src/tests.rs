@@ -249,3 +249,33 @@ fn a_url_that_names_no_graph_says_why() {
         assert!(error.contains(reason), "{url}: {error}");
     }
 }
+
+#[test]
+fn the_labels_of_duplicates_are_those_that_their_edges_give() {
+    for (scale, ids) in [(2, Ids::Natural), (7, Ids::Scrambled), (20, Ids::Random)] {
+        let spec = GraphSpec { ids, seed: 5, ..GraphSpec::new(Kind::Duplicates, scale) };
+        let (graph, edges) = (Graph::new(&spec).unwrap(), all_edges(spec));
+        let place = |id| graph.position_of(id).unwrap() as usize;
+        // Links lead only to earlier records, so one pass finds the first record of each component.
+        let mut firsts = Vec::from_iter(0..1usize << scale);
+        for &Edge { source, target, .. } in &edges {
+            let (source, first) = (place(source), firsts[place(target)]);
+            assert!(place(target) < source && [source, first].contains(&firsts[source]));
+            firsts[source] = first;
+        }
+        let mut components: BTreeMap<usize, Vec<u64>> = BTreeMap::new();
+        for (position, &first) in firsts.iter().enumerate() {
+            components.entry(first).or_default().push(graph.id(position as u64));
+        }
+        let labels = Labels::of(graph.clone()).unwrap();
+        assert_eq!(labels.edge_count(), edges.len() as u64);
+        for ids in components.values() {
+            let smallest = *ids.iter().min().unwrap();
+            assert!(ids.len() > 1 && ids.iter().all(|&id| labels.at(place(id) as u64) == smallest));
+        }
+        if scale == 20 {
+            assert!((0.18..0.22).contains(&(components[&0].len() as f64 / firsts.len() as f64)));
+            assert!(components.len() > 150_000 && components.values().any(|ids| ids.len() == 4096));
+        }
+    }
+}
