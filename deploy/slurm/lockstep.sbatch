@@ -68,10 +68,12 @@ worker() {
 
 # Runs on another node than this script, and outlives it. With --no-kill, Slurm only takes a dead node out of the
 # allocation, even if it ran the script, and nothing would then restart a task or end the batch job.
+# It looks at the node $1 in one of every $2 ticks, beginning with the tick $3.
 watch_script() {
+    local tick=0
     trap 'requeue_if_killed; exit' TERM
     while sleep 5; do
-        requeue_without_node "$1"
+        ((tick++ % $2 != $3)) || requeue_without_node "$1"
     done
 }
 
@@ -135,16 +137,16 @@ for entry in "${nodes[0]}" "${nodes[-1]}"; do
     keep_running coordinator --nodelist="$node" lockstep coordinator "${coordinator_options[@]}" \
         --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
 done
-watcher=(--output=/dev/null --error=/dev/null
-    bash -c "$(declare -f watch_script requeue_if_killed requeue_without_node); watch_script $SLURMD_NODENAME")
-if ((${#nodes[@]} > 1)); then
-    keep_running watcher --exclude="$SLURMD_NODENAME" "${watcher[@]}" &
-fi
-# Slurm gives that one the next node, which may well share this node's power supply or switch.
-last_node=${nodes[-1]%% *}
-if ((${#nodes[@]} > 2)) && [[ $last_node != "$SLURMD_NODENAME" ]]; then
-    keep_running watcher --nodelist="$last_node" "${watcher[@]}" &
-fi
+# Any node may be the last one left, so all watch. The second and the last look in every tick, and the others take turns,
+# so that Slurm's controller is asked three times in a tick however many nodes there are.
+watch="$(declare -f watch_script requeue_if_killed requeue_without_node); watch_script $SLURMD_NODENAME"
+for nth in "${!nodes[@]}"; do
+    node=${nodes[nth]%% *} turn="1 0"
+    ((nth < 2 || nth == ${#nodes[@]} - 1)) || turn="$((${#nodes[@]} - 3)) $((nth - 2))"
+    if [[ $node != "$SLURMD_NODENAME" ]]; then
+        keep_running watcher --nodelist="$node" --output=/dev/null --error=/dev/null bash -c "$watch $turn" &
+    fi
+done
 # A coordinator may start later than `lockstep status` waits for one.
 until cancel_abandoned_jobs || ((SECONDS > 90)); do
     sleep 1

@@ -22,7 +22,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job of one worker fails on that worker's refusals while the cluster's other workers are down](lone-member-is-refused-while-others-are-down.md)
 - [A job that cannot spare a member keeps single copies for the rest of its write](job-without-a-spare-writes-with-single-copies.md)
 - [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
-- [A Slurm batch job holds its nodes for ever if its first, second and last are lost together](slurm-first-node-lost-with-both-watchers.md)
 - [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
 - [SIGTERM to a member that has written its part can have all parts written again](drained-writer-has-the-parts-written-again.md)
 - [One faulty machine can still fail a job while the other machines serve another](one-machine-still-fails-a-job-beside-busy-workers.md)
@@ -323,6 +322,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A job stayed paused for a whole upload to a slow store, although its links worked again](salvage-outlasts-the-outage.md)
 - [A standby of another protocol took the lead from a running job, and the guide's way to resume that job did not work](standby-of-another-protocol-stops-a-job.md)
 - [A Slurm batch job held its nodes for ever if its first two were lost together](slurm-first-two-nodes-lost.md)
+- [A Slurm batch job held its nodes for ever if its first, second and last were lost together](slurm-first-node-lost-with-both-watchers.md)
 - [A job that was submitted on a dead or hung mount stayed queued after the disk was back](job-of-a-dead-mount-never-claims-its-output.md)
 - [A job that had paused in a recovery kept an older job waiting for 24 failure timeouts after it had saved its checkpoint](a-salvaged-job-keeps-its-workers.md)
 - [The note of a store that was named through a link stopped new stores in unrelated mount points](note-of-a-linked-store-holds-unrelated-mount-points.md)

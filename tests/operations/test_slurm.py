@@ -200,8 +200,9 @@ def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(own_sl
         slurm("scontrol", "update", "NodeName=n1", "State=RESUME")
 
 
-def test_the_loss_of_the_first_two_nodes_together_requeues_the_batch_job(own_slurm, tmp_path):
-    slurm, lost = own_slurm, {"SLURMD_NODENAME=n1", "SLURMD_NODENAME=n2"}
+@pytest.mark.parametrize("nodes", ["n1,n2", "n1,n2,n4"])
+def test_the_loss_of_the_first_two_nodes_together_requeues_the_batch_job(own_slurm, tmp_path, nodes):
+    slurm, lost = own_slurm, {f"SLURMD_NODENAME={node}" for node in nodes.split(",")}
     batch = Batch(slurm, tmp_path, *ENDLESS_JOB)
     batch.await_checkpoint()
     on_nodes = [pid for pid, (_, settings) in batch.processes().items() if lost & settings]
@@ -209,33 +210,12 @@ def test_the_loss_of_the_first_two_nodes_together_requeues_the_batch_job(own_slu
     send(signal.SIGSTOP, [*daemons, *on_nodes])
     try:
         send(signal.SIGKILL, [-group for group in groups_of(on_nodes)])
-        slurm("scontrol", "update", "NodeName=n1,n2", "State=DOWN", "Reason=test")
+        slurm("scontrol", "update", f"NodeName={nodes}", "State=DOWN", "Reason=test")
         eventually("it is requeued", lambda: "Restarts=1" in slurm("scontrol", "show", "job", batch.id))
     finally:
         send(signal.SIGKILL, daemons)
     eventually("it waits", lambda: slurm("squeue", "-h", "-j", batch.id, "-o", "%T").strip() == "PENDING")
     assert batch.last_status()["checkpoint_superstep"]
-
-
-class UnwatchedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=UnwatchedError, reason="known bug: only two nodes watch the first")
-def test_a_watcher_would_outlast_the_loss_of_the_first_two_nodes_and_the_last(slurm, tmp_path):
-    batch = Batch(slurm, tmp_path, *ENDLESS_JOB)
-    batch.await_checkpoint()
-
-    def is_watching(node):
-        processes = batch.processes().values()
-        return any(it[:2] == ["sleep", "5"] and f"SLURMD_NODENAME={node}" in env for it, env in processes)
-
-    eventually("the last node watches", lambda: is_watching("n4"))
-    has_other_watcher = is_watching("n3")
-    slurm("scancel", batch.id)
-    batch.end()
-    if not has_other_watcher:
-        raise UnwatchedError
 
 
 @pytest.mark.parametrize("fault", ["shut down", "set down"])

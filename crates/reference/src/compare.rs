@@ -4,14 +4,12 @@
 
 use std::fmt::Debug;
 
-use lockstep_generate::{Hashing, Lift};
-
 use crate::algorithms::compensated_sum;
-use crate::answer::Answer;
 use crate::marks::Marks;
 use crate::output::{Output, Parts, Values};
 use crate::program::Program;
 use crate::shares::PlaceHash;
+use crate::truth::Truth;
 use crate::{Error, Verified};
 
 /// For each rank, relative to itself; and for the distance of their sum from 1.
@@ -19,11 +17,7 @@ const RANK_BOUND: f64 = 1e-9;
 
 pub(crate) struct Expected {
     pub program: Program,
-    pub answer: Answer,
-    /// If there is one, the answer holds the ranks of its base.
-    pub lift: Option<Lift>,
-    /// If there is one, the output has the hashes of the lift's ids.
-    pub hashing: Option<Hashing>,
+    pub truth: Truth,
 }
 
 /// What one part holds, or several together.
@@ -48,18 +42,18 @@ impl Findings {
 }
 
 pub(crate) fn output(parts: &Parts, expected: &Expected) -> Result<Verified, Error> {
-    let seen = Marks::new(expected.vertices());
+    let seen = Marks::new(expected.truth.vertices());
     let findings = expected.check_parts(parts, Some(&seen))?;
     if let Some(place) = seen.missing().next() {
-        return Err(Error::Wrong(format!("vertex {} is missing", expected.id_at(place))));
+        return Err(Error::Wrong(format!("vertex {} is missing", expected.truth.id_at(place))));
     }
     findings.check_values()?;
     if expected.has_ranks() {
         check_rank_sum(findings.rank_sum)?;
     }
     Ok(Verified {
-        vertices: expected.vertices(),
-        edges: expected.edges(),
+        vertices: expected.truth.vertices(),
+        edges: expected.truth.edges(),
         worst_relative_error: findings.worst_relative_error,
     })
 }
@@ -69,15 +63,6 @@ pub(crate) fn check_rank_sum(sum: f64) -> Result<(), Error> {
 }
 
 impl Expected {
-    /// Each vertex has a *place* below this number: the vertices go by index, copy after copy.
-    pub fn vertices(&self) -> u64 {
-        self.copies() * self.answer.vertices.len() as u64
-    }
-
-    pub fn edges(&self) -> u64 {
-        self.copies() * self.answer.edges
-    }
-
     pub fn has_ranks(&self) -> bool {
         matches!(self.program, Program::PageRank { .. })
     }
@@ -85,7 +70,7 @@ impl Expected {
     /// Marks the place of each row in `seen`, if that is given, and then refuses a place that comes twice.
     pub fn check_parts(&self, parts: &Parts, seen: Option<&Marks>) -> Result<Findings, Error> {
         let each = parts.map(|part| {
-            part.check_columns(&self.program, self.answer.vertices.signedness)?;
+            part.check_columns(&self.program, self.truth.signedness())?;
             self.check(part, seen)
         })?;
         Ok(Findings {
@@ -101,7 +86,7 @@ impl Expected {
     fn check(&self, part: Output, seen: Option<&Marks>) -> Result<Findings, Error> {
         match (&self.program, part.values) {
             (Program::PageRank { .. }, values) => {
-                let (ranks, copies, mut worst) = (values.into_floats(), self.copies() as f64, 0f64);
+                let (ranks, copies, mut worst) = (values.into_floats(), self.truth.copies() as f64, 0f64);
                 let rank = |bits| f64::from_bits(bits) / copies;
                 let findings = self.each_row(&part.ids, &ranks, seen, rank, |found, expected| {
                     worst = worst.max(relative_error(found, expected));
@@ -119,8 +104,7 @@ impl Expected {
             }
             (_, Values::U64(integers)) => {
                 let are_ids = !self.program.id_columns().is_empty();
-                let number =
-                    |bits| if are_ids { self.answer.vertices.signedness.number(bits) } else { bits.into() };
+                let number = |bits| if are_ids { self.truth.signedness().number(bits) } else { bits.into() };
                 let numbers = Vec::from_iter(integers.into_iter().map(number));
                 self.each_row(&part.ids, &numbers, seen, number, |found, expected| found == expected)
             }
@@ -136,21 +120,15 @@ impl Expected {
         decode: impl Fn(u64) -> T,
         mut agree: impl FnMut(T, T) -> bool,
     ) -> Result<Findings, Error> {
-        let Answer { vertices, values: answers, .. } = &self.answer;
         let mut findings = Findings { rows: ids.len() as u64, ..Findings::default() };
         for (&id, &found) in ids.iter().zip(values) {
-            let in_lift = self.hashing.as_ref().map_or(id, |hashing| hashing.invert(id));
-            let (copy, vertex) = self.lift.map_or((0, id), |lift| lift.place_of(in_lift));
-            let id = vertices.signedness.number(id);
-            let Some(index) = vertices.index_of(vertex).filter(|_| copy < self.copies()) else {
-                return Err(Error::Wrong(format!("{id} is not a vertex")));
-            };
-            let place = copy * vertices.len() as u64 + index as u64;
+            let (known, id) = (self.truth.find(id), self.truth.signedness().number(id));
+            let (place, bits) = known.ok_or_else(|| Error::Wrong(format!("{id} is not a vertex")))?;
             findings.places += PlaceHash::of(place);
             if seen.is_some_and(|seen| !seen.insert(place)) {
                 return Err(Error::Wrong(format!("vertex {id} appears more than once")));
             }
-            let expected = decode(answers[index]);
+            let expected = decode(bits);
             if !agree(found, expected) {
                 findings.differing += 1;
                 findings
@@ -159,18 +137,6 @@ impl Expected {
             }
         }
         Ok(findings)
-    }
-
-    fn copies(&self) -> u64 {
-        self.lift.map_or(1, Lift::copies)
-    }
-
-    fn id_at(&self, place: u64) -> i128 {
-        let per_copy = self.answer.vertices.len() as u64;
-        let vertex = self.answer.vertices.id_of((place % per_copy) as usize);
-        let Some(lift) = self.lift else { return vertex };
-        let id = lift.id(place / per_copy, vertex as u64);
-        self.hashing.map_or(id, |hashing| hashing.hash(id)).into()
     }
 }
 

@@ -11,7 +11,7 @@
 //! | `bfs` | 4 bytes an edge and about 25 a vertex |
 //! | `cdlp` | 8 bytes an edge and about 32 a vertex |
 //! | `lcc` | about 20 bytes an edge and 150 a vertex |
-//! | `wcc` | 8 bytes a vertex |
+//! | `wcc` | 8 bytes a vertex; on `generated:duplicates`, nearly nothing |
 //! | `checksum` | 16 bytes a vertex of a `generated:` input; of files, 4 an edge and 24 a vertex |
 //!
 //! String ids are all held too, and a vertex is then known by its string's place among them.
@@ -37,9 +37,10 @@ mod shares;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod truth;
 mod vertices;
 
-use lockstep_generate::Recipe;
+use lockstep_generate::{Labels, Recipe};
 use lockstep_protocol::{InputSpec, ProgramSpec};
 
 use crate::answer::Answer;
@@ -50,6 +51,7 @@ use crate::output::Parts;
 pub use crate::output::{Output, Values, read_output};
 use crate::program::{Bias, Program};
 pub use crate::shares::{ShareSummary, combine_shares, verify_share};
+use crate::truth::Truth;
 
 /// Each costs a reference run. There are more only if the changes have stopped falling, and then the ranks have too.
 const MOST_CLOSE_CALLS: usize = 32;
@@ -129,8 +131,8 @@ fn verdicts<T>(
     cache_url: Option<&str>,
     check: impl Fn(&Expected) -> Result<T, Error>,
 ) -> Result<impl Iterator<Item = Result<T, Error>>, Error> {
-    let mut expected = expect(program, input, cache_url)?;
-    let (verdict, close_calls) = (check(&expected), std::mem::take(&mut expected.answer.close_calls));
+    let expected = expect(program, input, cache_url)?;
+    let (verdict, close_calls) = (check(&expected), expected.truth.close_calls());
     let others = close_calls.into_iter().take(MOST_CLOSE_CALLS).map(move |iterations| {
         let Program::PageRank { damping, bias, .. } = program else { unreachable!("it has no tolerance") };
         let stopped =
@@ -151,9 +153,15 @@ fn most_lenient<T>(mut verdicts: impl Iterator<Item = Result<T, Error>>) -> Resu
 }
 
 fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Result<Expected, Error> {
-    // The plain ranks of a lift follow from those of its base.
     let recipe = Recipe::from_url(&input.edges).map_err(lockstep_formats::Error::from)?;
-    // The ids in a file of vertices are hashed only if the job's own recipe has a hashing.
+    if let Some(labels) = recipe.as_ref().and_then(|recipe| labels_of(recipe, program, input)) {
+        let edges = labels.edge_count() << u32::from(input.undirected);
+        return Ok(Expected {
+            program: program.clone(),
+            truth: Truth::OfRecipe { labels: labels.into(), edges },
+        });
+    }
+    // The plain ranks of a lift follow from those of its base. The ids in a file of vertices are hashed only if the job's own recipe has a hashing.
     let recipe =
         recipe.map(|recipe| if input.vertices.is_none() { recipe.with_hashing_apart() } else { recipe });
     let (input, lift, hashing) = match (&recipe, program) {
@@ -169,7 +177,15 @@ fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Resu
         Some(url) => cache::get_or_compute(url, program, &input, compute)?,
         None => compute()?,
     };
-    Ok(Expected { program: program.clone(), answer, lift, hashing })
+    Ok(Expected { program: program.clone(), truth: Truth::Computed { answer: answer.into(), lift, hashing } })
+}
+
+/// Gives the components of a generated graph, if its recipe tells them and the job has changed nothing.
+fn labels_of(recipe: &Recipe, program: &Program, input: &InputSpec) -> Option<Labels> {
+    let plain =
+        InputSpec { edges: input.edges.clone(), undirected: input.undirected, ..InputSpec::default() };
+    let is_plain = matches!(program, Program::Wcc) && recipe.lift().is_none() && *input == plain;
+    recipe.graph().filter(|_| is_plain).and_then(Labels::of)
 }
 
 /// Accepts what [`verify`] accepts for `sssp`, by the conditions that only shortest paths meet. It takes

@@ -124,7 +124,7 @@ fn summarise(
 ) -> Result<ShareSummary, Error> {
     let findings = expected.check_parts(parts, None)?;
     findings.check_values()?;
-    let (graph_vertices, graph_edges) = (expected.vertices(), expected.edges());
+    let (graph_vertices, graph_edges) = (expected.truth.vertices(), expected.truth.edges());
     let own_places = share.of(graph_vertices as usize).into_par_iter();
     Ok(ShareSummary {
         share: share.index(),

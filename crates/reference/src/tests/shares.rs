@@ -126,3 +126,15 @@ fn after_a_close_call_all_shares_must_hold_the_ranks_of_one_update() {
     verify(first, first).and(verify(second, second)).unwrap();
     assert_wrong(verify(first, second), "different updates");
 }
+
+#[test]
+fn components_of_duplicates_are_checked_by_their_recipe_as_by_union_find() {
+    for ids in ["natural", "scrambled", "random"] {
+        let (case, mut rows) = Case::generated("wcc", &format!("generated:duplicates?scale=11&ids={ids}"));
+        assert_eq!(case.verify_in_shares(&rows).unwrap().vertices, 1 << 11);
+        assert_wrong(case.verify_in_shares(&rows[1..]), "missing");
+        let other = rows.iter().position(|row| row.1 != rows[0].1).unwrap();
+        rows[0].1 = rows[other].1;
+        assert_wrong(case.verify_in_shares(&rows), "instead of");
+    }
+}
