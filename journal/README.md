@@ -79,6 +79,7 @@ Earlier runs are kept, of [one machine](runs-on-one-machine.md) and of [separate
 - [earlier-jobs](earlier-jobs.md): The coordinator compares a finished job's files with fingerprints in the log before any command reports success.
 - [output-commit](output-commit.md): The output is published only by create-only copies from staging, which is deleted before the job ends.
 - [finishing](finishing.md): On S3 a part is published by completing its upload, except the first, and the final checkpoint stays.
+- [output-token](output-token.md): The submitter's token identifies the output's disk in every call, and a job whose marker exists is done.
 - [output-names](output-names.md): A job claims its folder's real name, and the commit is safe even if two jobs hold one folder.
 - [own-files](own-files.md): The cluster deletes files by the names that it writes, and never a folder of its store whole.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.

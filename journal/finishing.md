@@ -65,7 +65,7 @@ the folder is empty, and the log does not yet hold its own job's start. Upload i
 
 | Option | Why not, or why |
 |---|---|
-| Only advise [marking the claim as abandoned](../docs/operations.md#abandoned-claims) | It was the first answer, but the guarantee then depended on the operator |
+| Only advise [marking the claim as abandoned](../docs/output.md#abandoned-claims) | It was the first answer, but the guarantee then depended on the operator |
 | Abort during the commit, sparing the uploads that the job's records name | It would read every record once more, and a sleeper could still fail the job while it computes |
 | Abort when the claim is won | Chosen. The job has no uploads of its own yet |
 | Where listing is refused, publish by copies | The danger is the *earlier* job's uploads, so this is unsound if that job had other rights. The job fails instead, and names the right that it lacks |

@@ -16,3 +16,5 @@ empty. A folder that has only been moved aside, to a place beside it or beside a
 `a_folder_that_was_made_in_a_bare_mount_point_is_not_waited_for_once_the_mount_is_back`.
 
 **Cost.** None.
+
+**Since then.** [The output's token](../output-token.md) has replaced this fix. A job that cannot find its token or its claim waits, and its status says what to do.

@@ -12,3 +12,5 @@ surroundings. The job stayed `paused`, and said that its staging folder was gone
 **Test.** `an_anchored_store_that_cannot_be_reached_is_refused_and_not_waited_for`.
 
 **Cost.** None.
+
+**Since then.** [The output's token](../output-token.md) has replaced this fix. A job that cannot find its token or its claim waits, and its status says what to do.

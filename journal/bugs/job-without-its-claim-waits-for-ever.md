@@ -16,3 +16,5 @@ that has itself been deleted [is told from a vanished mount](deleted-parent-fold
 `an_output_is_not_claimed_again_in_the_empty_folder_that_a_mount_has_left`.
 
 **Cost.** One more field in the log.
+
+**Since then.** [The output's token](../output-token.md) has replaced this fix. A job that cannot find its token or its claim waits, and its status says what to do.

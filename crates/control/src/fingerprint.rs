@@ -86,7 +86,12 @@ pub(crate) fn of_file(file: &Object) -> u64 {
     xxh3_64(format!("{}\0{}\0{}", file.path, file.bytes, file.version).as_bytes())
 }
 
+/// Returns the fingerprint of those files and one more.
+pub(crate) fn with(others: Fingerprint, file: &Object) -> Fingerprint {
+    Fingerprint { files: others.files + 1, digest: others.digest.wrapping_add(of_file(file)) }
+}
+
 /// The order of the files does not matter.
 pub(crate) fn of(files: &[Object]) -> Fingerprint {
-    Fingerprint { files: files.len() as u64, digest: files.iter().map(of_file).fold(0, u64::wrapping_add) }
+    files.iter().fold(Fingerprint::default(), with)
 }

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lockstep_store::{Store, calls, real_url};
+use lockstep_store::{calls, real_url};
 
 /// Returns the points at which something is mounted now. It asks no disk, so it cannot hang.
 pub(crate) fn mounted() -> Vec<PathBuf> {
@@ -62,20 +62,6 @@ impl Reach {
     }
 }
 
-/// Gives the point of the mount that a real path lies on, unless that is the root. It asks no disk, since that may hang.
-pub(crate) fn point_above(path: &str) -> Option<String> {
-    let point =
-        mounted().into_iter().filter(|it| Path::new(path).starts_with(it) && it.parent().is_some()).max()?;
-    point.into_os_string().into_string().ok()
-}
-
-/// Whether anything is mounted at this folder, be it sound or not.
-pub(crate) fn is_mounted(folder: &Store) -> bool {
-    let is_listed = || point_above(folder.url()).as_deref() == Some(folder.url());
-    // An automounter mounts a disk only once somebody looks at it.
-    is_listed() || (folder.sample_names("", 1).is_ok() && is_listed())
-}
-
 /// Gives the real path of each link that is followed on the way to `path`.
 pub(crate) fn links_on_the_way(path: &Path) -> Vec<PathBuf> {
     let _call = calls::begin_if_folder(&path.to_string_lossy().into());
@@ -92,17 +78,4 @@ pub(crate) fn links_on_the_way(path: &Path) -> Vec<PathBuf> {
         }
     }
     links
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_point_above_a_path_is_found_whether_or_not_the_path_exists() {
-        assert_eq!(point_above("/proc/no/such/folder").as_deref(), Some("/proc"));
-        assert_eq!(point_above("/procession"), None);
-        assert!(is_mounted(&Store::open("/proc").unwrap()));
-        assert!(!is_mounted(&Store::open("/proc/self").unwrap()));
-    }
 }

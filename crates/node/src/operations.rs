@@ -8,14 +8,13 @@ use std::thread;
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
-use lockstep_control::ledger::Landmark;
 use lockstep_security::Secret;
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Error, Pace, Store, calls, cluster, outputs, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
-use crate::{check_store_mounted, connection, host, mounts};
+use crate::{check_store_mounted, connection, host};
 
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -110,36 +109,14 @@ impl Operations {
 
     fn perform(&self, operation: Operation) -> Outcome {
         match operation {
-            Operation::Store { url, path, call } => call_store(&self.store(&url)?, &path, call),
+            Operation::Store { url, tokens, path, call } => {
+                call_store(&self.store(&url)?.with_tokens(tokens), &path, call)
+            }
             Operation::ListInput(input) => inspector::ask(Question::List(input)),
             Operation::FindInput(input) => inspector::ask(Question::Find(input)),
             Operation::CheckInput(listing) => inspector::ask(Question::Check(listing.into())),
-            Operation::CheckOutputFolder(url) => {
-                outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
-            }
-            Operation::IdentifyFolder { url, holding } => {
-                outputs::identify(&self.store(&url)?, holding.as_deref()).map(Answer::Identity)
-            }
-            Operation::FindMount(url) => Ok(Answer::Names(Vec::from_iter(mounts::point_above(&url)))),
-            Operation::ProbeFolder { url, identity } if identity == Landmark::ANY_MOUNT => {
-                Ok(Answer::Gone(!mounts::is_mounted(&self.store(&url)?)))
-            }
             Operation::ProbeFolder { url, identity } => {
                 outputs::is_out_of_sight(&self.store(&url)?, &identity).map(Answer::Gone)
-            }
-            Operation::MakeClaimsFolder { url, mut landmark } => {
-                // Whatever is mounted there now is the disk. A bare point gets no identity, and so stays out of sight.
-                if let Some(it) = landmark.as_mut().filter(|it| it.identity == Landmark::ANY_MOUNT)
-                    && let Some((point, identity)) = outputs::identify_mount(&self.store(&it.url)?)
-                    && point == it.url
-                {
-                    it.identity = identity;
-                }
-                let landmark = landmark.as_ref().map(|it| (it.url.as_str(), it.identity.as_str()));
-                outputs::make_claims_folder(&self.store(&url)?, landmark).map(|()| Answer::Done)
-            }
-            Operation::MakeStaging { url, output_url } => {
-                outputs::make_staging(&self.store(&url)?, &output_url).map(|()| Answer::Done)
             }
             Operation::ProbeAddress(address) => Ok(Answer::Gone(connection::is_gone(&address))),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(host::has_ended(&process))),
@@ -169,6 +146,8 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::DeleteFolder => store.delete_folder(path)?,
         StoreCall::DeleteOwn(owned) => store.delete_own(path, owned)?,
         StoreCall::RemoveFolderIfEmpty => store.remove_folder_if_empty(path)?,
+        StoreCall::CheckOutput => store.check_output(path)?,
+        StoreCall::MakeStaging { output } => store.make_staging(path, &output)?,
     }
     Ok(Answer::Done)
 }
@@ -213,24 +192,6 @@ mod tests {
             assert!(matches!(first_entry, Err(Error::Unavailable(_))), "{is_new} {last_check}");
             assert!(is_new || fs::read_dir(&point).unwrap().count() == 0, "{last_check}");
         }
-    }
-
-    #[test]
-    fn a_folder_of_claims_is_made_on_whatever_is_mounted_at_a_point_but_not_in_a_bare_one() {
-        let site = tempfile::tempdir_in("/dev/shm").unwrap();
-        let folder = site.path().canonicalize().unwrap().into_os_string().into_string().unwrap();
-        let make_under = |point: String| {
-            let landmark = Some(Landmark { url: point, identity: Landmark::ANY_MOUNT.to_owned() });
-            Operations::default()
-                .perform(Operation::MakeClaimsFolder { url: format!("{folder}/out"), landmark })
-        };
-        let claims = site.path().join(outputs::claims_folder("out"));
-
-        assert!(matches!(make_under(folder.clone()), Err(Error::Unavailable(_))));
-        assert!(!claims.exists());
-
-        make_under(mounts::point_above(&folder).unwrap()).unwrap();
-        assert!(claims.is_dir());
     }
 
     #[test]

@@ -227,10 +227,18 @@ pub struct Duty {
     pub transfer: u32,
 }
 
+/// The call of a client that submits a job.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submitter {
+    pub key: SubmissionKey,
+    /// Whether it has left the token that `key` names beside the output. Otherwise the coordinator does that before it answers.
+    pub has_left_token: bool,
+}
+
 /// Every request may be repeated, to the same coordinator or another, without harm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    Submit(JobId, Box<JobSpec>, SubmissionKey),
+    Submit(JobId, Box<JobSpec>, Submitter),
     Cluster,
     Status(JobId),
     /// Like `Status`, but answered after a tenth of a second, or as soon as the job has ended.

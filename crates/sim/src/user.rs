@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use lockstep_protocol::{Reply, Request, SubmissionKey};
+use lockstep_protocol::{Reply, Request, SubmissionKey, Submitter};
+use lockstep_store::outputs;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client::Client;
 use crate::coverage::Seen;
@@ -38,7 +40,13 @@ async fn own(process: Rc<Process>, job: usize) {
 /// Gives false if the queue is full, and otherwise returns once the job is refused or has ended.
 async fn submit(process: &Rc<Process>, client: &mut Client, job: usize) -> bool {
     let (dice, plan) = (&process.world.dice, &process.world.scenario.jobs[job]);
-    let request = Request::Submit(plan.id.clone(), plan.spec.clone().into(), SubmissionKey::default());
+    let submitter = Submitter {
+        key: SubmissionKey(xxh3_64(format!("{} {}", plan.cluster, plan.id).as_bytes())),
+        has_left_token: true,
+    };
+    let (parent, _) = plan.spec.output.rsplit_once('/').expect("it is absolute");
+    process.world.storage.tokens.borrow_mut().insert(format!("{parent}/{}", outputs::token(submitter.key.0)));
+    let request = Request::Submit(plan.id.clone(), plan.spec.clone().into(), submitter);
     if !process.world.scenario.has_rival(job) && dice.one_in(4) {
         let (mut twin, request) = (Client::new(process, job), request.clone());
         process.spawn(async move { drop(twin.call(request).await) });

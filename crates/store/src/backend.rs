@@ -9,6 +9,9 @@ use bytes::Bytes;
 use crate::url::{Location, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
 
+/// A bucket has no directories, so an empty object of this name stands for a staging folder.
+pub(crate) const STAGING_SENTINEL: &str = "open";
+
 pub(crate) trait Backend: Send + Sync {
     fn get(&self, path: &str) -> Result<Bytes>;
     fn head(&self, path: &str) -> Result<Object>;
@@ -38,6 +41,17 @@ pub(crate) trait Backend: Send + Sync {
     }
     fn check_trusted(&self, _path: &str) -> Result<()> {
         Ok(())
+    }
+    fn check_output(&self, _name: &str) -> Result<()> {
+        Ok(())
+    }
+    fn make_staging(&self, staging: &str, _output: &str) -> Result<()> {
+        match self.head(&join(staging, STAGING_SENTINEL)) {
+            Err(Error::NotFound(_)) => {
+                self.put(&join(staging, STAGING_SENTINEL), Bytes::new(), Existing::Replace)
+            }
+            found => found.map(drop),
+        }
     }
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>>;
     /// A hard link or a copy can be published anywhere, so by default the destination does not matter.

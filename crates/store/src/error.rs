@@ -28,8 +28,33 @@ pub type Result<T> = std::result::Result<T, Error>;
 
 const TOO_LARGE: &str = "raise `ulimit -f`, or choose a file system that takes larger files";
 const WRONG_SERVER: &str = "what has answered does not seem to be the bucket's server";
+const NO_TOKEN: &str = "is not the folder that the job was submitted with";
 
 impl Error {
+    /// Returns whether a call has found no [token](crate::Store::with_tokens).
+    pub fn lacks_token(&self) -> bool {
+        matches!(self, Error::Unavailable(why) if why.contains(NO_TOKEN))
+    }
+
+    /// Returns the outage of a `folder` that lacks the file `token`. The `cause` is empty if the file is simply absent.
+    pub fn no_token(folder: &str, token: &str, cause: &str) -> Error {
+        Error::Unavailable(format!(
+            "on this machine, {folder} {NO_TOKEN}{cause}; mount its disk again, or if it has been deleted or emptied, \
+             make the empty file {token}"
+        ))
+    }
+
+    pub(crate) fn map_message(mut self, change: impl FnOnce(&str) -> String) -> Error {
+        let (Error::NotFound(message)
+        | Error::AlreadyExists(message)
+        | Error::Corrupt(message)
+        | Error::Changed(message)
+        | Error::Unavailable(message)
+        | Error::Refused(message)) = &mut self;
+        *message = change(message);
+        self
+    }
+
     /// Whether only the size of the object was refused.
     pub fn is_too_large(&self) -> bool {
         matches!(self, Error::Refused(why) if why.contains(TOO_LARGE))

@@ -5,8 +5,9 @@
 use std::iter::successors;
 use std::path::Path;
 
+use crate::backend::STAGING_SENTINEL;
 use crate::folder::output;
-use crate::{Bytes, Error, Result, Store, calls, real_url, split_url};
+use crate::{Error, Result, Store, calls, real_url, split_url};
 
 /// The empty file that is published last.
 pub const SUCCESS: &str = "_SUCCESS";
@@ -21,9 +22,6 @@ pub const STAGING_PREFIX: &str = "staging-";
 /// empty upload in the same folder, which shows that a job may be completing that one.
 pub const WITNESS_PREFIX: &str = ".lockstep-witness-";
 
-/// A bucket has no directories, so this empty object stands for a staging folder.
-const SENTINEL: &str = "open";
-
 /// How many names to read from a [`claims_folder`]. In a bucket the claims come first.
 pub const MOST_NAMES: usize = 100_000;
 
@@ -37,29 +35,19 @@ pub fn is_claims_folder(name: &str) -> bool {
     name.strip_prefix('.').is_some_and(|name| name.ends_with(".lockstep"))
 }
 
-/// Opens a store as [`Store::open`] does. If it is a job's staging folder or a [`claims_folder`], then no write makes that
-/// folder, and while it is missing every call is an outage.
-/// That fences a job's sleepers, and a machine that lacks the output's mount.
+/// Returns the name of the empty file that the submitter of a job leaves in the folder above its output, on a disk.
+/// It tells that folder from any other at the same path: see [`Store::with_tokens`].
+pub fn token(submission: u64) -> String {
+    format!(".lockstep-token-{submission:016x}")
+}
+
+/// Opens a store as [`Store::open`] does, and [anchors](Store::anchored) it if it is a job's staging folder. Only the holder
+/// of the job's token makes that folder, so this fences the job's zombies, and a machine that lacks the output's mount.
 pub fn open(url: &str) -> Result<Store> {
     let names = Vec::from_iter(lineage(url).take(2).map(|(_, name)| name));
     let is_staging =
         matches!(&names[..], [name, outer] if name.starts_with(STAGING_PREFIX) && is_claims_folder(outer));
-    let is_anchored = is_staging || names.first().is_some_and(|name| is_claims_folder(name));
-    Store::open(url).map(|store| if is_anchored { store.anchored(&[]) } else { store })
-}
-
-/// Refuses an output on a disk that is a file, a link or a mount point, holds a directory, cannot be written, or
-/// that a stranger has prepared.
-pub fn check_folder(output: &Store) -> Result<()> {
-    let _call = calls::begin_if_folder(&output.url().into());
-    if output.is_local() { output::check(Path::new(output.url())) } else { Ok(()) }
-}
-
-/// Gives what [`is_out_of_sight`] needs to know of a folder. It is [`Error::NotFound`] unless that very folder has the
-/// file that `holding` names.
-pub fn identify(folder: &Store, holding: Option<&str>) -> Result<String> {
-    let _call = calls::begin_if_folder(&folder.url().into());
-    if folder.is_local() { output::identify(Path::new(folder.url()), holding) } else { Ok(String::new()) }
+    Store::open(url).map(|store| if is_staging { store.anchored(&[]) } else { store })
 }
 
 /// Gives the URL of the mount point under a folder, and what [`is_out_of_sight`] needs to know of it. A bucket has none,
@@ -76,25 +64,6 @@ pub fn is_out_of_sight(folder: &Store, identity: &str) -> Result<bool> {
     Ok(folder.is_local() && output::is_out_of_sight(Path::new(folder.url()), identity)?)
 }
 
-/// Makes the [`claims_folder`] of an output on a disk, and the folders above it. The landmark is the URL of a folder above the
-/// output, and what [`identify`] gave for it. Nothing is made on another disk than that, unless the output has files there.
-pub fn make_claims_folder(output: &Store, landmark: Option<(&str, &str)>) -> Result<()> {
-    let _call = calls::begin_if_folder(&output.url().into());
-    output::make_claims_folder(
-        Path::new(output.url()),
-        landmark.map(|(url, identity)| (Path::new(url), identity)),
-    )
-}
-
-/// Makes a job's staging folder beside its claim, unless it is there. On a disk it is no more open than the output.
-pub fn make_staging(staging: &Store, output_url: &str) -> Result<()> {
-    let _call = calls::begin_if_folder(&staging.url().into());
-    if staging.is_local() {
-        return output::make_staging(Path::new(staging.url()), Path::new(output_url));
-    }
-    if has_sentinel(staging)? { Ok(()) } else { staging.put(SENTINEL, Bytes::new()) }
-}
-
 /// Runs `write`, which stages files under `folder`, unless the staging folder has been deleted. A bucket takes any
 /// write, so there it looks before and after, and takes back what has come too late.
 pub fn while_staging_lasts<T>(staging: &Store, folder: &str, write: impl FnOnce() -> T) -> Result<T> {
@@ -108,12 +77,12 @@ pub fn while_staging_lasts<T>(staging: &Store, folder: &str, write: impl FnOnce(
         }
         staging.delete_folder(folder)?;
     }
-    let url = staging.url_of(SENTINEL);
+    let url = staging.url_of(STAGING_SENTINEL);
     Err(Error::Unavailable(format!("{url} is gone; unless its job has ended, put an empty object there")))
 }
 
 fn has_sentinel(staging: &Store) -> Result<bool> {
-    match staging.head(SENTINEL) {
+    match staging.head(STAGING_SENTINEL) {
         Err(Error::NotFound(_)) => Ok(false),
         found => found.map(|_| true),
     }
@@ -151,7 +120,10 @@ pub fn check_outside(what: &str, url: &str) -> Result<()> {
         let (outer, claims) = (parent.url_of(&name), claims_folder(&name));
         // A claim is released only after the marker is published, so this order cannot miss both.
         let names = if_readable(parent.sample_names(&claims, MOST_NAMES))?;
-        if names.iter().flatten().any(|name| name.starts_with(CLAIM_PREFIX)) {
+        for claim in names.iter().flatten().filter(|name| name.starts_with(CLAIM_PREFIX)) {
+            if if_readable(parent.head(&format!("{claims}/{claim}")))?.is_none() {
+                continue;
+            }
             return Err(Error::Refused(format!(
                 "{what} lies in {outer}, which a job has claimed as its output; choose a place outside it. \
                  If that job is gone for good, remove {}",

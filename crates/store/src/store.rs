@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::backend::{Backend, Existing};
 use crate::bucket::Bucket;
 use crate::calls::{self, Call};
-use crate::folder::{Anchor, Folder};
+use crate::folder::{Anchor, Anchored, Folder};
 use crate::url::{Location, join};
 use crate::{Error, Owned, Result, Writer, atomicity};
 
@@ -61,7 +61,7 @@ impl Store {
         let location = Location::parse(url)?;
         let url = location.url().into();
         let backend: Arc<dyn Backend> = match location {
-            Location::Folder(root) => Arc::new(Folder::new(root, None)),
+            Location::Folder(root) => Arc::new(Folder::new(root)),
             Location::Bucket { provider, root, prefix } => {
                 Arc::new(Bucket::open(provider, root, prefix, settings)?)
             }
@@ -76,11 +76,32 @@ impl Store {
     /// least one of them must be there, as it was when this store first read it. Nothing that such a store makes can be
     /// written to by all users.
     pub fn anchored(&self, marks: &[&str]) -> Store {
+        self.with_anchor(Anchor::of_marks(marks))
+    }
+
+    /// Returns the same store for a job that has left a token in it. In a folder, every call then needs a file at one of
+    /// these paths, works in the very directory where it has found that file, and is otherwise [`Error::no_token`].
+    /// It changes nothing for a bucket, or if there are no tokens.
+    pub fn with_tokens(&self, tokens: Vec<String>) -> Store {
+        if tokens.is_empty() { self.clone() } else { self.with_anchor(Anchor::Tokens(tokens)) }
+    }
+
+    fn with_anchor(&self, anchor: Anchor) -> Store {
         if !self.is_local() {
             return self.clone();
         }
-        let folder = Folder::new(self.url.to_string(), Some(Anchor::new(marks)));
-        Store { url: self.url.clone(), backend: Arc::new(folder) }
+        Store { url: self.url.clone(), backend: Arc::new(Anchored::new(self.url.clone(), anchor)) }
+    }
+
+    /// Refuses an output on a disk that is a file, a link or a mount point, holds a directory, cannot be written, or
+    /// that a stranger has prepared.
+    pub fn check_output(&self, name: &str) -> Result<()> {
+        self.call().check_output(self.checked(name)?)
+    }
+
+    /// Makes a job's staging folder beside its claim, unless it is there. On a disk it is no more open than the output.
+    pub fn make_staging(&self, staging: &str, output: &str) -> Result<()> {
+        self.call().make_staging(self.checked(staging)?, self.checked(output)?)
     }
 
     /// Gives an outage if this store is [anchored](Store::anchored), and its folder is gone or has been replaced.

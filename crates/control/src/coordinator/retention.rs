@@ -212,7 +212,7 @@ async fn clean_up(io: Io, config: Config, folder: OwnFolder, output: Output, key
     delete_own(&io, &config.store_url, &folder).await;
     io.sleep(config.failure_timeout).await;
     delete_own(&io, &config.store_url, &folder).await;
-    claim::release(&io, &output, key).await.ok();
+    claim::release(&io, &output, key, None).await.ok();
 }
 
 async fn delete_own(io: &Io, store_url: &str, (folder, owned): &OwnFolder) {

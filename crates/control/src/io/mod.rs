@@ -154,13 +154,13 @@ impl Io {
         shared.operations_started += 1;
         let id = OperationId(shared.operations_started);
         let written = match &operation {
-            Operation::Store { url, path, call: StoreCall::Put(_) | StoreCall::PutLabelled(_) } => {
-                Some((url.clone(), path.clone()))
-            }
+            Operation::Store {
+                url,
+                path,
+                call: StoreCall::Put(_) | StoreCall::PutLabelled(_) | StoreCall::MakeStaging { .. },
+                ..
+            } => Some((url.clone(), path.clone())),
             Operation::Store { url, call: StoreCall::Publish { to }, .. } => Some((url.clone(), to.clone())),
-            Operation::MakeClaimsFolder { url, .. } | Operation::MakeStaging { url, .. } => {
-                Some((url.clone(), String::new()))
-            }
             _ => None,
         };
         shared.puts_in_flight.extend(written.map(|place| (id, place)));

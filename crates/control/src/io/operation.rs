@@ -17,27 +17,16 @@ pub type Outcome = Result<Answer, Error>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Operation {
-    /// One call to the store at `url`.
-    Store { url: String, path: String, call: StoreCall },
+    /// One call to the store at `url`, which needs one of the [tokens](lockstep_store::Store::with_tokens) if there are any.
+    Store { url: String, tokens: Vec<String>, path: String, call: StoreCall },
     /// Lists a job's input files. Gives [`Answer::Input`].
     ListInput(InputSpec),
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
     FindInput(InputSpec),
     /// Refuses if a file in this encoded listing has changed. Gives [`Error::Corrupt`] if the listing is damaged.
     CheckInput(Bytes),
-    /// Calls [`lockstep_store::outputs::check_folder`] for the output at this URL.
-    CheckOutputFolder(String),
-    /// Gives [`Answer::Identity`], from [`lockstep_store::outputs::identify`].
-    IdentifyFolder { url: String, holding: Option<String> },
-    /// Gives [`Answer::Names`]: the point of the mount that this folder lies on, unless that is the root. It asks no disk.
-    FindMount(String),
-    /// Gives [`Answer::Gone`], from [`lockstep_store::outputs::is_out_of_sight`]. For [`Landmark::ANY_MOUNT`], it gives
-    /// whether nothing is mounted there.
+    /// Gives [`Answer::Gone`], from [`lockstep_store::outputs::is_out_of_sight`].
     ProbeFolder { url: String, identity: String },
-    /// Calls [`lockstep_store::outputs::make_claims_folder`] for the output at this URL.
-    MakeClaimsFolder { url: String, landmark: Option<Landmark> },
-    /// Calls [`lockstep_store::outputs::make_staging`].
-    MakeStaging { url: String, output_url: String },
     /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.
     ProbeAddress(String),
     /// Gives [`Answer::Gone`]: whether this process was on this host and has certainly ended.
@@ -80,6 +69,11 @@ pub enum StoreCall {
     DeleteFolder,
     DeleteOwn(Owned),
     RemoveFolderIfEmpty,
+    CheckOutput,
+    /// The call's path is the staging folder's.
+    MakeStaging {
+        output: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -87,7 +81,6 @@ pub enum Answer {
     Done,
     Bytes(Bytes),
     Checksum(u64),
-    Identity(String),
     Origin(Option<String>),
     Objects(Vec<Object>),
     Names(Vec<String>),

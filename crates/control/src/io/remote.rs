@@ -7,11 +7,16 @@ use super::{Answer, Io, Operation, Pending, StoreCall};
 pub(crate) struct Remote {
     io: Io,
     url: String,
+    tokens: Vec<String>,
 }
 
 impl Remote {
     pub(super) fn new(io: Io, url: &str) -> Remote {
-        Remote { io, url: url.to_owned() }
+        Remote { io, url: url.to_owned(), tokens: Vec::new() }
+    }
+
+    pub fn with_tokens(self, tokens: Vec<String>) -> Remote {
+        Remote { tokens, ..self }
     }
 
     pub fn get(&self, path: &str) -> impl Future<Output = Result<Bytes, Error>> + use<> {
@@ -148,7 +153,16 @@ impl Remote {
         self.start(folder, StoreCall::RemoveFolderIfEmpty)
     }
 
+    pub fn check_output(&self, name: &str) -> Pending {
+        self.start(name, StoreCall::CheckOutput)
+    }
+
+    pub fn make_staging(&self, staging: &str, output: &str) -> Pending {
+        self.start(staging, StoreCall::MakeStaging { output: output.to_owned() })
+    }
+
     fn start(&self, path: &str, call: StoreCall) -> Pending {
-        self.io.start(Operation::Store { url: self.url.clone(), path: path.to_owned(), call })
+        let (url, tokens) = (self.url.clone(), self.tokens.clone());
+        self.io.start(Operation::Store { url, tokens, path: path.to_owned(), call })
     }
 }

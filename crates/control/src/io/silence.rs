@@ -18,11 +18,7 @@ pub(super) struct Silence {
 
 impl Silence {
     pub fn begin(&mut self, shared: &Shared, id: OperationId, operation: &Operation) {
-        if let Operation::Store { url, .. }
-        | Operation::MakeClaimsFolder { url, .. }
-        | Operation::MakeStaging { url, .. }
-        | Operation::CheckOutputFolder(url)
-        | Operation::IdentifyFolder { url, .. } = operation
+        if let Operation::Store { url, .. } = operation
             && url.starts_with('/')
         {
             self.review(shared);

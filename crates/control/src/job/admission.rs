@@ -46,30 +46,21 @@ pub(super) enum Admission {
 pub(super) struct Preparation {
     io: Io,
     since: Tick,
-    claim: Task<Result<String, Error>>,
+    claim: Task<Result<(), Error>>,
     listing: Task<Result<Listed, Error>>,
 }
 
 impl Preparation {
     pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Preparation {
         let store = config.store_url.clone();
-        let claim = Claim::new(config, &record.id);
+        let claim = Claim::new(config, record);
         let (key, timeout, folder, spec) =
             (record.key, config.failure_timeout, record.folder(), record.spec.clone());
         Preparation {
             io: io.clone(),
             since: io.now(),
-            claim: Task::start(io, |io| {
-                claim::acquire(io, output.clone(), key, claim, record.landmark.clone(), timeout)
-            }),
-            // The input is often on the same disk, and would seem to have no files without it.
-            listing: Task::start(io, |io| {
-                let (output, landmark) = (output.clone(), record.landmark.clone());
-                async move {
-                    claim::await_disk(&io, &output, key, landmark.as_ref()).await;
-                    input::list(io, store, folder, key, spec).await
-                }
-            }),
+            claim: Task::start(io, |io| claim::acquire(io, output.clone(), key, claim, timeout)),
+            listing: Task::start(io, |io| input::list(io, store, folder, key, spec)),
         }
     }
 
@@ -78,9 +69,9 @@ impl Preparation {
     }
 
     pub fn admit(&mut self, record: &JobRecord, context: &Context) -> Admission {
-        let (output_parent, listed) = match (self.claim.poll(), self.listing.poll()) {
+        let listed = match (self.claim.poll(), self.listing.poll()) {
             (Some(Err(error)), _) | (_, Some(Err(error))) => return Admission::Fail(error.to_string()),
-            (Some(Ok(parent)), Some(Ok(listed))) => (parent.clone(), listed.clone()),
+            (Some(Ok(())), Some(Ok(listed))) => listed.clone(),
             _ => {
                 let obstacle = self.obstacle();
                 let is_slow = self.claim.poll().is_none() && self.io.has_reached(self.since + CLAIM_TURN);
@@ -149,7 +140,6 @@ impl Preparation {
                     listing: listed.path,
                     input: listed.fingerprint,
                     input_mounts: listed.mounts,
-                    output_parent,
                     prepared: listed.prepared,
                     reading: listed.reading,
                     estimated_edges: listed.estimated_edges,

@@ -11,7 +11,10 @@ use crate::coordinator::Config;
 use crate::io::{Answer, Io, Operation, Task};
 use crate::ledger::{Fingerprint, JobRecord, Landmark};
 use crate::output::claim::ReadOnlySpell;
-use crate::output::commit::{LOOKS, PATIENCE};
+use crate::output::retry::PATIENCE;
+
+/// How many looks in a row must agree before a job acts on what it misses on a disk.
+const LOOKS: usize = 4;
 use crate::{fingerprint, log};
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
@@ -280,7 +283,10 @@ async fn find_change(io: Io, store_url: String, listing_path: String) -> Option<
 
 async fn first_out_of_sight<'a>(io: &Io, mounts: &'a [Landmark]) -> Option<&'a str> {
     for mount in mounts {
-        if mount.is_in_sight(io).await == Ok(false) {
+        if io
+            .is_gone(Operation::ProbeFolder { url: mount.url.clone(), identity: mount.identity.clone() })
+            .await
+        {
             return Some(&mount.url);
         }
     }

@@ -46,7 +46,7 @@ use self::admission::{ARRIVAL_GAP, Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
 use self::checkpoints::{Pacer, Rescue, RollCall, Salvager, Sweeper};
 use self::durability::Durability;
-use self::ending::{Ending, Precommit, Recognition, Suspicion};
+use self::ending::{Ending, Precommit, Recognition};
 use self::health::{Health, Monitor};
 use self::history::Historian;
 use self::moves::{Mover, Step};
@@ -181,13 +181,13 @@ pub(crate) struct Job {
     sweeper: Sweeper,
     precommit: Option<Precommit>,
     ending: Ending,
-    recognition: Option<Recognition>,
+    recognition: Recognition,
 }
 
 impl Job {
     /// A job is inherited if it was submitted to another leader. The ledger then ends with this one's takeover.
     pub fn new(io: &Io, config: &Config, ledger: &Ledger, record: &JobRecord, is_inherited: bool) -> Job {
-        let output = Output::at(&record.spec.output).expect("a submission's output has been checked");
+        let output = Output::of(record);
         let mut meter = Meter::new(io, record);
         // This process dated the submission, before the log took it.
         let age = config.unix_seconds(io) - record.tally.status.submitted_unix_seconds;
@@ -231,8 +231,7 @@ impl Job {
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
-            recognition: is_inherited
-                .then(|| Recognition::start(io, record, &output, Suspicion::LostEntries)),
+            recognition: Recognition::new(io, record, &output, is_inherited),
             output,
         }
     }
@@ -421,18 +420,9 @@ impl Job {
         } else {
             self.step_attempt(record, context)
         };
-        self.recognition.take_if(|recognition| recognition.is_outdated(record));
-        if self.recognition.is_none()
-            && ends_in_failure(&events)
-            && record.may_compute()
-            && (record.commit.is_some()
-                || self.precommit.as_mut().is_some_and(Precommit::is_refused_its_output))
-        {
-            self.recognition = Some(Recognition::start(&self.io, record, &self.output, Suspicion::Copy));
-        }
-        if let Some(recognition) = &mut self.recognition {
-            recognition.overrule(&self.io, record, &self.output, &mut events, &mut self.meter);
-        }
+        self.meter.show_obstacle(self.precommit.as_ref().and_then(Precommit::obstacle));
+        let is_refused = self.precommit.as_mut().is_some_and(Precommit::is_refused_its_output);
+        self.recognition.overrule(record, is_refused, &mut events, &mut self.meter);
         self.catch_up_on_age(context.membership);
         // The last entry settles the job's age for good.
         if self.inherited_age.as_ref().is_some_and(InheritedAge::is_awaited) {
@@ -991,8 +981,4 @@ impl Job {
 
 fn failure(reason: String) -> JobEvent {
     JobEvent::Stopping { state: JobState::Failed, reason: Some(abridged(reason)) }
-}
-
-fn ends_in_failure(events: &[JobEvent]) -> bool {
-    matches!(events, [.., JobEvent::Stopping { state: JobState::Failed, .. }])
 }

@@ -23,8 +23,6 @@ pub enum Entry {
         submission: SubmissionKey,
         spec: Box<JobSpec>,
         unix_seconds: f64,
-        /// A bucket has none, nor has a root file system that did not answer in time.
-        landmark: Option<Landmark>,
         /// The most workers that the cluster has had at once, if that is more than the log has.
         cluster_workers: Option<u32>,
     },
@@ -35,16 +33,11 @@ pub enum Entry {
     },
 }
 
-/// A folder above a job's output or input, by which its disk can be told from a bare mount point.
+/// A folder above a job's input, by which its disk can be told from a bare mount point.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Landmark {
     pub url: String,
     pub identity: String,
-}
-
-impl Landmark {
-    /// The identity of a mount point whose disk could not be asked for its own. Whatever is mounted there matches it.
-    pub const ANY_MOUNT: &str = "mounted";
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,7 +79,10 @@ pub enum JobEvent {
     /// From here on the job cannot be cancelled, and any leader publishes exactly these files.
     /// It is logged again, with the same parts, if only the marker is lost.
     Committed(Commit),
-    /// One of those files is lost, so any leader takes all of them out of the output again, or only the marker if the job must fail.
+    /// The output holds exactly those parts, with this fingerprint. Only now may `_SUCCESS` be created, and once that
+    /// exists the job is done.
+    Verified(Fingerprint),
+    /// One of those files is lost, so any leader takes all of them out of the output again.
     Retracting(Retraction),
     /// The output is empty, and nothing of the commit can reach it any more. The job's next attempt writes it anew.
     Retracted,
@@ -110,8 +106,6 @@ pub struct Start {
     pub input: Fingerprint,
     /// The mount points under those files and the links to them, other than the root.
     pub input_mounts: Vec<Landmark>,
-    /// The identity of the folder in which the output was claimed.
-    pub output_parent: String,
     /// If the input is one.
     pub prepared: Option<PreparedGraph>,
     /// Which columns the listing took for what.
@@ -182,8 +176,6 @@ pub struct Retraction {
     pub eraser: String,
     /// A hash of the name, the version and the origin of each file in the output that has been found to be the commit's.
     pub files: Vec<u64>,
-    /// Set if the output cannot be written again. Only the marker is then removed, and the job fails for this reason.
-    pub is_final: bool,
 }
 
 /// What a leader has measured of a job. It rides along with each decision, for the next leader.

@@ -50,8 +50,6 @@ pub struct JobRecord {
     pub stage: Stage,
     pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
-    /// As of the submission.
-    pub landmark: Option<Landmark>,
     pub start: Option<Start>,
     pub attempt: Option<AttemptRecord>,
     /// The number of the newest attempt, or 0. It outlives the job, and unlike the status's it counts moves.
@@ -81,6 +79,7 @@ pub enum Stage {
     /// Queued, or with an attempt that may yet be replaced.
     Active,
     Committed,
+    Verified(Fingerprint),
     Retracting(Retraction),
     Published,
     Stopping {
@@ -202,10 +201,10 @@ impl Ledger {
                 self.predecessors.extend(before.map(|leader| (leader.coordinator, self.length)));
                 self.predecessors.drain(..self.predecessors.len().saturating_sub(PREDECESSORS_KEPT));
             }
-            Entry::Submitted { id, key, submission, spec, unix_seconds, landmark, cluster_workers } => {
+            Entry::Submitted { id, key, submission, spec, unix_seconds, cluster_workers } => {
                 self.most_workers = self.most_workers.max(cluster_workers.unwrap_or(0));
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.jobs.len());
-                (record.submitted_at_position, record.landmark) = (self.length, landmark);
+                record.submitted_at_position = self.length;
                 record.tally.status.submitted_unix_seconds = unix_seconds;
                 assert!(self.jobs.insert(id.clone(), record).is_none(), "job {id} was submitted twice");
                 self.open_jobs.push(id);
@@ -250,7 +249,6 @@ impl JobRecord {
             stage: Stage::Active,
             submitted_at_position: 0,
             ended_at_position: None,
-            landmark: None,
             start: None,
             attempt: None,
             last_attempt: Attempt(0),
@@ -317,7 +315,7 @@ impl JobRecord {
 
     /// Whether the job may yet need an attempt. A committed job does if it loses a part.
     pub fn may_compute(&self) -> bool {
-        matches!(self.stage, Stage::Active | Stage::Committed | Stage::Retracting(_))
+        matches!(self.stage, Stage::Active | Stage::Committed | Stage::Verified(_) | Stage::Retracting(_))
     }
 
     /// The workers that this job keeps from others, whether or not they are alive.
@@ -359,6 +357,7 @@ impl JobRecord {
                 self.replaced_markers.extend(self.commit.replace(commit).map(|earlier| earlier.marker));
                 self.stage = Stage::Committed;
             }
+            JobEvent::Verified(parts) => self.stage = Stage::Verified(parts),
             JobEvent::Retracting(retraction) => self.stage = Stage::Retracting(retraction),
             JobEvent::Retracted => {
                 let Stage::Retracting(retraction) = std::mem::replace(&mut self.stage, Stage::Active) else {

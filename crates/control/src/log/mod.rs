@@ -244,7 +244,13 @@ impl Log {
 fn is_irrevocable(entry: &Entry) -> bool {
     let Entry::Job { events, .. } = entry else { return true };
     events.iter().any(|event| {
-        matches!(event, JobEvent::Committed(_) | JobEvent::Retracting(_) | JobEvent::Stopping { .. })
+        matches!(
+            event,
+            JobEvent::Committed(_)
+                | JobEvent::Verified(_)
+                | JobEvent::Retracting(_)
+                | JobEvent::Stopping { .. }
+        )
     })
 }
 

@@ -51,7 +51,6 @@ mod tests {
             submission,
             spec,
             unix_seconds: 0.0,
-            landmark: None,
             cluster_workers: None,
         }]);
 

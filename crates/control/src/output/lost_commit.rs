@@ -8,7 +8,7 @@ use lockstep_protocol::JobKey;
 use lockstep_store::{Error, Object};
 use serde::{Deserialize, Serialize};
 
-use super::commit::{is_copy_of, unless_vanished, vanished};
+use super::proof::{is_copy_of, unless_vanished, vanished};
 use super::{Output, published_name};
 use crate::io::Io;
 use crate::ledger::{Commit, Fingerprint};
@@ -37,7 +37,7 @@ impl StagedCommit {
         for file in files {
             let part = self.commit.parts.iter().find(|part| published_name(&part.path) == file.path);
             let Some(part) = part else { return Ok(false) };
-            let file = Object { path: format!("{}/{}", output.name, file.path), ..file.clone() };
+            let file = Object { path: output.path_of(&file.path), ..file.clone() };
             let is_copy = unless_vanished(is_copy_of(io, output, &file, part).await)?;
             if !is_copy.ok_or_else(|| vanished(output, &file.path))? {
                 return Ok(false);
@@ -49,7 +49,7 @@ impl StagedCommit {
 
 /// Gives the job's commit that has published every file in the output, if there are any files.
 pub(super) async fn find(io: &Io, output: &Output, key: JobKey) -> Option<StagedCommit> {
-    let store = io.store(&output.parent_url);
+    let store = output.parent(io);
     let look = || async {
         output.check_folder(io).await?;
         let files = output.files(io).await?;

@@ -2,39 +2,50 @@
 //!
 //! ```text
 //! parent/ranks/                                the output: parts, then _SUCCESS
-//! parent/.ranks.lockstep/claim-<job key>       whose it is, where every cluster can see
+//! parent/.lockstep-token-<submission key>      shows that this is the folder that the submitter saw
+//! parent/.ranks.lockstep/claim-<job key>       whose the output is, where every cluster can see
 //! parent/.ranks.lockstep/staging-<job key>/    parts that wait for the commit
 //! ```
 //!
+//! Invariant: on a disk, a job reads and writes in `parent` only through a descriptor in which it has found its token, or
+//! the claim that it has made by way of that token. Without them every call is an outage. So whatever a call finds
+//! missing is missing on the right disk.
+//!
 //! Invariant: each operation on the output folder needs a file in a job's staging: a create-only copy needs its source,
 //! and a removal its eraser. That staging is deleted before the job ends. Whatever else is deleted carries the key
-//! of a job that the log has already doomed or published, so a sleeper's delete harms no other.
+//! of a job that the log has already doomed or published, so a zombie's delete harms no other.
 //!
-//! Only the claim's winner makes the staging folder. A write into one that is missing is an outage.
-//!
-//! A claim goes by the folder's name, so clients submit the real name and an output that is a link is
-//! refused. The commit does not rely on that: it is safe even if two jobs hold one folder.
+//! | Module | Subject |
+//! |---|---|
+//! | `claim`, `rivals`, `uploads` | Winning the folder against other jobs, and releasing it |
+//! | `tenure` | Keeping the claim and the staging folder while the job runs |
+//! | `commit` | Checking the staged files before they are named in the log |
+//! | `publication`, `marker` | Publishing and verifying the parts, and then creating `_SUCCESS` |
+//! | `retraction` | Emptying the output again if a part is lost before that |
+//! | `receipt`, `lost_commit` | Recognising a job's own files after the store has been restored |
+//! | `proof`, `retry` | Whether a file is a certain part, and how long errors are borne |
 
 pub(crate) mod claim;
 pub(crate) mod commit;
 mod lost_commit;
+pub(crate) mod marker;
+mod proof;
+pub(crate) mod publication;
 pub(crate) mod receipt;
 pub(crate) mod retraction;
-mod witnesses;
+pub(crate) mod retry;
+mod rivals;
+pub(crate) mod tenure;
+mod uploads;
 
 use std::iter::successors;
-use std::path::Path;
-use std::time::Duration;
 
-use lockstep_protocol::JobKey;
-use lockstep_store::outputs::{CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
+use lockstep_protocol::{JobKey, SubmissionKey};
+use lockstep_store::outputs::{self, CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
 use lockstep_store::{Error, Object, split_url};
 
-use crate::io::{Answer, Io, Operation};
-use crate::ledger::{JobRecord, Landmark};
-
-/// A bare mount point answers at once, so storage that takes longer than this is something else.
-const LOOK_PATIENCE: Duration = Duration::from_secs(2);
+use crate::io::{Io, Remote};
+use crate::ledger::JobRecord;
 
 /// Where an output and its companions lie. Paths are relative to `parent_url`.
 #[derive(Clone)]
@@ -42,14 +53,43 @@ pub(crate) struct Output {
     url: String,
     parent_url: String,
     name: String,
+    /// The files of which each call must find one. There are none in a bucket, or for a look by the name alone.
+    tokens: Vec<String>,
 }
 
 impl Output {
+    /// Returns whatever folder this URL names at the time of each call.
     pub fn at(url: &str) -> Result<Output, String> {
         let (parent_url, name) = split_url(url).ok_or_else(|| {
             format!("the output {url} is a root, but parts are staged beside the output; name a folder in it")
         })?;
-        Ok(Output { url: url.to_owned(), parent_url, name })
+        Ok(Output { url: url.to_owned(), parent_url, name, tokens: Vec::new() })
+    }
+
+    /// Returns the folder that the job's submitter saw.
+    pub fn of(record: &JobRecord) -> Output {
+        let named = Output::at(&record.spec.output).expect("a submission's output has been checked");
+        let mut output = named.submitted_as(record.submission);
+        output.tokens.extend(output.is_on_a_disk().then(|| output.claim(record.key)));
+        output
+    }
+
+    /// Returns the folder beside which this submission has left its token.
+    pub fn submitted_as(self, submission: SubmissionKey) -> Output {
+        Output { tokens: Vec::from_iter(self.is_on_a_disk().then(|| outputs::token(submission.0))), ..self }
+    }
+
+    /// Returns the same name without the tokens, for calls that are right on any disk.
+    fn by_name(&self) -> Output {
+        Output { tokens: Vec::new(), ..self.clone() }
+    }
+
+    pub fn is_on_a_disk(&self) -> bool {
+        self.url.starts_with('/')
+    }
+
+    fn parent(&self, io: &Io) -> Remote {
+        io.store(&self.parent_url).with_tokens(self.tokens.clone())
     }
 
     /// The folders that hold this one, any of which may be another job's output.
@@ -65,12 +105,17 @@ impl Output {
         format!("{}/{path}", self.parent_url.trim_end_matches('/'))
     }
 
+    /// The path of the file that has this name within the output.
+    fn path_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.name)
+    }
+
     fn claims(&self) -> String {
         claims_folder(&self.name)
     }
 
     fn claim(&self, key: JobKey) -> String {
-        format!("{}/{}", self.claims(), claim_name(key))
+        format!("{}/{CLAIM_PREFIX}{:016x}", self.claims(), key.0)
     }
 
     fn staging(&self, key: JobKey) -> String {
@@ -79,12 +124,16 @@ impl Output {
 
     /// The names of the claims and of the staging folders. It does not look into those, which may be other users'.
     fn companions(&self, io: &Io) -> impl Future<Output = Result<Vec<String>, Error>> + use<> {
-        io.store(&self.parent_url).sample_names(&self.claims(), MOST_NAMES)
+        self.parent(io).sample_names(&self.claims(), MOST_NAMES)
+    }
+
+    async fn is_claimed_by(&self, io: &Io, key: JobKey) -> Result<bool, Error> {
+        Ok(keys(&self.companions(io).await?, CLAIM_PREFIX).contains(&key))
     }
 
     /// The files that the output folder holds now, by their paths within it.
     pub async fn files(&self, io: &Io) -> Result<Vec<Object>, Error> {
-        let mut files = io.store(&self.parent_url).list(&self.name).await?;
+        let mut files = self.parent(io).list(&self.name).await?;
         files.iter_mut().for_each(|file| drop(file.path.drain(..=self.name.len())));
         Ok(files)
     }
@@ -97,112 +146,21 @@ impl Output {
     }
 
     async fn make_staging(&self, io: &Io, key: JobKey) -> Result<(), Error> {
-        io.persist(|| self.try_to_make_staging(io, key)).await
-    }
-
-    async fn try_to_make_staging(&self, io: &Io, key: JobKey) -> Result<(), Error> {
-        io.start(Operation::MakeStaging { url: self.staging_url(key), output_url: self.url.clone() })
-            .await
-            .map(drop)
-    }
-
-    async fn identify_parent(&self, io: &Io, holding: Option<String>) -> Result<String, Error> {
-        match io.start(Operation::IdentifyFolder { url: self.parent_url.clone(), holding }).await? {
-            Answer::Identity(identity) => Ok(identity),
-            other => panic!("the driver answered a request for an identity with {other:?}"),
-        }
-    }
-
-    /// Gives a folder above an output on a disk. That is the mount point if the disk fails, or does not answer within `patience`.
-    pub async fn find_landmark(self, io: Io, patience: Duration) -> Option<Landmark> {
-        if !self.url.starts_with('/') {
-            return None;
-        }
-        let nearest = io.within(patience, self.identify_nearest(&io)).await.flatten();
-        let lies_in =
-            |folder: &str| nearest.as_ref().is_some_and(|it| Path::new(&it.url).starts_with(folder));
-        if !lies_in(&self.parent_url)
-            && let Ok(Answer::Names(points)) = io.start(Operation::FindMount(self.parent_url)).await
-            && let Some(url) = points.into_iter().find(|point| !lies_in(point))
-        {
-            return Some(Landmark { url, identity: Landmark::ANY_MOUNT.to_owned() });
-        }
-        nearest
-    }
-
-    /// Gives the nearest folder above the output that can be identified. The nearer ones may not exist yet.
-    async fn identify_nearest(&self, io: &Io) -> Option<Landmark> {
-        let mut inner = self.clone();
-        loop {
-            match inner.identify_parent(io, None).await {
-                Ok(identity) => return Some(Landmark { url: inner.parent_url, identity }),
-                Err(_) => inner = Output::at(&inner.parent_url).ok()?,
-            }
-        }
-    }
-
-    /// Gives the newest one that the log has for the job.
-    pub fn landmark(&self, record: &JobRecord) -> Option<Landmark> {
-        let identity = record.start.as_ref().map(|start| start.output_parent.clone());
-        identity
-            .map(|identity| Landmark { url: self.parent_url.clone(), identity })
-            .or(record.landmark.clone())
-    }
-
-    /// Whether a refusal comes from a bare mount point that this user may not enter. The folder of claims then cannot be
-    /// listed from above, and yet it is known to be missing, or the landmark is.
-    async fn is_behind_a_locked_point(&self, io: &Io, landmark: Option<&Landmark>) -> bool {
-        if !self.url.starts_with('/') || !matches!(self.companions(io).await, Err(Error::Refused(_))) {
-            return false;
-        }
-        if let Some(landmark) = landmark
-            && landmark.is_in_sight(io).await == Ok(false)
-        {
-            return true;
-        }
-        let claims = io.store(&self.url_of(&self.claims())).sample_names("", 1).await;
-        matches!(claims, Err(Error::Unavailable(_)))
-    }
-
-    /// Waits for as long as a started job's output lies behind such a point, and gives whether it did.
-    pub(crate) async fn outwait_a_locked_point(
-        self,
-        io: Io,
-        key: JobKey,
-        landmark: Option<Landmark>,
-    ) -> bool {
-        let (mut retries, mut was_locked) = (io.retries(), false);
-        let is_locked = || self.is_behind_a_locked_point(&io, landmark.as_ref());
-        while io.within(LOOK_PATIENCE, is_locked()).await == Some(true) {
-            was_locked = true;
-            retries.after(&self.out_of_sight(key)).await;
-        }
-        was_locked
-    }
-
-    fn out_of_sight(&self, key: JobKey) -> Error {
-        Error::Unavailable(format!(
-            "{} is missing; mount its disk again, or if it is gone for good, make that folder to have the output written again",
-            self.staging_url(key)
-        ))
+        self.parent(io).make_staging(&self.staging(key), &self.name).await.map(drop)
     }
 
     async fn check_folder(&self, io: &Io) -> Result<(), Error> {
-        io.persist(|| io.start(Operation::CheckOutputFolder(self.url.clone()))).await.map(drop)
+        io.persist(|| self.parent(io).check_output(&self.name)).await.map(drop)
     }
 
     async fn check_empty(&self, io: &Io) -> Result<(), Error> {
         self.check_folder(io).await?;
-        let store = io.store(&self.parent_url);
+        let store = self.parent(io);
         let files = io.persist(|| store.list(&self.name)).await?;
-        let marker = format!("{}/{SUCCESS}", self.name);
+        let marker = self.path_of(SUCCESS);
         match files.first() {
             None => Ok(()),
-            Some(_) if files.iter().any(|file| file.path == marker) => Err(Error::Refused(format!(
-                "the output {} is not empty: it holds a finished result, with {SUCCESS}; keep that and choose \
-                 another folder, unless you are sure that nobody needs it",
-                self.url
-            ))),
+            Some(_) if files.iter().any(|file| file.path == marker) => Err(self.holds_a_result()),
             Some(object) => Err(Error::Refused(format!(
                 "the output {} is not empty: it holds {}; empty it, or choose another folder",
                 self.url,
@@ -210,18 +168,35 @@ impl Output {
             ))),
         }
     }
-}
 
-impl Landmark {
-    /// Whether its disk is certainly there, so that whatever is missing from it has been deleted.
-    pub(crate) async fn is_in_sight(&self, io: &Io) -> Result<bool, Error> {
-        let Landmark { url, identity } = self.clone();
-        Ok(io.start(Operation::ProbeFolder { url, identity }).await? == Answer::Gone(false))
+    pub fn holds_a_result(&self) -> Error {
+        Error::Refused(format!(
+            "the output {} is not empty: it holds a finished result, with {SUCCESS}; keep that and choose \
+             another folder, unless you are sure that nobody needs it",
+            self.url
+        ))
     }
-}
 
-fn claim_name(key: JobKey) -> String {
-    format!("{CLAIM_PREFIX}{:016x}", key.0)
+    fn intrusion(&self, path: &str) -> Error {
+        Error::Refused(format!(
+            "{} was written by another job or program, so the output {} cannot hold this job's answer; run \
+             again with a folder of its own",
+            self.url_of(path),
+            self.url
+        ))
+    }
+
+    /// The loss of the staged file at this path.
+    fn removed(&self, path: &str) -> Error {
+        Error::NotFound(format!("{} was removed before it was published", self.url_of(path)))
+    }
+
+    pub fn incomplete(&self, cause: &Error) -> Error {
+        Error::Refused(format!(
+            "{cause}, so the output is incomplete unless it has {SUCCESS}; if not, empty {} and run again",
+            self.url
+        ))
+    }
 }
 
 /// The name that a staged file has once it is published.

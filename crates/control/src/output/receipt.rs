@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::time::Duration;
 
 use lockstep_protocol::{JobKey, JobStatus, Part};
 use lockstep_store::outputs::SUCCESS;
@@ -12,11 +13,13 @@ use lockstep_store::{Error, Object};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::commit::MOST_COPIES_AT_ONCE;
+use super::retry::MOST_COPIES_AT_ONCE;
 use super::{Output, published_name};
 use crate::fingerprint;
 use crate::io::Io;
-use crate::ledger::{Commit, Fingerprint, JobRecord, Landmark};
+use crate::ledger::{Commit, Fingerprint, JobRecord};
+
+const TOKEN_RECHECK: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Receipt {
@@ -27,10 +30,11 @@ pub(crate) struct Receipt {
     origins: Option<u64>,
     /// A hash of their names and checksums, if each has one.
     checksums: Option<u64>,
-    /// Of the files that the job has read. Earlier releases left it out.
+    /// Of the files that the job has read.
     pub input: Option<Fingerprint>,
     pub vertices: u64,
     pub edges: u64,
+    pub rows: Option<u64>,
     pub superstep: u64,
     pub messages: u64,
 }
@@ -42,9 +46,20 @@ impl Receipt {
         let checksums =
             digest_if_complete(names().zip(parts.iter().map(|part| Some(part.seal.as_ref()?.checksum))));
         let parts = digest(names().zip(parts.iter().map(|part| part.bytes)));
-        let JobStatus { vertices, edges, superstep, messages_sent: messages, .. } = *status;
+        let JobStatus { vertices, edges, rows, superstep, messages_sent: messages, .. } = *status;
         let input = Some(record.started().input);
-        Receipt { key: record.key, parts, origins, checksums, input, vertices, edges, superstep, messages }
+        Receipt {
+            key: record.key,
+            parts,
+            origins,
+            checksums,
+            input,
+            vertices,
+            edges,
+            rows,
+            superstep,
+            messages,
+        }
     }
 
     /// The marker's name in the staging tells the commits of one job apart.
@@ -54,14 +69,9 @@ impl Receipt {
 
     /// Whether these parts are still what the job has written. They are read only if their origins are not the same, as after
     /// they have been copied back from a backup.
-    pub(super) async fn vouches_for(
-        &self,
-        io: &Io,
-        output: &Output,
-        parts: &[&Object],
-    ) -> Result<bool, Error> {
-        let (store, names) = (io.store(&output.parent_url), || parts.iter().map(|part| part.path.as_str()));
-        let path = |name: &str| format!("{}/{name}", output.name);
+    async fn vouches_for(&self, io: &Io, output: &Output, parts: &[&Object]) -> Result<bool, Error> {
+        let (store, names) = (output.parent(io), || parts.iter().map(|part| part.path.as_str()));
+        let path = |name: &str| output.path_of(name);
         if digest(names().zip(parts.iter().map(|part| part.bytes))) != self.parts {
             return Ok(false);
         }
@@ -72,11 +82,19 @@ impl Receipt {
             }
         }
         let Some(expected) = self.checksums else { return Ok(self.origins.is_none()) };
-        Ok(digest(names().zip(ask_each(io, parts, |name| store.checksum(&path(name))).await?)) == expected)
+        let read = || async {
+            let checksums = ask_each(io, parts, |name| store.checksum(&path(name))).await?;
+            Ok::<_, Error>(digest(names().zip(checksums)) == expected)
+        };
+        // One bad reading may be the reader's fault.
+        Ok(read().await? || read().await?)
     }
 }
 
-/// Gives the job's receipt and its files, if its output is whole. `commit` is the one that the log has.
+/// Returns the job's receipt and its files, if its output is whole. `commit` is the one that the log has.
+///
+/// A job's end removes its token, and its own receipt proves the disk as well. So without the token this looks by name,
+/// and anything but that receipt is an outage.
 pub(crate) async fn find(
     io: &Io,
     output: &Output,
@@ -85,7 +103,23 @@ pub(crate) async fn find(
     is_retracting: bool,
     retracted_files: &BTreeSet<String>,
 ) -> Result<Option<(Receipt, Fingerprint)>, Error> {
-    let (store, label) = (io.store(&output.parent_url), io.persist(|| read(io, output)).await?);
+    let seen = match read(io, output).await {
+        Err(Error::NotFound(_)) => return Ok(None),
+        Err(outage) if outage.lacks_token() && is_left_by(io, output, key).await => output.by_name(),
+        label => label.map(|_| output.clone())?,
+    };
+    find_in(io, &seen, key, commit, is_retracting, retracted_files).await
+}
+
+async fn find_in(
+    io: &Io,
+    output: &Output,
+    key: JobKey,
+    commit: Option<Commit>,
+    is_retracting: bool,
+    retracted_files: &BTreeSet<String>,
+) -> Result<Option<(Receipt, Fingerprint)>, Error> {
+    let (store, label) = (output.parent(io), io.persist(|| read(io, output)).await?);
     let Some((marker, receipt)) = label.filter(|(_, receipt)| receipt.key == key) else { return Ok(None) };
     // Such a marker has come late, and says nothing of the parts beside it.
     if retracted_files.contains(&marker) {
@@ -105,31 +139,29 @@ pub(crate) async fn find(
     Ok(is_whole.then(|| (receipt, fingerprint::of(&files))))
 }
 
-/// Takes a missing marker for no receipt only if the output's disk is there.
-pub(crate) async fn unless_out_of_sight<T>(
-    io: &Io,
-    output: &Output,
-    landmark: Option<&Landmark>,
-    find: impl Future<Output = Result<Option<T>, Error>>,
-) -> Result<Option<T>, Error> {
-    // The probe comes first, since the disk may be mounted between the two.
-    let is_in_sight = match landmark {
-        Some(landmark) => landmark.is_in_sight(io).await?,
-        None => true,
-    };
-    match find.await {
-        Err(Error::NotFound(_)) if is_in_sight => Ok(None),
-        Err(Error::NotFound(_)) => Err(Error::Unavailable(format!(
-            "the output {} is out of sight, and may show that the job is done; mount its disk again, or cancel the job",
-            output.url
-        ))),
-        found => found,
+/// Returns the job's own marker, once that is there and the job's token is not. The job has then ended before, in entries that
+/// the log has lost or in a cluster on a copy of the store, and would wait for its token for ever.
+pub(crate) async fn watch_for_earlier_end(io: Io, output: Output, key: JobKey) -> Object {
+    loop {
+        io.sleep(TOKEN_RECHECK).await;
+        if output.is_on_a_disk()
+            && output.companions(&io).await.is_err_and(|it| it.lacks_token())
+            && is_left_by(&io, &output, key).await
+            && let Ok(marker) = output.by_name().parent(&io).head(&output.path_of(SUCCESS)).await
+        {
+            return marker;
+        }
     }
+}
+
+/// Whether the marker that the output's name leads to has the receipt of this job.
+async fn is_left_by(io: &Io, output: &Output, key: JobKey) -> bool {
+    read(io, &output.by_name()).await.is_ok_and(|label| label.is_some_and(|(_, it)| it.key == key))
 }
 
 /// Gives the label of the output's marker, if it has one.
 pub(super) async fn read(io: &Io, output: &Output) -> Result<Option<(String, Receipt)>, Error> {
-    let label = io.store(&output.parent_url).label(&format!("{}/{SUCCESS}", output.name)).await?;
+    let label = output.parent(io).label(&output.path_of(SUCCESS)).await?;
     Ok(serde_json::from_slice(&label).ok())
 }
 

@@ -1,8 +1,11 @@
 //! Claiming the output folder, and committing to it.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use lockstep_control::io::{Answer, Operation, Outcome, ProcessName, StoreCall};
 use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Queued, Running};
-use lockstep_protocol::{CheckupSpec, JobSpec, Part, Phase, Reply, Request};
+use lockstep_protocol::{CheckupSpec, Finding, JobSpec, Part, Phase, Reply, Request, Submitter};
 use lockstep_store::Error;
 use lockstep_store::outputs::WITNESS_PREFIX;
 
@@ -15,7 +18,11 @@ const LONG_TIME: std::time::Duration = std::time::Duration::from_secs(16 * 60);
 
 /// Gives a job of two workers that is committed, and whose copies into the output fail until the meddler is removed.
 fn committed() -> World {
-    let mut world = World::running(2, spec("out", 2));
+    committed_to("/data/out")
+}
+
+fn committed_to(output: &str) -> World {
+    let mut world = World::running(2, JobSpec { output: output.into(), ..spec("out", 2) });
     world.storage.meddler = Some(|url, call| {
         is_copy_to(url, call, "/out/").then(|| Err(Error::Unavailable("the copy is held".into())))
     });
@@ -42,6 +49,14 @@ fn assert_written_again(world: &mut World) {
     world.assert_job(Done, 2, "");
     assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
     assert!(WHOLE_OUTPUT[1..].iter().all(|part| world.storage.objects[&format!("/data/{part}")] == "job"));
+}
+
+/// Checks that the job is done, and that its client is told that the output is not as the job wrote it.
+#[track_caller]
+fn assert_done_and_changed_since(world: &mut World) {
+    world.assert_job(Done, 1, "");
+    let finding = world.ask(Request::CheckOutput(id("job")));
+    assert!(matches!(finding, Reply::Checked(Finding::Changed(_))), "{finding:?}");
 }
 
 /// Adds a cluster of two workers that shares only the output's store.
@@ -669,7 +684,7 @@ fn a_job_is_done_although_a_bucket_finishes_copying_its_lost_marker_while_that_i
     world.storage.objects.insert(lost.clone(), Default::default());
     let (url, path) = ("s3://data".into(), lost.replace("s3://data/", ""));
     let call = StoreCall::Publish { to: "out/_SUCCESS".into() };
-    world.storage.perform(Operation::Store { url, path, call }).unwrap();
+    world.storage.perform(Operation::Store { url, tokens: Vec::new(), path, call }).unwrap();
     world.storage.objects.remove(&lost);
     world.storage.meddler = None;
     world.run(20 * SECOND);
@@ -801,33 +816,25 @@ fn a_job_that_has_its_answer_outlasts_a_coordinator_that_may_not_write_or_read_b
 }
 
 #[test]
-fn a_slow_look_for_a_receipt_does_not_make_a_job_done_whose_commit_is_being_taken_back() {
+fn a_job_whose_leader_has_died_just_after_the_marker_is_done_and_a_part_that_is_altered_then_is_reported() {
     let mut world = World::running(2, spec("out", 2));
-    // The leader dies between publishing the marker and logging that, and a part is then altered.
-    world.storage.meddler =
-        Some(|url, call| is_copy_to(url, call, "_SUCCESS").then(|| Err(Error::Unavailable("held".into()))));
+    world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "_SUCCESS")));
     world.finish();
     world.kill_coordinator(0);
     world.storage.meddler = None;
     let (path, call) =
         (staged(&world, "success-")[6..].into(), StoreCall::Publish { to: "out/_SUCCESS".into() });
-    world.storage.perform(Operation::Store { url: "/data".into(), path, call }).unwrap();
+    world.storage.perform(Operation::Store { url: "/data".into(), tokens: Vec::new(), path, call }).unwrap();
     world.storage.objects.insert("/data/out/part-00001.tsv".into(), "jab".into());
 
-    // The look gets through only once the staged marker has been deleted.
-    world.storage.meddler = Some(|_, call| {
-        matches!(call, StoreCall::Label | StoreCall::ListUploads)
-            .then(|| Err(Error::Unavailable("held".into())))
-    });
+    world.storage.meddler =
+        Some(|_, call| hold_if(matches!(call, StoreCall::Label | StoreCall::ListUploads)));
     world.add_coordinator();
     world.run(2 * TIMEOUT);
-    world.storage.meddler =
-        Some(|_, call| (*call == StoreCall::ListUploads).then(|| Err(Error::Unavailable("held".into()))));
-    world.run(3 * SECOND);
     world.storage.meddler = None;
     world.run(3 * SECOND);
-    world.storage.published.clear();
-    assert_written_again(&mut world);
+    assert_done_and_changed_since(&mut world);
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
 }
 
 #[test]
@@ -879,7 +886,10 @@ fn a_retraction_removes_what_a_sleeper_has_published_since_it_began() {
         world.assert_job(Paused, 1, "the deletion is held");
         world.storage.objects.insert(second, content);
         let call = StoreCall::Publish { to: format!("out/{name}") };
-        world.storage.perform(Operation::Store { url: "/data".into(), path, call }).unwrap();
+        world
+            .storage
+            .perform(Operation::Store { url: "/data".into(), tokens: Vec::new(), path, call })
+            .unwrap();
         world.storage.meddler = None;
         world.run(3 * SECOND);
         world.storage.published.clear();
@@ -992,7 +1002,7 @@ fn a_retraction_spares_an_equal_part_that_another_job_publishes_where_it_has_rem
     let (path, call) =
         (staged(&world, ".latest.lockstep"), StoreCall::Publish { to: "out/part-00000.tsv".into() });
     let path = format!("{}/1/part-00000.tsv", &path[6..path.rfind('/').unwrap()]);
-    world.storage.perform(Operation::Store { url: "/data".into(), path, call }).unwrap();
+    world.storage.perform(Operation::Store { url: "/data".into(), tokens: Vec::new(), path, call }).unwrap();
     world.storage.meddler = Some(hold_twin);
     world.run(3 * SECOND);
     assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
@@ -1053,7 +1063,7 @@ fn a_marker_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_mar
             let (url, path) = ("s3://data".into(), marker.replace("s3://data/", ""));
             let call = StoreCall::Publish { to: "out/_SUCCESS".into() };
             let meddler = world.storage.meddler.take();
-            world.storage.perform(Operation::Store { url, path, call }).unwrap();
+            world.storage.perform(Operation::Store { url, tokens: Vec::new(), path, call }).unwrap();
             world.storage.objects.remove(&marker);
             world.storage.meddler = meddler;
         };
@@ -1127,7 +1137,7 @@ fn a_part_of_a_retracted_commit_that_a_bucket_finishes_late_is_removed_and_fails
         world.storage.objects.insert(part.clone(), content);
         let (url, path) = ("s3://data".into(), part.replace("s3://data/", ""));
         let call = StoreCall::Publish { to: "out/part-00001.tsv".into() };
-        world.storage.perform(Operation::Store { url, path, call }).unwrap();
+        world.storage.perform(Operation::Store { url, tokens: Vec::new(), path, call }).unwrap();
         world.storage.objects.remove(&part);
         if !is_committed {
             world.finish();
@@ -1240,6 +1250,10 @@ fn restored_to_the_commit(describe: fn(&mut Part)) -> World {
     world.storage.objects.remove("/data/out/_SUCCESS").expect("the marker");
     world.storage.input_has_changed = true;
     world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    // The job's first end has removed its token, and without the marker nothing shows that this is the right disk.
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT[1..]);
+    world.make_missing_token();
     world.run(4 * TIMEOUT);
     world.finish();
     world.run(4 * TIMEOUT);
@@ -1356,7 +1370,10 @@ fn of_two_jobs_one_is_done_although_the_firsts_claim_is_removed_as_it_publishes(
     world.submit("later", spec("out", 1));
     let call = StoreCall::Publish { to: "out/part-00000.tsv".into() };
     world.storage.meddler = None;
-    world.storage.perform(Operation::Store { url: "/data".into(), path: first[6..].into(), call }).unwrap();
+    world
+        .storage
+        .perform(Operation::Store { url: "/data".into(), tokens: Vec::new(), path: first[6..].into(), call })
+        .unwrap();
     world.storage.objects.retain(|url, _| !url.contains("/staging-"));
     world.answer_late();
     world.run(2 * TIMEOUT);
@@ -1420,6 +1437,7 @@ fn a_committed_job_outlasts_a_mount_that_vanishes() {
     world.run(10 * SECOND);
     world.assert_job(Paused, 1, "mount its disk again");
     world.storage.objects.extend(all.into_iter().filter(|(url, _)| url.starts_with("/data")));
+    world.storage.is_unmounted = false;
     world.run(2 * SECOND);
     world.assert_job(Done, 1, "");
 }
@@ -1517,26 +1535,38 @@ fn a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker() {
 }
 
 #[test]
-fn a_job_that_fails_on_a_part_that_was_replaced_during_the_markers_copy_leaves_no_marker() {
+fn a_part_that_is_replaced_before_the_last_listing_gets_no_marker_and_one_after_it_is_reported() {
     let (part, marker) = ("s3://data/out/part-00001.tsv", "s3://data/out/_SUCCESS");
+    let mut states = Vec::new();
     for operations in 0.. {
-        let mut world = World::running(2, JobSpec { output: "s3://data/out".into(), ..spec("out", 2) });
-        world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
-        world.finish();
+        let mut world = committed_to("s3://data/out");
         (world.storage.meddler, world.freeze_after) = (None, Some(operations));
         world.run(5 * SECOND);
         if world.storage.objects.contains_key(marker) {
-            return assert!(operations > 3);
+            break;
+        } else if !world.storage.objects.contains_key(part) {
+            continue;
         }
+        let is_after_the_listing = is_frozen_in_the_markers_copy(&world);
         world.storage.objects.insert(part.into(), "jab".into()).unwrap();
         world.storage.sources.remove(part);
         world.freeze_after = None;
         world.wake_coordinator(0);
-        world.run(8 * SECOND);
-        world.assert_job(Failed, 1, "written by another job or program");
-        assert!(!world.storage.objects.contains_key(marker), "after {operations} operations");
+        world.run(12 * SECOND);
+        match is_after_the_listing {
+            true => assert_done_and_changed_since(&mut world),
+            false => world.assert_job(Failed, 1, "written by another job or program"),
+        }
+        assert_eq!(world.storage.objects.contains_key(marker), is_after_the_listing, "after {operations}");
         assert_eq!(world.storage.objects[part], "jab");
+        states.push(world.status().state);
     }
+    assert!(states.len() > 3 && states.ends_with(&[Failed, Done]), "{states:?}");
+}
+
+fn is_frozen_in_the_markers_copy(world: &World) -> bool {
+    let is_marker = |call: &StoreCall| matches!(call, StoreCall::Publish { to } if to.ends_with("/_SUCCESS"));
+    matches!(&world.interrupted, Some((_, Operation::Store { call, .. })) if is_marker(call))
 }
 
 /// Gives a job whose leader is frozen just after the marker's copy.
@@ -1563,29 +1593,34 @@ fn marked_over_a_replaced_part(output: &str) -> World {
 }
 
 #[test]
-fn a_new_leader_finishes_the_removal_of_a_false_marker_and_the_old_one_removes_no_later_marker() {
-    for output in ["s3://data/out", "/data/out"] {
-        for operations in 0.. {
-            let mut world = marked_over_a_replaced_part(output);
-            world.freeze_after = Some(operations);
-            world.wake_coordinator(0);
-            world.run(5 * SECOND);
-            if !world.coordinators[0].is_frozen {
-                assert!(operations > 10);
-                break;
+fn a_job_whose_marker_exists_is_done_under_any_leader_whatever_has_become_of_its_parts_staging_and_label() {
+    let meddlers: [Option<Meddler>; 2] = [None, Some(keep_no_labels)];
+    for (output, meddler) in
+        ["s3://data/out", "/data/out"].into_iter().flat_map(|it| meddlers.map(|m| (it, m)))
+    {
+        for deleted in ["nothing", "/staging-", "/.out.lockstep/"] {
+            for operations in 0.. {
+                let mut world = marked_over_a_replaced_part(output);
+                world.storage.objects.retain(|url, _| !url.contains(deleted));
+                (world.storage.meddler, world.freeze_after) = (meddler, Some(operations));
+                world.wake_coordinator(0);
+                world.run(5 * SECOND);
+                let was_frozen = world.coordinators[0].is_frozen;
+                world.freeze_after = None;
+                world.add_coordinator();
+                world.run(8 * TIMEOUT);
+                assert_done_and_changed_since(&mut world);
+                world.wake_coordinator(0);
+                world.run(2 * TIMEOUT);
+                assert_eq!(
+                    world.storage.under(&output.replace("/out", "")),
+                    WHOLE_OUTPUT,
+                    "after {operations}"
+                );
+                if !was_frozen {
+                    break;
+                }
             }
-            world.freeze_after = None;
-            world.add_coordinator();
-            world.run(8 * TIMEOUT);
-            world.assert_job(Failed, 1, "written by another job or program");
-            let parts = ["part-00000.tsv", "part-00001.tsv"];
-            assert_eq!(world.storage.under(output), parts, "after {operations} operations");
-
-            world.storage.objects.insert(format!("{output}/_SUCCESS"), "".into());
-            world.storage.sources.remove(&format!("{output}/_SUCCESS"));
-            world.wake_coordinator_unaware(0);
-            world.run(2 * TIMEOUT);
-            assert_eq!(world.storage.under(output).len(), 3, "after {operations} operations");
         }
     }
 }
@@ -1616,73 +1651,119 @@ fn keep_no_labels(_: &str, call: &StoreCall) -> Option<Outcome> {
 }
 
 #[test]
-fn on_a_disk_without_labels_a_job_that_fails_removes_its_own_marker_and_no_other() {
-    for is_anothers in [false, true] {
-        for operations in 0.. {
-            let mut world = marked_over_a_replaced_part("/data/out");
-            if is_anothers {
-                world.storage.sources.remove("/data/out/_SUCCESS");
-            }
-            world.storage.meddler = Some(keep_no_labels);
-            world.freeze_after = Some(operations);
-            world.wake_coordinator(0);
-            world.run(5 * SECOND);
-            let is_last = !world.coordinators[0].is_frozen;
-            world.freeze_after = None;
-            world.add_coordinator();
-            world.run(8 * TIMEOUT);
-            world.assert_job(Failed, 1, "");
-            let has_marker = world.storage.objects.contains_key("/data/out/_SUCCESS");
-            assert_eq!(has_marker, is_anothers, "after {operations} operations");
-            if is_last {
-                break;
+fn another_programs_marker_makes_a_verified_job_done_only_over_its_own_parts_and_is_left_alone() {
+    for (output, is_replaced) in
+        ["s3://data/out", "/data/out"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut world = verified(output);
+        world.storage.objects.insert(format!("{output}/_SUCCESS"), "".into());
+        if is_replaced {
+            world.storage.sources.remove(&format!("{output}/part-00001.tsv"));
+            world.storage.objects.insert(format!("{output}/part-00001.tsv"), "jab".into());
+        }
+        world.storage.meddler = None;
+        world.run(12 * SECOND);
+        match is_replaced {
+            true => world.assert_job(Failed, 1, "written by another job or program"),
+            false => {
+                assert_eq!(world.ask(Request::CheckOutput(id("job"))), Reply::Checked(Finding::Unchanged))
             }
         }
+        assert_eq!(world.storage.under(&output.replace("/out", "")), WHOLE_OUTPUT);
+    }
+}
+
+/// Returns a job whose parts are verified, and whose marker is held back until the meddler is removed.
+fn verified(output: &str) -> World {
+    let mut world = committed_to(output);
+    world.storage.meddler = Some(|url, call| hold_if(is_copy_to(url, call, "/out/_SUCCESS")));
+    world.run(3 * SECOND);
+    assert_eq!(world.storage.under(output).len(), 2);
+    world
+}
+
+#[test]
+fn a_verified_job_cannot_be_cancelled_and_fails_only_once_it_has_seen_that_it_has_no_marker() {
+    for has_marker in [false, true] {
+        let mut world = verified("/data/out");
+        if has_marker {
+            // A try has taken effect although its reply was lost.
+            world.storage.objects.insert("/data/out/_SUCCESS".into(), "".into());
+            world.storage.sources.insert("/data/out/_SUCCESS".into(), staged(&world, "success-"));
+        }
+        world.storage.meddler =
+            Some(|url, _| url.starts_with("/data").then(|| Err(Error::Refused("denied".into()))));
+        world.run(2 * LONG_TIME);
+        world.assert_job(Paused, 1, "denied");
+        assert_refused(world.ask(Request::Cancel(id("job"))), "committed");
+        world.storage.meddler =
+            Some(|url, call| is_copy_to(url, call, "/out/").then(|| Err(Error::Refused("denied".into()))));
+        world.run(10 * SECOND);
+        assert_eq!(world.status().state, if has_marker { Done } else { Failed });
+        assert_eq!(world.storage.objects.contains_key("/data/out/_SUCCESS"), has_marker);
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug: a failed job has left its marker")]
-fn in_a_bucket_without_labels_a_job_that_fails_leaves_no_marker() {
-    let mut world = marked_over_a_replaced_part("s3://data/out");
-    world.storage.meddler = Some(keep_no_labels);
-    world.wake_coordinator(0);
-    world.run(8 * SECOND);
-    world.assert_job(Failed, 1, "written by another job or program");
-    let has_marker = world.storage.objects.contains_key("s3://data/out/_SUCCESS");
-    assert!(!has_marker, "known bug: a failed job has left its marker");
-}
-
-#[test]
-fn a_job_that_fails_leaves_a_marker_alone_that_is_another_programs_or_may_be_old() {
-    for deleted in [None, Some("/staging-"), Some("/.out.lockstep/")] {
-        let mut world = marked_over_a_replaced_part("s3://data/out");
-        match deleted {
-            None => world.storage.sources.remove("s3://data/out/_SUCCESS").map(drop).unwrap(),
-            Some(folder) => world.storage.objects.retain(|url, _| !url.contains(folder)),
-        }
+fn a_marker_that_a_zombie_has_on_its_way_comes_before_the_job_gives_it_up_or_never() {
+    let mut states = Vec::new();
+    for operations in 0.. {
+        let mut world = verified("/data/out");
+        let (path, call) =
+            (staged(&world, "success-")[6..].into(), StoreCall::Publish { to: "out/_SUCCESS".into() });
+        world.storage.objects.insert("/data/out/notes".into(), "mine".into());
+        world.freeze_after = Some(operations);
+        world.run(3 * SECOND);
+        let was_frozen = world.coordinators[0].is_frozen;
+        (world.storage.meddler, world.freeze_after) = (None, None);
+        let copy = Operation::Store { url: "/data".into(), tokens: Vec::new(), path, call };
+        let has_landed = world.storage.perform(copy).is_ok();
         world.wake_coordinator(0);
-        world.run(8 * SECOND);
-        world.assert_job(Failed, 1, "");
-        assert_eq!(world.storage.under("s3://data"), WHOLE_OUTPUT);
+        world.run(3 * TIMEOUT);
+        assert_eq!(world.status().state, if has_landed { Done } else { Failed }, "after {operations}");
+        assert_eq!(world.storage.objects.contains_key("/data/out/_SUCCESS"), has_landed);
+        states.push(world.status().state);
+        if !was_frozen {
+            return assert!(states.contains(&Done) && states.contains(&Failed), "{states:?}");
+        }
     }
 }
 
 #[test]
-fn a_part_that_is_altered_at_any_point_before_the_marker_is_there_is_written_again() {
+fn a_part_that_is_misread_once_or_differently_each_time_is_not_taken_for_damaged() {
+    static MISREADS: AtomicU64 = AtomicU64::new(0);
+    for misreads in [1, 40] {
+        let mut world = World::running(2, spec("out", 2));
+        MISREADS.store(misreads, Relaxed);
+        world.storage.meddler = Some(|url, call| {
+            let is_read = *call == StoreCall::Checksum && url.ends_with("part-00001.tsv");
+            let left = is_read.then(|| MISREADS.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)))?;
+            left.ok().map(|left| Ok(Answer::Checksum(left)))
+        });
+        world.finish();
+        world.run(30 * SECOND);
+        assert_eq!(MISREADS.load(Relaxed), 0);
+        world.assert_job(Done, 1, "");
+    }
+}
+
+#[test]
+fn a_part_that_is_altered_at_any_point_before_the_markers_copy_is_written_again() {
     for operations in 0.. {
         let mut world = committed();
         (world.storage.meddler, world.freeze_after) = (None, Some(operations));
         world.run(SECOND);
-        if world.storage.objects.contains_key("/data/out/_SUCCESS") {
-            return assert!(operations > 3);
-        }
+        let is_too_late = is_frozen_in_the_markers_copy(&world);
         for (_, content) in world.storage.objects.iter_mut().filter(|(url, _)| url.contains("part-00001")) {
             *content = "jab".into();
         }
         world.freeze_after = None;
         world.wake_coordinator(0);
         world.run(8 * SECOND);
+        if is_too_late {
+            assert!(operations > 3);
+            return assert_done_and_changed_since(&mut world);
+        }
         assert_eq!(world.storage.under("/data/out"), [""; 0], "after {operations} operations");
         world.finish();
         assert_eq!(world.status().state, Done);
@@ -1695,8 +1776,9 @@ fn no_claim_gets_into_the_bare_mount_point_whenever_its_disk_is_remounted() {
     for remounts in blinks(60) {
         let mut world = World::with_workers(2);
         world.storage.remounts = remounts.clone().into();
-        world.submit("job", spec("out", 2));
+        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
         world.run(2 * SECOND);
+        world.assert_job(Running, 1, "");
         assert_eq!(world.storage.strays, [""; 0], "a new job, after {} operations", remounts.len());
 
         let mut world = committed();
@@ -1710,30 +1792,13 @@ fn no_claim_gets_into_the_bare_mount_point_whenever_its_disk_is_remounted() {
 }
 
 #[test]
-fn a_jobs_start_does_not_name_the_bare_mount_point_as_its_outputs_folder() {
-    let mut world = World::with_workers(2);
-    world.storage.is_away_when_identified = true;
-    world.submit("job", spec("out", 2));
-    world.run(3 * SECOND);
-    world.assert_job(Running, 1, "");
-    assert!(!world.storage.is_away_when_identified);
-    assert!(!world.storage.objects.values().any(|it| String::from_utf8_lossy(it).contains("the bare point")));
-}
-
-/// The output's disk is unmounted, and the cluster's user may not enter the point. Only an anchored store can tell.
-fn lock_the_point(url: &str, call: &StoreCall) -> Option<Outcome> {
-    let is_anchored = url.ends_with(".lockstep/") && matches!(call, StoreCall::SampleNames { .. });
-    let error =
-        if is_anchored { Error::Unavailable("is gone".into()) } else { Error::Refused("denied".into()) };
-    url.starts_with("/data").then_some(Err(error))
-}
-
-#[test]
 fn a_job_outlasts_an_unmounted_disk_whose_bare_point_may_not_be_entered() {
+    let lock_the_point: Meddler =
+        |url, _| url.starts_with("/data").then(|| Err(Error::Refused("denied".into())));
     let mut world = committed();
-    world.storage.meddler = Some(lock_the_point);
+    (world.storage.meddler, world.storage.is_unmounted) = (Some(lock_the_point), true);
     world.run(LONG_TIME);
-    world.storage.meddler = None;
+    (world.storage.meddler, world.storage.is_unmounted) = (None, false);
     world.run(30 * SECOND);
     world.assert_job(Done, 1, "");
 
@@ -1741,30 +1806,69 @@ fn a_job_outlasts_an_unmounted_disk_whose_bare_point_may_not_be_entered() {
     world.submit("job", spec("out", 2));
     world.kill_coordinator(0);
     (0..2).for_each(|_| world.add_worker());
-    world.storage.meddler = Some(lock_the_point);
+    (world.storage.meddler, world.storage.is_unmounted) = (Some(lock_the_point), true);
     world.add_coordinator();
     world.run(30 * SECOND);
     world.assert_job(Queued, 1, "mount its disk again");
-    world.storage.meddler = None;
+    (world.storage.meddler, world.storage.is_unmounted) = (None, false);
     world.run(30 * SECOND);
     world.assert_job(Running, 1, "");
 }
 
 #[test]
-#[should_panic(expected = "known bug: the publication has not waited for its disk")]
-fn a_publication_outlasts_a_locked_bare_point_that_has_folders_in_it() {
-    let mut world = committed();
-    // Not even an anchored store can tell such a point, but the disk's identity does.
-    world.storage.meddler =
-        Some(|url, _| url.starts_with("/data").then(|| Err(Error::Refused("denied".into()))));
-    world.storage.is_unmounted = true;
-    world.run(LONG_TIME);
-    (world.storage.meddler, world.storage.is_unmounted) = (None, false);
-    world.run(60 * SECOND);
-    let status = world.status();
-    let has_given_up = status.state == Failed && status.reason.unwrap().contains("denied");
-    assert!(!has_given_up, "known bug: the publication has not waited for its disk");
+fn a_job_waits_for_ever_on_a_machine_that_lacks_its_token_and_writes_nothing_there() {
+    type Beginning = fn() -> World;
+    let running: Beginning = || World::running(2, spec("out", 2));
+    for begin in [running, committed, half_published, || verified("/data/out")] {
+        let mut world = begin();
+        // The folder above the output is deleted, which looks the same as a disk that is not mounted.
+        world.storage.tokens.clear();
+        world.storage.meddler = None;
+        (0..2).for_each(|worker| world.write_part(worker));
+        world.storage.delete_under("/data");
+        world.run(LONG_TIME);
+        world.assert_job(Paused, 1, "is not the folder that the job was submitted with");
+        assert_eq!(world.storage.under("/data"), [""; 0]);
+        world.make_missing_token();
+        world.run(8 * SECOND);
+        assert_written_again(&mut world);
+        assert!(world.storage.tokens.is_empty());
+    }
+}
+
+#[test]
+fn a_job_whose_token_alone_is_deleted_goes_on_by_its_claim() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.tokens.clear();
+    world.finish();
     world.assert_job(Done, 1, "");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+}
+
+#[test]
+fn the_coordinator_leaves_the_token_of_a_client_that_cannot_before_it_answers_and_none_for_a_refusal() {
+    let mut world = World::with_workers(0);
+    let submit = |world: &mut World, name: &str| {
+        let submitter = Submitter { has_left_token: false, ..SUBMISSION };
+        world.send(0, Request::Submit(id(name), spec(name, 1).into(), submitter))
+    };
+    world.storage.objects.insert("/data/taken/notes".into(), "".into());
+    let refused = submit(&mut world, "taken");
+    assert_refused(world.reply(refused).unwrap(), "not empty");
+    assert!(world.storage.tokens.is_empty());
+
+    world.storage.meddler = Some(|url, _| hold_if(url.contains("-token-")));
+    let request = submit(&mut world, "job");
+    world.run(10 * SECOND);
+    assert_eq!(world.reply(request), None);
+    world.storage.meddler = None;
+    world.run(2 * SECOND);
+    assert_eq!((world.reply(request), world.storage.tokens.len()), (Some(Reply::Submitted), 1));
+    world.ask(Request::Cancel(id("job")));
+    assert_eq!(
+        (world.storage.under("/data"), world.storage.tokens.len()),
+        (vec!["taken/notes".to_owned()], 0)
+    );
 }
 
 #[test]
@@ -1774,33 +1878,28 @@ fn a_job_whose_members_are_denied_behind_a_bare_point_waits_for_its_disk() {
         world.storage.meddler =
             Some(|url, _| url.starts_with("/data").then(|| Err(Error::Refused("Permission denied".into()))));
         world.storage.is_unmounted = is_unmounted;
-        (0..2).for_each(|it| {
-            world.complain(it, lockstep_protocol::Trouble::Refused("Permission denied".into()))
-        });
+        for member in 0..2 {
+            // A member that cannot open its staging folder takes that for an outage, whatever the error.
+            world.executor(member).progress.phase = Phase::Writing;
+            match is_unmounted {
+                true => world.executor(member).progress.waiting_for = Some("Permission denied".into()),
+                false => {
+                    world.complain(member, lockstep_protocol::Trouble::Refused("Permission denied".into()))
+                }
+            }
+        }
         world.run(20 * SECOND);
         if is_unmounted {
             world.assert_job(Paused, 1, "mount its disk again");
             (world.storage.meddler, world.storage.is_unmounted) = (None, false);
+            (0..2).for_each(|member| world.executor(member).progress.waiting_for = None);
+            world.finish();
             world.run(20 * SECOND);
-            world.assert_job(Running, 2, "");
+            world.assert_job(Done, 1, "");
         } else {
             world.assert_job(Failed, 1, "Permission denied");
         }
     }
-}
-
-#[test]
-fn a_queued_job_does_not_look_for_its_input_while_its_output_lies_behind_a_locked_point() {
-    let mut world = World::with_workers(0);
-    world.submit("job", spec("out", 2));
-    world.kill_coordinator(0);
-    (0..2).for_each(|_| world.add_worker());
-    world.storage.meddler = Some(lock_the_point);
-    (world.storage.is_unmounted, world.storage.hides_input_once) = (true, true);
-    world.add_coordinator();
-    world.run(30 * SECOND);
-    world.assert_job(Queued, 1, "mount its disk again");
-    assert!(world.storage.hides_input_once);
 }
 
 #[test]

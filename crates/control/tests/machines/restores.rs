@@ -97,7 +97,7 @@ fn a_submission_leaves_no_entry_in_a_store_that_was_emptied_under_its_leader() {
 }
 
 /// Gives the status of a job that was done, once its log has gone back to each earlier length that still has the job.
-fn statuses_after_losing_the_end(meanwhile: fn(&mut World)) -> Vec<JobStatus> {
+fn statuses_after_losing_the_end(meanwhile: fn(&mut World)) -> Vec<(JobStatus, Reply)> {
     let done = || {
         let mut world = World::running(2, spec("out", 2));
         (0..2).for_each(|worker| world.executor(worker).progress.totals.vertices = 10);
@@ -118,15 +118,20 @@ fn statuses_after_losing_the_end(meanwhile: fn(&mut World)) -> Vec<JobStatus> {
         world.run(4 * TIMEOUT);
         world.finish();
         world.run(4 * TIMEOUT);
+        // Another job's output does not show this job that it is on the right disk.
+        if !world.status().state.has_ended() {
+            world.make_missing_token();
+            world.run(8 * TIMEOUT);
+        }
         assert_eq!(world.storage.under("/data/out"), output, "with {kept} entries");
-        world.status()
+        (world.status(), world.ask(Request::CheckOutput(id("job"))))
     };
     (2..length).map(status_with).collect()
 }
 
 #[test]
 fn a_log_that_has_lost_a_jobs_end_leaves_its_output_alone_and_does_not_advise_emptying_it() {
-    for status in statuses_after_losing_the_end(|_| {}) {
+    for (status, _) in statuses_after_losing_the_end(|_| {}) {
         let reason = status.reason.unwrap_or_default().replace("unless it has _SUCCESS; if not, empty", "");
         assert!(
             status.state.has_ended() && !reason.contains("empty it") && !reason.contains("empty /"),
@@ -137,35 +142,37 @@ fn a_log_that_has_lost_a_jobs_end_leaves_its_output_alone_and_does_not_advise_em
 
 #[test]
 fn a_job_stays_done_although_the_log_has_lost_its_end() {
-    for status in statuses_after_losing_the_end(|_| {}) {
+    for (status, _) in statuses_after_losing_the_end(|_| {}) {
         assert_eq!((status.state, status.vertices), (Done, 10), "{:?}", status.reason);
     }
 }
 
 #[test]
-fn a_job_whose_log_has_lost_its_end_is_not_done_by_an_output_that_is_partial_or_another_jobs() {
-    let lose_part = |world: &mut World| drop(world.storage.objects.remove("/data/out/part-00001.tsv"));
+fn a_job_whose_log_has_lost_its_end_is_not_done_by_another_jobs_output() {
     let replace = |world: &mut World| {
         world.storage.delete_under("/data/out");
         world.submit("bob", spec("out", 2));
         world.finish();
     };
     // The longest of these logs still says that the output was published.
-    for status in [lose_part, replace]
-        .into_iter()
-        .flat_map(|it| statuses_after_losing_the_end(it).into_iter().rev().skip(1))
-    {
+    for (status, _) in statuses_after_losing_the_end(replace).into_iter().rev().skip(1) {
         assert!(status.state == Failed, "{status:?}");
     }
 }
 
 #[test]
-fn a_job_whose_log_has_lost_its_end_is_not_done_by_a_part_that_has_changed_but_kept_its_size() {
+fn a_job_whose_log_has_lost_its_end_does_not_vouch_for_a_part_that_is_gone_or_has_changed_but_kept_its_size()
+{
+    let lose_part = |world: &mut World| drop(world.storage.objects.remove("/data/out/part-00001.tsv"));
     let alter = |world: &mut World| {
         drop(world.storage.objects.insert("/data/out/part-00001.tsv".into(), "JOB".into()))
     };
-    for status in statuses_after_losing_the_end(alter).into_iter().rev().skip(1) {
-        assert!(status.state == Failed, "{status:?}");
+    for harm in [lose_part, alter] {
+        // The longest two of these logs say that the parts were verified, so the marker has made the job done.
+        for (nth, (status, finding)) in statuses_after_losing_the_end(harm).into_iter().rev().enumerate() {
+            let is_reported = status.state == Done && matches!(finding, Reply::Checked(Finding::Changed(_)));
+            assert!(if nth < 2 { is_reported } else { status.state == Failed }, "{nth}: {status:?}");
+        }
     }
 }
 
@@ -406,9 +413,12 @@ fn a_new_leader_does_not_claim_a_queued_jobs_output_in_a_bare_mount_point() {
             world.assert_job(Queued, 1, "mount its disk again");
             assert_eq!(world.storage.under("/data"), [""; 0]);
             if is_gone_for_good {
-                let reason = world.status().reason.unwrap();
-                let staging = reason.split(' ').find(|word| word.contains("/staging-")).unwrap();
-                world.storage.objects.insert(format!("{staging}/made"), "".into());
+                // A new and empty disk takes its place.
+                world.storage.tokens.clear();
+                world.storage.is_unmounted = false;
+                world.run(4 * TIMEOUT);
+                assert_eq!(world.storage.under("/data"), [""; 0]);
+                world.make_missing_token();
                 world.run(4 * TIMEOUT);
                 world.assert_job(Running, 1, "");
                 world.finish();

@@ -2,7 +2,7 @@
 
 use lockstep_protocol::JobState::{Done, Running};
 use lockstep_protocol::OptionValue::{Count, Text};
-use lockstep_protocol::{Finding, Reply, Request, SubmissionKey};
+use lockstep_protocol::{Finding, Reply, Request, SubmissionKey, Submitter};
 
 use crate::world::*;
 
@@ -20,7 +20,11 @@ fn a_new_leader_tells_a_repeated_request_from_a_later_submission() {
     world.add_coordinator();
     world.run(TIMEOUT);
     assert_eq!(world.submit("job", spec("out", 1)), Reply::Submitted);
-    let later = world.ask(Request::Submit(id("job"), spec("out", 1).into(), SubmissionKey(2)));
+    let later = world.ask(Request::Submit(
+        id("job"),
+        spec("out", 1).into(),
+        Submitter { key: SubmissionKey(2), ..SUBMISSION },
+    ));
     assert!(matches!(&later, Reply::SubmittedBefore(status) if status.state == Running), "{later:?}");
 }
 

@@ -44,8 +44,8 @@ pub struct Storage {
     pub is_mount_dead: bool,
     /// For each of the next operations on `/data`, whether it finds a bare mount point there.
     pub remounts: VecDeque<bool>,
-    /// The disk is away for the next look at a folder's identity that comes after a claim.
-    pub is_away_when_identified: bool,
+    /// The tokens on that disk. They are no objects, so only a job's end or a test that means to removes one.
+    pub tokens: BTreeSet<String>,
     /// What has been written into that mount point.
     pub strays: Vec<String>,
     /// Staged parts whose upload somebody has aborted, so that only their records are left.
@@ -78,42 +78,27 @@ impl Storage {
     }
 
     pub fn perform(&mut self, operation: Operation) -> Outcome {
-        let is_on_the_mount = matches!(
-            &operation,
-            Operation::Store { url, .. } | Operation::ProbeFolder { url, .. } | Operation::MakeStaging { url, .. }
-                | Operation::MakeClaimsFolder { url, .. }
-                if url.starts_with("/data")
-        );
-        if is_on_the_mount && self.remounts.pop_front() == Some(true) {
-            return match operation {
-                // A write makes the folders that it lacks, unless its store is anchored.
-                Operation::Store { url, path, call: StoreCall::Put(_) } if !url.contains(".lockstep") => {
-                    self.strays.push(path);
-                    Ok(Answer::Done)
-                }
-                Operation::MakeClaimsFolder { .. }
-                | Operation::MakeStaging { .. }
-                | Operation::Store { call: StoreCall::Put(_) | StoreCall::PutLabelled(_), .. } => {
-                    Err(Error::Unavailable("no such directory".into()))
-                }
-                operation => Storage { is_unmounted: true, ..Storage::default() }.perform(operation),
-            };
+        if let Operation::Store { url, tokens, path, call } = &operation
+            && url.starts_with("/data")
+        {
+            let is_bare = self.remounts.pop_front() == Some(true) || self.is_unmounted;
+            let exists = |url: String| self.tokens.contains(&url) || self.objects.contains_key(&url);
+            let is_found =
+                !is_bare && !self.is_mount_dead && tokens.iter().any(|it| exists(format!("{url}/{it}")));
+            if let Some(token) = tokens.first().filter(|_| !is_found) {
+                return Err(Error::no_token(url, &format!("{url}/{token}"), ""));
+            } else if self.is_mount_dead || (is_bare && url.contains("/staging-")) {
+                return Err(Error::Unavailable(format!("{url} is gone")));
+            } else if is_bare {
+                self.strays.extend(matches!(call, StoreCall::Put(_)).then(|| path.clone()));
+                return Storage { meddler: self.meddler, ..Storage::default() }.call(url, path, call.clone());
+            }
         }
         match operation {
-            Operation::Store { url, .. } | Operation::IdentifyFolder { url, .. }
-                if self.is_mount_dead && url.starts_with("/data") =>
-            {
-                Err(Error::Unavailable("the mount is dead".into()))
-            }
-            Operation::FindMount(_) => {
-                Ok(Answer::Names(Vec::from_iter(self.is_mount_dead.then(|| "/data".into()))))
-            }
-            // The root is in sight without the outputs' disk.
-            Operation::ProbeFolder { url, .. } if url == "/" => Ok(Answer::Gone(false)),
             Operation::Store { url, .. } if self.is_down || self.down_url == Some(&url) => {
                 Err(Error::Unavailable("the store is down".into()))
             }
-            Operation::Store { url, path, call } => self.call(&url, &path, call),
+            Operation::Store { url, path, call, .. } => self.call(&url, &path, call),
             Operation::ListInput(input)
                 if input.edges == "/missing" || std::mem::take(&mut self.hides_input_once) =>
             {
@@ -135,22 +120,7 @@ impl Storage {
             Operation::CheckInput(_) if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))
             }
-            Operation::CheckInput(_)
-            | Operation::CheckOutputFolder(_)
-            | Operation::MakeClaimsFolder { .. }
-            | Operation::MakeStaging { .. } => Ok(Answer::Done),
-            Operation::IdentifyFolder { url, .. }
-                if url.ends_with("/unmade") && self.under(&url).is_empty() =>
-            {
-                Err(Error::Unavailable("no such directory".into()))
-            }
-            Operation::IdentifyFolder { url, holding }
-                if self.under(&url).iter().any(|it| it.contains("/claim-"))
-                    && std::mem::take(&mut self.is_away_when_identified) =>
-            {
-                holding.map_or(Ok(Answer::Identity("the bare point".into())), |it| Err(Error::NotFound(it)))
-            }
-            Operation::IdentifyFolder { url, .. } => Ok(Answer::Identity(url)),
+            Operation::CheckInput(_) => Ok(Answer::Done),
             Operation::ProbeFolder { url, .. } if url == "/disk" => {
                 Ok(Answer::Gone(self.under(&url).is_empty()))
             }
@@ -191,6 +161,8 @@ impl Storage {
                 let object = |name: String| self.describe(&format!("{url}/{name}"), format!("{path}/{name}"));
                 return Ok(Answer::Objects(self.under(&url).into_iter().map(object).collect()));
             }
+            StoreCall::Put(_) if url.contains("/.lockstep-token-") => _ = self.tokens.insert(url),
+            StoreCall::Delete if url.contains("/.lockstep-token-") => _ = self.tokens.remove(&url),
             StoreCall::Put(content) => {
                 self.written_at.remove(&url);
                 self.objects.insert(url, content);
@@ -251,7 +223,7 @@ impl Storage {
                 let prefix = format!("{url}/");
                 self.objects.retain(|key, _| !key.strip_prefix(&prefix).is_some_and(|it| owned.has_file(it)));
             }
-            StoreCall::RemoveFolderIfEmpty => {}
+            StoreCall::RemoveFolderIfEmpty | StoreCall::CheckOutput | StoreCall::MakeStaging { .. } => {}
         }
         Ok(Answer::Done)
     }

@@ -5,6 +5,7 @@
 mod finder;
 mod log_check;
 mod places;
+mod token;
 
 use std::io;
 use std::ops::ControlFlow;
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::{
     Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId, JobSpec,
-    JobState, JobStatus, Reply, Request, SubmissionKey, ToCoordinator, VERSION, channel,
+    JobState, JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
 use lockstep_store::{Bytes, Store, cluster, code};
@@ -21,6 +22,7 @@ use lockstep_store::{Bytes, Store, cluster, code};
 use self::finder::Finder;
 use self::log_check::LogCheck;
 pub use self::log_check::workers_of_open_job;
+use self::token::Token;
 use crate::event_loop::spawn;
 use crate::fstab::Fstab;
 use crate::{Error, connection, host, http};
@@ -114,9 +116,23 @@ impl Client {
             }
             places::resolve_output(store_url, &spec)
         })?;
-        let request = Request::Submit(id.clone(), Box::new(spec), SubmissionKey(host::random()));
-        let upload = |store: &Store| code.iter().try_for_each(|code| upload_code(store, &id, code));
-        match self.call_after(upload, request, Some(CHANGE_PATIENCE)) {
+        let submitter = Submitter { key: SubmissionKey(host::random()), has_left_token: false };
+        let (request, mut token) = (Request::Submit(id.clone(), Box::new(spec), submitter), None);
+        let prepare = |store: &Store, request: &mut Request| {
+            code.iter().try_for_each(|code| upload_code(store, &id, code))?;
+            let Request::Submit(_, spec, submitter) = request else { unreachable!("it was made above") };
+            let what = format!("the file system of the output {}", spec.output);
+            token = outlast_outage(&what, || Token::leave(&spec.output, submitter.key))?;
+            submitter.has_left_token = token.is_some();
+            Ok(())
+        };
+        let reply = self.call_after(prepare, request, Some(CHANGE_PATIENCE));
+        // After an error the job may yet be in the log, and need its token.
+        if let (Ok(Reply::Refused(_) | Reply::SubmittedBefore(_)), Some(token)) = (&reply, token) {
+            token.remove();
+        }
+        match reply {
+            Ok(Reply::Refused(reason)) => Err(Error::Refused(reason)),
             Ok(Reply::Submitted) => Ok(Submitted { id, earlier: None }),
             Ok(Reply::SubmittedBefore(status)) => Ok(Submitted { id, earlier: Some(*status) }),
             Ok(other) => Err(unexpected(&other)),
@@ -230,14 +246,17 @@ impl Client {
     }
 
     fn call(&mut self, request: Request, patience: Option<Duration>) -> Result<Reply, Error> {
-        self.call_after(|_| Ok(()), request, patience)
+        match self.call_after(|_, _| Ok(()), request, patience)? {
+            Reply::Refused(reason) => Err(Error::Refused(reason)),
+            reply => Ok(reply),
+        }
     }
 
     /// `prepare` is called once the store has named a leader, so a client writes nothing where there is no cluster.
     fn call_after(
         &mut self,
-        prepare: impl FnOnce(&Store) -> Result<(), Error>,
-        request: Request,
+        prepare: impl FnOnce(&Store, &mut Request) -> Result<(), Error>,
+        mut request: Request,
         patience: Option<Duration>,
     ) -> Result<Reply, Error> {
         let (mut began, mut prepare) = (Instant::now(), Some(prepare));
@@ -251,7 +270,7 @@ impl Client {
                 check_version(&request, &leader)?;
                 if let Some(prepare) = prepare.take() {
                     let preparing = Instant::now();
-                    prepare(self.finder.store())?;
+                    prepare(self.finder.store(), &mut request)?;
                     began += preparing.elapsed();
                 }
                 let reply_patience =
@@ -269,7 +288,6 @@ impl Client {
                             leader.address
                         )
                     }
-                    Ok(Reply::Refused(reason)) => return Err(Error::Refused(reason)),
                     Ok(Reply::NotLeader) => {
                         trouble = format!("the one at {} no longer leads", leader.address)
                     }
@@ -406,13 +424,18 @@ pub(crate) fn announcing<T>(what: String, call: impl FnOnce() -> T) -> T {
 }
 
 fn upload_code(store: &Store, job: &JobId, bytes: &Bytes) -> Result<(), Error> {
-    let (store, began, mut has_complained) = (cluster::in_use(store), Instant::now(), false);
+    let (store, what) = (cluster::in_use(store), format!("the store {} to take the program", store.url()));
+    outlast_outage(&what, || code::upload(&store, &job.folder(), bytes))
+}
+
+/// Repeats a call to storage through an outage of limited length, and says what it is waiting for.
+fn outlast_outage<T>(what: &str, call: impl Fn() -> lockstep_store::Result<T>) -> Result<T, Error> {
+    let (began, mut has_complained) = (Instant::now(), false);
     loop {
-        let what = format!("the store {} to take the program", store.url());
-        match announcing(what, || code::upload(&store, &job.folder(), bytes)) {
+        match announcing(what.to_owned(), &call) {
             Err(lockstep_store::Error::Unavailable(why)) if began.elapsed() < CHANGE_PATIENCE => {
                 if !std::mem::replace(&mut has_complained, true) {
-                    tracing::warn!("waiting to put the program in the store: {why}");
+                    tracing::warn!("waiting for {what}: {why}");
                 }
                 std::thread::sleep(LONGEST_RETRY_DELAY)
             }

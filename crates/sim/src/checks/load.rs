@@ -103,7 +103,7 @@ pub struct Meter {
 }
 
 pub fn store_asked(world: &World, operation: &Operation) {
-    let Operation::Store { url, path, call } = operation else { return };
+    let Operation::Store { url, path, call, .. } = operation else { return };
     let (second, attempt) = (world.now().as_secs(), world.times_seen(Seen::Rollback));
     if path.starts_with(Beacon::FOLDER) {
         match call {

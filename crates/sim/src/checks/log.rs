@@ -95,7 +95,11 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
     let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published(_) | JobEvent::Ended);
     let is_of_commit = matches!(
         event,
-        JobEvent::Committed(_) | JobEvent::Retracting(_) | JobEvent::Retracted | JobEvent::Yielded
+        JobEvent::Committed(_)
+            | JobEvent::Verified(_)
+            | JobEvent::Retracting(_)
+            | JobEvent::Retracted
+            | JobEvent::Yielded
     );
     // A committed job salvages its checkpoint before it gives its workers up.
     let is_of_commit = is_of_commit
@@ -171,7 +175,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
         JobEvent::Committed(commit) if job.commit.is_some() => {
             output::check_new_marker(world, job, &commit)?;
             job.committed_paths = output::staged(world, job, &commit).into_iter().collect();
-            job.commit = Some(commit);
+            (job.commit, job.is_verified) = (Some(commit), false);
             world.see(Seen::MarkerReplaced);
         }
         JobEvent::Committed(commit) => {
@@ -181,10 +185,15 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
             (job.commit, job.decided_at) = (Some(commit), Some(world.now()));
             world.see(Seen::Committed);
         }
+        JobEvent::Verified(_) => {
+            output::check_verified(world, job)?;
+            job.is_verified = true;
+        }
         JobEvent::Retracting(_) => {
+            ensure!(!job.has_published_success, "a commit is taken back after _SUCCESS");
             ensure!(job.has_lost_part, "a sound commit is taken back");
             job.retracted_attempt = job.attempts.len();
-            job.is_retracting = true;
+            (job.is_retracting, job.is_verified) = (true, false);
             world.see(Seen::Retracting);
         }
         JobEvent::Retracted => {
@@ -199,6 +208,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
             ensure!(job.has_published_success, "the log says published, but there is no _SUCCESS");
         }
         JobEvent::Stopping { reason, .. } => {
+            ensure!(!job.has_published_success, "the job is stopped after _SUCCESS: {reason:?}");
             let has_lost_output = job.commit.is_some()
                 && !job.is_stopping
                 && reason.as_ref().is_some_and(|it| it.contains("written by another job"))

@@ -131,6 +131,7 @@ struct JobFacts {
     /// Whether a fault has hit one of them.
     has_lost_part: bool,
     is_retracting: bool,
+    is_verified: bool,
     /// The last attempt whose commit has been taken back, or 0.
     retracted_attempt: usize,
     has_published_success: bool,

@@ -68,6 +68,14 @@ pub fn check_new_marker(world: &World, job: &JobFacts, commit: &Commit) -> Verdi
     Ok(())
 }
 
+/// A part that is lost after the leader's look may be missing by the time that this is logged.
+pub fn check_verified(world: &World, job: &JobFacts) -> Verdict {
+    ensure!(job.commit.is_some() && !job.is_retracting, "parts are verified out of turn");
+    let parts = Vec::from_iter(published(world, job).map(|it| it.bytes).filter(|it| !it.is_empty()));
+    ensure!(job.has_lost_part || is_the_answer(job, &parts), "the verified parts are not the answer");
+    Ok(())
+}
+
 pub fn check_retracted(world: &World, job: &JobFacts) -> Verdict {
     ensure!(published(world, job).next().is_none(), "a file of the retracted commit stays in the output");
     Ok(())
@@ -111,6 +119,7 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
     );
     job.published_paths.insert(source.to_owned());
     if name == "_SUCCESS" {
+        ensure!(job.is_verified, "{path} appears before the log says that the parts are verified");
         ensure!(bytes.is_empty() && is_the_answer(job, &parts), "{path} appears without the whole answer");
         job.has_published_success = true;
     }

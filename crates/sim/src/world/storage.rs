@@ -60,6 +60,8 @@ pub struct Storage {
     witnessed: RefCell<BTreeSet<String>>,
     /// By the path that each was written to.
     labels: RefCell<BTreeMap<String, String>>,
+    /// The tokens that submitters have left. They are kept apart, since no listing of an output is to see them.
+    pub tokens: RefCell<BTreeSet<String>>,
     pub ailments: RefCell<Vec<Ailment>>,
     /// So many of the next parts that are staged will be lost or cut short, although their writes succeed.
     pub parts_to_spoil: Cell<usize>,
@@ -142,7 +144,8 @@ pub async fn perform(caller: &Rc<Process>, operation: Operation) -> Outcome {
 }
 
 pub async fn call(caller: &Rc<Process>, url: &str, path: &str, call: StoreCall) -> Outcome {
-    perform(caller, Operation::Store { url: url.to_owned(), path: path.to_owned(), call }).await
+    perform(caller, Operation::Store { url: url.to_owned(), tokens: Vec::new(), path: path.to_owned(), call })
+        .await
 }
 
 pub async fn get(caller: &Rc<Process>, url: &str, path: &str) -> Result<Bytes, Error> {
@@ -233,16 +236,11 @@ impl Request {
 
     fn ailment(&self) -> Option<Ailment> {
         let url = match &self.operation {
-            Operation::Store { url, .. }
-            | Operation::CheckOutputFolder(url)
-            | Operation::IdentifyFolder { url, .. }
-            | Operation::ProbeFolder { url, .. }
-            | Operation::MakeClaimsFolder { url, .. }
-            | Operation::MakeStaging { url, .. } => url,
+            Operation::Store { url, .. } | Operation::ProbeFolder { url, .. } => url,
             Operation::ListInput(_) | Operation::FindInput(_) | Operation::CheckInput(_) => {
                 crate::scenario::INPUTS
             }
-            Operation::FindMount(_) | Operation::ProbeAddress(_) | Operation::ProbeProcess(_) => return None,
+            Operation::ProbeAddress(_) | Operation::ProbeProcess(_) => return None,
         };
         let affects = |ailment: &&Ailment| {
             url.starts_with(ailment.prefix) && ailment.host.is_none_or(|host| host == self.caller.host)
@@ -261,7 +259,13 @@ impl Request {
     async fn apply(&self) -> Outcome {
         let world = &self.caller.world;
         match &self.operation {
-            Operation::Store { url, path, call } => {
+            Operation::Store { url, tokens, path, call } => {
+                let exists = |path: String| {
+                    world.storage.tokens.borrow().contains(&path) || world.storage.get(&path).is_some()
+                };
+                if !tokens.is_empty() && !tokens.iter().any(|token| exists(format!("{url}/{token}"))) {
+                    return Err(Error::no_token(url, &tokens[0], ""));
+                }
                 self.apply_call(url, &format!("{url}/{path}"), call).await
             }
             // An input is one object. Its listing is its path and the time at which it last changed.
@@ -283,12 +287,7 @@ impl Request {
                 let changed = || Error::Refused(format!("{path} has changed since it was listed"));
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
             }
-            Operation::IdentifyFolder { url, .. } => Ok(Answer::Identity(url.clone())),
-            Operation::FindMount(_) => Ok(Answer::Names(Vec::new())),
             Operation::ProbeFolder { .. } => Ok(Answer::Gone(false)),
-            Operation::CheckOutputFolder(_)
-            | Operation::MakeClaimsFolder { .. }
-            | Operation::MakeStaging { .. } => Ok(Answer::Done),
             Operation::ProbeAddress(address) => {
                 let (coordinators, workers) = (&world.network.coordinators, &world.network.workers);
                 Ok(Answer::Gone(
@@ -397,6 +396,9 @@ impl Request {
                     }
                 }
             }
+            StoreCall::Delete if path.contains("/.lockstep-token-") => {
+                _ = storage.tokens.borrow_mut().remove(path)
+            }
             StoreCall::Delete => self.change(path, None, None),
             StoreCall::DeleteFolder => {
                 storage
@@ -406,7 +408,7 @@ impl Request {
                 self.delete_under(path, |_| true).await;
             }
             StoreCall::DeleteOwn(owned) => self.delete_under(path, |file| owned.has_file(file)).await,
-            StoreCall::RemoveFolderIfEmpty => {}
+            StoreCall::RemoveFolderIfEmpty | StoreCall::CheckOutput | StoreCall::MakeStaging { .. } => {}
         }
         Ok(Answer::Done)
     }

@@ -1,76 +1,245 @@
-//! Telling that a folder is still the one that this process has been using.
+//! A folder that must prove, in every call, that it is the one that is meant.
 //!
-//! A mount that vanishes leaves an empty, writable directory, in which writes would succeed and objects would seem
-//! not to exist. So a folder is known by its *marks*: small files that never change. It is still there if any of
-//! them has the content that it had when this process first read it.
+//! A mount that vanishes leaves a plain directory, in which writes would succeed and objects would seem not to exist. A
+//! look by name that is followed by a write by name can fall on either side of that moment. So each call opens the root,
+//! finds its [`Anchor`] through that descriptor, and resolves every path from the same descriptor. The descriptor lasts for
+//! one call only, so that the disk can still be unmounted.
+//!
+//! Invariant: an anchored folder never makes its root, and without its anchor every call is an outage, whatever the error.
 
-use std::fs;
-use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{io_error, is_absence};
-use crate::{Error, Result};
+use super::Folder;
+use crate::backend::{Backend, Existing, Upload};
+use crate::url::join;
+use crate::{Error, Object, Owned, Result};
 
-pub(crate) struct Anchor {
-    marks: Vec<String>,
-    /// The hash of each mark, once it has been read.
-    known: Mutex<Vec<Option<u64>>>,
+/// What tells a root from any other directory at its path.
+pub(crate) enum Anchor {
+    /// The root's own name is unique, so it is enough that the root exists.
+    Name,
+    /// The root holds a file at one of these paths, each of which is unique. The first is the one that users are told of.
+    Tokens(Vec<String>),
+    /// The root holds one of these small files, with the content that it had when this process first read it.
+    Marks { paths: Vec<String>, hashes: Mutex<Vec<Option<u64>>> },
 }
 
 impl Anchor {
-    pub fn new(marks: &[&str]) -> Anchor {
-        let known = Mutex::new(vec![None; marks.len()]);
-        Anchor { marks: marks.iter().map(|&mark| mark.to_owned()).collect(), known }
-    }
-
-    pub fn has_marks(&self) -> bool {
-        !self.marks.is_empty()
-    }
-
-    /// Without marks, it is enough that the directory exists.
-    pub fn check(&self, root: &Path) -> Result<()> {
-        let is_there = if self.marks.is_empty() { is_directory(root)? } else { self.recognises(root) };
-        is_there.then_some(()).ok_or_else(|| {
-            Error::Unavailable(format!(
-                "{} is gone, or has been emptied or replaced; check that it is mounted on this machine{}",
-                root.display(),
-                if self.marks.is_empty() { ", or make it again if it was deleted" } else { "" }
-            ))
-        })
-    }
-
-    fn recognises(&self, root: &Path) -> bool {
-        let hash = |mark: &String| fs::read(root.join(mark)).ok().map(|content| xxh3_64(&content));
-        let found = Vec::from_iter(self.marks.iter().map(hash));
-        let mut known = self.known.lock();
-        let is_first_look = known.iter().all(Option::is_none);
-        let is_same = found
-            .iter()
-            .zip(&*known)
-            .any(|(found, known)| found.is_some() && (is_first_look || found == known));
-        if is_same {
-            known.iter_mut().zip(found).for_each(|(known, found)| *known = known.or(found));
+    pub fn of_marks(marks: &[&str]) -> Anchor {
+        let paths = Vec::from_iter(marks.iter().map(|&mark| mark.to_owned()));
+        if paths.is_empty() {
+            Anchor::Name
+        } else {
+            Anchor::Marks { hashes: vec![None; paths.len()].into(), paths }
         }
-        is_same
+    }
+
+    fn find_in(&self, root: &Path) -> io::Result<()> {
+        match self {
+            Anchor::Name => Ok(()),
+            Anchor::Tokens(tokens) => {
+                let mut looks = tokens.iter().map(|token| fs::symlink_metadata(root.join(token)).map(drop));
+                let first = looks.next().unwrap_or(Ok(()));
+                first.or_else(|error| looks.find(|it| it.is_ok()).unwrap_or(Err(error)))
+            }
+            Anchor::Marks { paths, hashes } => {
+                let hash = |path: &String| fs::read(root.join(path)).ok().map(|content| xxh3_64(&content));
+                let (found, mut known) = (Vec::from_iter(paths.iter().map(hash)), hashes.lock());
+                let is_first_look = known.iter().all(Option::is_none);
+                if !found
+                    .iter()
+                    .zip(&*known)
+                    .any(|(it, known)| it.is_some() && (is_first_look || it == known))
+                {
+                    return Err(ErrorKind::NotFound.into());
+                }
+                known.iter_mut().zip(found).for_each(|(known, found)| *known = known.or(found));
+                Ok(())
+            }
+        }
+    }
+
+    fn outage(&self, url: &str, error: &io::Error) -> Error {
+        let cause = if error.kind() == ErrorKind::NotFound { String::new() } else { format!(" ({error})") };
+        match self {
+            Anchor::Tokens(tokens) => Error::no_token(url, &join(url, &tokens[0]), &cause),
+            _ => Error::Unavailable(format!(
+                "{url} is gone, or has been emptied or replaced{cause}; check that it is mounted on this machine"
+            )),
+        }
     }
 }
 
-/// One that we may not look at is not gone, and waiting would not bring it back.
-fn is_directory(path: &Path) -> Result<bool> {
-    match fs::metadata(path) {
-        Err(error) if is_absence(&error) => Ok(false),
-        Err(error) if error.kind() == ErrorKind::PermissionDenied && lies_in_a_leaf(path) => Ok(false),
-        found => found.map(|it| it.is_dir()).map_err(|error| io_error("use", path, error)),
+#[derive(Clone)]
+pub(crate) struct Anchored {
+    url: Arc<str>,
+    anchor: Arc<Anchor>,
+}
+
+/// The root, while it is open and known to be the right one.
+struct OpenRoot {
+    /// Its paths begin with the descriptor's link in `/proc`, which makes each system call the equal of its `*at` form.
+    folder: Folder,
+    _descriptor: File,
+}
+
+impl Anchored {
+    pub fn new(url: Arc<str>, anchor: Anchor) -> Anchored {
+        Anchored { url, anchor: anchor.into() }
+    }
+
+    fn open(&self) -> Result<OpenRoot> {
+        let open = || {
+            let flags = (OFlags::PATH | OFlags::DIRECTORY).bits() as i32;
+            let descriptor = File::options().read(true).custom_flags(flags).open(&*self.url)?;
+            let link = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
+            self.anchor.find_in(link.as_ref())?;
+            let is_closed_to_others = matches!(*self.anchor, Anchor::Marks { .. });
+            Ok(OpenRoot { folder: Folder::existing(link, is_closed_to_others), _descriptor: descriptor })
+        };
+        open().map_err(|error| self.anchor.outage(&self.url, &error))
+    }
+
+    /// Makes an error name files as users know them. If the anchor has gone meanwhile, the error says nothing of them.
+    fn explain(&self, root: &OpenRoot, error: Error) -> Error {
+        let renamed = || error.map_message(|it| it.replace(&root.folder.url, self.url.trim_end_matches('/')));
+        self.open().err().unwrap_or_else(renamed)
+    }
+
+    fn read<T>(&self, call: impl FnOnce(&Folder) -> Result<T>) -> Result<T> {
+        let root = self.open()?;
+        call(&root.folder).map_err(|error| self.explain(&root, error))
+    }
+
+    /// Makes a call whose success means nothing if the root was being deleted or replaced at the time.
+    fn confirmed<T>(&self, call: impl FnOnce(&Folder) -> Result<T>) -> Result<T> {
+        let outcome = self.read(call)?;
+        self.open().map(|_| outcome)
     }
 }
 
-/// Whether the nearest directory above that can be looked at has no other in it. A bare mount point is often closed to
-/// users, so that nothing is written there, but its count of links shows that much. On Btrfs its size does.
-fn lies_in_a_leaf(path: &Path) -> bool {
-    let nearest = path.ancestors().find_map(|it| fs::metadata(it).ok());
-    nearest.is_some_and(|it| it.nlink() == 2 || (it.nlink(), it.len()) == (1, 0))
+impl Backend for Anchored {
+    fn get(&self, path: &str) -> Result<Bytes> {
+        self.read(|it| it.get(path))
+    }
+
+    fn head(&self, path: &str) -> Result<Object> {
+        self.read(|it| it.head(path))
+    }
+
+    fn peek(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
+        self.read(|it| it.peek(path, most_bytes))
+    }
+
+    fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
+        self.read(|it| it.read_range(object, range, into))
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<Object>> {
+        self.confirmed(|it| it.list(folder))
+    }
+
+    fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
+        self.confirmed(|it| it.sample_names(folder, most))
+    }
+
+    fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
+        self.confirmed(|it| it.put(path, content, existing))
+    }
+
+    fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
+        self.confirmed(|it| it.create_private(path, content))
+    }
+
+    fn make_private(&self, folder: &str) -> Result<()> {
+        self.confirmed(|it| it.make_private(folder))
+    }
+
+    fn check_in_place(&self) -> Result<()> {
+        self.open().map(drop)
+    }
+
+    fn check_trusted(&self, path: &str) -> Result<()> {
+        self.read(|it| it.check_trusted(path))
+    }
+
+    fn check_output(&self, name: &str) -> Result<()> {
+        self.read(|it| it.check_output(name))
+    }
+
+    fn make_staging(&self, staging: &str, output: &str) -> Result<()> {
+        self.read(|it| it.make_staging(staging, output))
+    }
+
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
+        let root = self.open()?;
+        let upload = root.folder.upload(path).map_err(|error| self.explain(&root, error))?;
+        Ok(Box::new(AnchoredUpload { upload, root, folder: self.clone() }))
+    }
+
+    fn publish(&self, from: &str, to: &str) -> Result<()> {
+        self.confirmed(|it| it.publish(from, to))
+    }
+
+    fn unpublish(&self, eraser: &str, path: &str) -> Result<()> {
+        self.confirmed(|it| it.unpublish(eraser, path))
+    }
+
+    fn put_labelled(&self, path: &str, label: &str) -> Result<()> {
+        self.confirmed(|it| it.put_labelled(path, label))
+    }
+
+    fn label(&self, path: &str) -> Result<Bytes> {
+        self.read(|it| it.label(path))
+    }
+
+    fn origin(&self, path: &str) -> Result<Option<String>> {
+        self.read(|it| it.origin(path))
+    }
+
+    fn delete(&self, path: &str) -> Result<()> {
+        self.confirmed(|it| it.delete(path))
+    }
+
+    fn delete_folder(&self, folder: &str) -> Result<()> {
+        self.confirmed(|it| it.delete_folder(folder))
+    }
+
+    fn delete_own(&self, folder: &str, owned: Owned) -> Result<()> {
+        self.confirmed(|it| it.delete_own(folder, owned))
+    }
+
+    fn remove_folder_if_empty(&self, folder: &str) -> Result<()> {
+        self.read(|it| it.remove_folder_if_empty(folder))
+    }
+}
+
+struct AnchoredUpload {
+    /// It is declared before `root`, because dropping it removes a file by way of that descriptor.
+    upload: Box<dyn Upload>,
+    root: OpenRoot,
+    folder: Anchored,
+}
+
+impl Upload for AnchoredUpload {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.upload.write(bytes).map_err(|error| self.folder.explain(&self.root, error))
+    }
+
+    fn finish(self: Box<Self>) -> Result<()> {
+        let AnchoredUpload { upload, root, folder } = *self;
+        upload.finish().map_err(|error| folder.explain(&root, error))?;
+        folder.check_in_place()
+    }
 }

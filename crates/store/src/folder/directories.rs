@@ -29,31 +29,17 @@ pub(super) struct Directories {
     /// Those that this write made, outermost first.
     made: Vec<PathBuf>,
     is_parent_private: bool,
-    /// The file that the new one is to be a link to.
-    source: Option<PathBuf>,
 }
 
 impl Directories {
     /// The directories from the root down to `parent`.
-    pub fn down_to(parent: &Path, root: &Arc<Root>) -> Result<Directories> {
-        root.check()?;
-        Ok(Directories {
-            parent: parent.into(),
-            root: root.clone(),
-            made: Vec::new(),
-            is_parent_private: false,
-            source: None,
-        })
+    pub fn down_to(parent: &Path, root: &Arc<Root>) -> Directories {
+        Directories { parent: parent.into(), root: root.clone(), made: Vec::new(), is_parent_private: false }
     }
 
     /// One that exists already keeps its permissions.
     pub fn with_private_parent(self) -> Directories {
         Directories { is_parent_private: true, ..self }
-    }
-
-    /// None is made while `source` is missing, as it is in a bare mount point.
-    pub fn for_link_to(self, source: &Path) -> Directories {
-        Directories { source: Some(source.into()), ..self }
     }
 
     pub fn parent(&self) -> &Path {
@@ -65,10 +51,7 @@ impl Directories {
         let mut outcome = add_file();
         for _ in 0..REMAKES {
             if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-                let made = self.make();
-                // The mount may have vanished just after the last look.
-                self.root.check().inspect_err(|_| self.remove_made()).map_err(io::Error::other)?;
-                outcome = made.and_then(|()| add_file());
+                outcome = self.make().and_then(|()| add_file());
             }
         }
         outcome
@@ -78,15 +61,8 @@ impl Directories {
         let missing: Vec<&Path> = self.parent.ancestors().take_while(|path| !path.exists()).collect();
         for directory in missing.into_iter().rev() {
             let (Some(outer), Some(name)) = (directory.parent(), directory.file_name()) else { continue };
-            // A mount may vanish at any time, so the directory is made in an open one that has been checked before and after.
-            self.check_disk()?;
             let outer = open_in(CWD, outer)?;
-            self.check_disk()?;
             if self.root.path.starts_with(directory) {
-                // An anchored root is never made. It has only been out of sight.
-                if self.root.anchor.is_some() {
-                    return Err(ErrorKind::NotFound.into());
-                }
                 self.root.is_synced.store(false, Ordering::SeqCst);
             }
             let is_private = self.is_parent_private && directory == self.parent;
@@ -98,11 +74,6 @@ impl Directories {
             }
         }
         Ok(())
-    }
-
-    fn check_disk(&self) -> io::Result<()> {
-        self.root.check().map_err(io::Error::other)?;
-        self.source.iter().try_for_each(|source| fs::metadata(source).map(drop))
     }
 
     /// Takes back the directories that this write made, except those that others have since used.
@@ -123,7 +94,6 @@ impl Directories {
             Err(error) => return Err(io_error("write", file, error)),
         };
         self.sync_with(sync)?;
-        self.root.check()?;
         outcome
     }
 
@@ -153,12 +123,6 @@ pub(super) fn open_in(outer: impl AsFd, path: &Path) -> io::Result<File> {
     Ok(openat(outer, path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
-pub(super) fn open_or_make(outer: &File, name: &OsStr) -> io::Result<File> {
-    let made = make_in(outer, name, 0o777);
-    open_in(outer, name.as_ref())
-        .map_err(|error| made.err().filter(|it| it.kind() != ErrorKind::AlreadyExists).unwrap_or(error))
-}
-
 fn make_in(outer: &File, name: &OsStr, mode: u32) -> io::Result<()> {
     match mkdirat(outer, name, Mode::from_raw_mode(mode)).map_err(io::Error::from) {
         // Not a race with a delete, but a file system such as /proc that takes no new names.
@@ -181,13 +145,13 @@ mod tests {
     fn a_retry_syncs_the_directories_that_a_failed_write_has_made() {
         let outer = tempfile::tempdir().unwrap();
         let path = outer.path().join("new/deeper");
-        let start = |root| Directories::down_to(&path.join("claims"), root).unwrap();
+        let start = |root| Directories::down_to(&path.join("claims"), root);
         let synced_by = |write: Directories| {
             let mut synced = Vec::new();
             write.sync_with(|directory| sync(directory).map(|()| synced.push(directory.to_owned()))).unwrap();
             synced
         };
-        let (first, successor) = (Root::new(path.clone(), None), Root::new(path.clone(), None));
+        let (first, successor) = (Root::new(path.clone()), Root::new(path.clone()));
         for root in [&first, &first, &successor] {
             fs::remove_dir_all(outer.path().join("new")).ok();
             start(&first).make().unwrap();

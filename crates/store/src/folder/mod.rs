@@ -26,7 +26,7 @@ use rustix::io::Errno;
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
 use crate::{Error, Object, Owned, Result};
-pub(crate) use anchor::Anchor;
+pub(crate) use anchor::{Anchor, Anchored};
 use directories::Directories;
 pub use listing::leads_into_a_loop;
 use upload::FileUpload;
@@ -46,54 +46,50 @@ pub(crate) struct Folder {
 /// The directory that is the store.
 struct Root {
     path: PathBuf,
-    /// Without one, a write makes the directory if it is missing.
-    anchor: Option<Anchor>,
     /// Whether the directories above it are known to be durable.
     is_synced: AtomicBool,
+    /// Set for a cluster's store, which is not trusted if all users can write to it.
+    is_closed_to_others: bool,
 }
 
 impl Root {
-    fn new(path: PathBuf, anchor: Option<Anchor>) -> Arc<Root> {
-        Arc::new(Root { path, is_synced: anchor.is_some().into(), anchor })
+    fn new(path: PathBuf) -> Arc<Root> {
+        Arc::new(Root { path, is_synced: false.into(), is_closed_to_others: false })
     }
 
-    fn check(&self) -> Result<()> {
-        self.anchor.as_ref().map_or(Ok(()), |anchor| anchor.check(&self.path))
-    }
-
-    /// Gives the mode for a new file or directory. A cluster trusts no store that all can write to, whatever the umask.
+    /// Returns the mode for a new file or directory, before the umask.
     fn restrict(&self, mode: u32) -> u32 {
-        if self.anchor.as_ref().is_some_and(Anchor::has_marks) { mode & !0o002 } else { mode }
-    }
-
-    /// What a call has not found, or may not touch, says nothing about the store if the root is gone.
-    fn vouch_for<T>(&self, outcome: Result<T>) -> Result<T> {
-        self.check().and(outcome)
+        if self.is_closed_to_others { mode & !0o002 } else { mode }
     }
 }
 
 impl Folder {
-    pub fn new(url: String, anchor: Option<Anchor>) -> Folder {
-        Folder { root: Root::new(url.clone().into(), anchor), url }
+    /// A write makes the directory at `url` if it is missing.
+    pub fn new(url: String) -> Folder {
+        Folder { root: Root::new(url.clone().into()), url }
+    }
+
+    /// The directory at `url` exists and is durable.
+    fn existing(url: String, is_closed_to_others: bool) -> Folder {
+        Folder {
+            root: Arc::new(Root { path: url.clone().into(), is_synced: true.into(), is_closed_to_others }),
+            url,
+        }
     }
 
     fn file(&self, path: &str) -> PathBuf {
         join(&self.url, path).into()
     }
 
-    fn directories_above(&self, file: &Path) -> Result<Directories> {
+    fn directories_above(&self, file: &Path) -> Directories {
         Directories::down_to(file.parent().unwrap_or(file), &self.root)
-    }
-
-    fn read_error(&self, file: &Path, error: io::Error) -> Error {
-        self.root.check().err().unwrap_or_else(|| read_error(file, error))
     }
 
     /// Some FUSE mounts give two names of one file different inode numbers. They still agree on its time.
     fn is_link_to(&self, from: &str, to: &str) -> Result<bool> {
         let look = |path| {
             let file = self.file(path);
-            fs::symlink_metadata(&file).map_err(|error| self.read_error(&file, error))
+            fs::symlink_metadata(&file).map_err(|error| read_error(&file, error))
         };
         let (source, target) = (look(from)?, look(to)?);
         if (source.dev(), source.ino()) == (target.dev(), target.ino()) {
@@ -105,7 +101,7 @@ impl Folder {
 
     fn start_upload(&self, path: &str) -> Result<FileUpload> {
         let file = self.file(path);
-        let directories = self.directories_above(&file)?;
+        let directories = self.directories_above(&file);
         FileUpload::start(file, directories, self.root.restrict(ORDINARY_MODE))
     }
 }
@@ -113,12 +109,12 @@ impl Folder {
 impl Backend for Folder {
     fn get(&self, path: &str) -> Result<Bytes> {
         let file = self.file(path);
-        fs::read(&file).map(Bytes::from).map_err(|error| self.read_error(&file, error))
+        fs::read(&file).map(Bytes::from).map_err(|error| read_error(&file, error))
     }
 
     fn head(&self, path: &str) -> Result<Object> {
         let file = self.file(path);
-        let metadata = fs::metadata(&file).map_err(|error| self.read_error(&file, error))?;
+        let metadata = fs::metadata(&file).map_err(|error| read_error(&file, error))?;
         if !metadata.is_file() {
             return Err(Error::NotFound(format!("{} is not a regular file", file.display())));
         }
@@ -135,7 +131,7 @@ impl Backend for Folder {
 
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
         let path = self.file(&object.path);
-        let failed = |error| self.read_error(&path, error);
+        let failed = |error| read_error(&path, error);
         let file = open_without_waiting(&path).map_err(failed)?;
         let outcome = append_range(&file, range, into);
         // Looking afterwards also catches a change in the middle of the read.
@@ -146,11 +142,11 @@ impl Backend for Folder {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        self.root.vouch_for(listing::list(&self.url, folder))
+        listing::list(&self.url, folder)
     }
 
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
-        self.root.vouch_for(listing::sample_names(&self.file(folder), most))
+        listing::sample_names(&self.file(folder), most)
     }
 
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
@@ -161,7 +157,7 @@ impl Backend for Folder {
 
     fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
         let file = self.file(path);
-        let directories = self.directories_above(&file)?.with_private_parent();
+        let directories = self.directories_above(&file).with_private_parent();
         let mut upload = FileUpload::start(file, directories, PRIVATE_MODE)?;
         upload.write(&content)?;
         upload.commit(Existing::Keep)
@@ -169,15 +165,19 @@ impl Backend for Folder {
 
     fn make_private(&self, folder: &str) -> Result<()> {
         let directory = self.file(folder);
-        let mut directories = Directories::down_to(&directory, &self.root)?.with_private_parent();
+        let mut directories = Directories::down_to(&directory, &self.root).with_private_parent();
         let made = directories.make_for(|| fs::read_dir(&directory).map(drop));
         trust::close_if_unused(&directory);
         trust::check(&directory)?;
         directories.settle(&directory, made)
     }
 
-    fn check_in_place(&self) -> Result<()> {
-        self.root.check()
+    fn check_output(&self, name: &str) -> Result<()> {
+        output::check(&self.file(name))
+    }
+
+    fn make_staging(&self, staging: &str, output: &str) -> Result<()> {
+        output::make_staging(&self.file(staging), &self.file(output))
     }
 
     fn check_trusted(&self, path: &str) -> Result<()> {
@@ -191,7 +191,7 @@ impl Backend for Folder {
     fn publish(&self, from: &str, to: &str) -> Result<()> {
         self.head(from)?;
         let (source, file) = (self.file(from), self.file(to));
-        let mut directories = self.directories_above(&file)?.for_link_to(&source);
+        let mut directories = self.directories_above(&file);
         let linked = directories.make_for(|| fs::hard_link(&source, &file));
         // A stranger may have made the folder since it was checked, and could then swap what is in it.
         if output::is_planted(directories.parent(), source.parent().unwrap_or(&source))? {
@@ -233,7 +233,7 @@ impl Backend for Folder {
         match rustix::fs::lgetxattr(&file, LABEL, &mut label) {
             Ok(length) => Ok(Bytes::copy_from_slice(&label[..length])),
             Err(Errno::NODATA | Errno::NOTSUP | Errno::RANGE) => Ok(Bytes::new()),
-            Err(error) => Err(self.read_error(&file, error.into())),
+            Err(error) => Err(read_error(&file, error.into())),
         }
     }
 
@@ -243,20 +243,17 @@ impl Backend for Folder {
 
     fn delete(&self, path: &str) -> Result<()> {
         let file = self.file(path);
-        self.root.check()?;
-        self.root.vouch_for(settle_removal(&file, fs::remove_file(&file)))
+        settle_removal(&file, fs::remove_file(&file))
     }
 
     fn delete_folder(&self, folder: &str) -> Result<()> {
         let directory = self.file(folder);
-        self.root.check()?;
-        self.root.vouch_for(settle_removal(&directory, fs::remove_dir_all(&directory)))
+        settle_removal(&directory, fs::remove_dir_all(&directory))
     }
 
     fn delete_own(&self, folder: &str, owned: Owned) -> Result<()> {
         let directory = self.file(folder);
-        self.root.check()?;
-        self.root.vouch_for(settle_removal(&directory, removal::remove_own(&directory, "", owned)))
+        settle_removal(&directory, removal::remove_own(&directory, "", owned))
     }
 
     fn remove_folder_if_empty(&self, folder: &str) -> Result<()> {

@@ -10,13 +10,10 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use rustix::fs::{
-    Access, AtFlags, CWD, Dir, Mode, OFlags, StatxAttributes, StatxFlags, accessat, openat, statat, statx,
-};
+use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, accessat, statx};
 
-use super::directories::{self, Directories};
 use super::upload::UNFINISHED_PREFIX;
-use super::{Root, io_error, read_error};
+use super::{directories, io_error};
 use crate::outputs::claims_folder;
 use crate::{Error, Result};
 
@@ -48,47 +45,6 @@ pub(crate) fn check(folder: &Path) -> Result<()> {
     }
 }
 
-/// A mount may go and come back between any two looks by name, so each folder is made through the open one above it.
-pub(crate) fn make_claims_folder(output: &Path, landmark: Option<(&Path, &str)>) -> Result<()> {
-    let (Some(parent), Some(name)) = (output.parent(), output.file_name()) else { return Ok(()) };
-    let claims = parent.join(claims_folder(&name.to_string_lossy()));
-    if look(&claims)?.is_none() {
-        let (start, mut outer) = open_on_its_disk(output, landmark)?;
-        for name in claims.strip_prefix(start).expect("a landmark lies above its output") {
-            outer =
-                directories::open_or_make(&outer, name).map_err(|error| io_error("write", &claims, error))?;
-        }
-    }
-    Directories::down_to(parent, &Root::new(parent.into(), None))?.settle(&claims, Ok(()))
-}
-
-/// Opens a folder above the output that is certainly on the landmark's disk.
-fn open_on_its_disk<'a>(output: &'a Path, landmark: Option<(&'a Path, &str)>) -> Result<(&'a Path, File)> {
-    let open = |path: &'a Path| Some((path, directories::open_in(CWD, path).ok()?));
-    let found = match landmark {
-        None => output.ancestors().skip(1).find_map(open),
-        Some((folder, identities)) if is_out_of_sight(folder, identities)? => {
-            // This machine may see other identities than the one that has named the landmark.
-            let has_output = |(_, parent): &(_, File)| {
-                let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
-                let opened = openat(parent, output.file_name().unwrap_or_default(), flags, Mode::empty());
-                opened
-                    .and_then(Dir::new)
-                    .is_ok_and(|it| it.flatten().any(|it| !it.file_name().to_bytes().starts_with(b".")))
-            };
-            output.parent().and_then(open).filter(has_output)
-        }
-        Some((folder, identities)) => {
-            folder.ancestors().zip(identities.split('/')).find_map(|(path, expected)| {
-                open(path).filter(|(_, opened)| opened.metadata().is_ok_and(|it| identity(&it) == expected))
-            })
-        }
-    };
-    found.ok_or_else(|| {
-        Error::Unavailable(format!("the disk of {} is missing; mount it again", output.display()))
-    })
-}
-
 /// Makes the folder `staging` in the folder of claims, which must exist. Others get no rights in it. The group gets
 /// those that the umask allows, so that it can share a cluster, unless `output` exists and keeps it out.
 pub(crate) fn make_staging(staging: &Path, output: &Path) -> Result<()> {
@@ -111,34 +67,6 @@ pub(crate) fn make_staging(staging: &Path, output: &Path) -> Result<()> {
     if is_foreign && lies_in_public(claims)? { Err(planted(staging)) } else { Ok(()) }
 }
 
-/// Gives the identities of a folder and of those above it on the same mount, innermost first.
-///
-/// A mount may go and come back between any two looks by name, so each open folder must lead to the one before it.
-pub(crate) fn identify(folder: &Path, holding: Option<&str>) -> Result<String> {
-    let (mut identities, mut inner) = (Vec::new(), None::<(&Path, Metadata)>);
-    for directory in folder.ancestors() {
-        let failed = |error| io_error("use", directory, error);
-        let opened = directories::open_in(CWD, directory).map_err(failed)?;
-        let found = opened.metadata().map_err(failed)?;
-        if let Some((path, expected)) = inner {
-            let name = path.strip_prefix(directory).expect("it is an ancestor");
-            let again = directories::open_in(&opened, name).and_then(|it| it.metadata());
-            if !again.is_ok_and(|it| (it.dev(), it.ino()) == (expected.dev(), expected.ino())) {
-                return Err(Error::Unavailable(format!("{} has just been replaced", path.display())));
-            }
-        } else if let Some(path) = holding {
-            statat(&opened, path, AtFlags::empty())
-                .map_err(|it| read_error(&folder.join(path), it.into()))?;
-        }
-        identities.push(identity(&found));
-        if is_root_of_mount(directory, &opened, &found) {
-            break;
-        }
-        inner = Some((directory, found));
-    }
-    Ok(identities.join("/"))
-}
-
 /// Gives the mount point under a folder, unless that is the root, with its identity.
 pub(crate) fn identify_mount(folder: &Path) -> Option<(String, String)> {
     let mut outers = folder.ancestors().take_while(|it| it.parent().is_some());
@@ -146,7 +74,7 @@ pub(crate) fn identify_mount(folder: &Path) -> Option<(String, String)> {
     Some((point.to_str()?.to_owned(), identity(&root)))
 }
 
-/// A mount that vanishes takes all of its folders with it. So if one that [`identify`] has named is still there, those
+/// A mount that vanishes takes all of its folders with it. So if one that [`identify_mount`] has named is still there, those
 /// inside it have been deleted, unless they have only been moved aside. Or they were made while a mount was away, which
 /// now covers them and is the disk that was meant. An empty mount may be a mere stand-in.
 pub(crate) fn is_out_of_sight(folder: &Path, identities: &str) -> Result<bool> {
@@ -235,8 +163,9 @@ pub(super) fn is_planted(directory: &Path, writable: &Path) -> Result<bool> {
 }
 
 fn lies_in_public(path: &Path) -> Result<bool> {
-    let parent = look(path.parent().unwrap_or(path))?;
-    Ok(parent.is_some_and(|it| it.mode() & (STICKY | OTHERS_WRITE) == STICKY | OTHERS_WRITE))
+    let parent = path.parent().unwrap_or(path);
+    let mode = fs::metadata(parent).map_err(|error| io_error("use", parent, error))?.mode();
+    Ok(mode & (STICKY | OTHERS_WRITE) == STICKY | OTHERS_WRITE)
 }
 
 fn planted(directory: &Path) -> Error {
@@ -287,50 +216,6 @@ mod tests {
                 assert!(identify_mount(&point).is_none_or(|(_, identity)| identity != of_bare));
             }
         });
-    }
-
-    #[test]
-    fn a_folder_that_holds_a_claim_is_never_identified_with_the_folders_of_its_bare_point() {
-        let site = tempfile::tempdir().unwrap();
-        let [point, disk, bare, next] = ["point", "disk", "bare", "next"].map(|name| site.path().join(name));
-        [&disk, &bare].into_iter().for_each(|it| fs::create_dir_all(it.join("parent")).unwrap());
-        fs::write(disk.join("parent/claim"), "").unwrap();
-        let of_disk = identify(&disk.join("parent"), Some("claim")).unwrap();
-        assert!(matches!(identify(&bare.join("parent"), Some("claim")), Err(Error::NotFound(_))));
-        std::thread::scope(|scope| {
-            let remounts = scope.spawn(|| {
-                for target in [&disk, &bare].into_iter().cycle().take(20_000) {
-                    std::os::unix::fs::symlink(target, &next).unwrap();
-                    fs::rename(&next, &point).unwrap();
-                }
-            });
-            while !remounts.is_finished() {
-                assert!(identify(&point.join("parent"), Some("claim")).ok().is_none_or(|it| it == of_disk));
-            }
-        });
-    }
-
-    #[test]
-    fn a_folder_of_claims_is_made_only_on_the_disk_of_its_landmark() {
-        let site = tempfile::tempdir().unwrap();
-        let (point, away) = (site.path().join("point"), site.path().join("away"));
-        let (output, claims) = (point.join("new/out"), point.join("new/.out.lockstep"));
-        fs::create_dir(&point).unwrap();
-        let identity = identity(&fs::metadata(&point).unwrap());
-        let make = || make_claims_folder(&output, Some((&point, &identity)));
-        let claim = || crate::outputs::open(claims.to_str().unwrap())?.put("claim", crate::Bytes::new());
-        make().and_then(|()| claim()).unwrap();
-
-        fs::rename(&point, &away).unwrap();
-        fs::create_dir(&point).unwrap();
-        assert!(matches!((make(), claim()), (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))));
-        assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
-
-        // A published part shows the disk to a machine that sees other identities.
-        fs::create_dir_all(&output).unwrap();
-        assert!(make().is_err());
-        fs::write(output.join("part-00000.tsv"), "").unwrap();
-        make().and_then(|()| claim()).unwrap();
     }
 
     #[test]

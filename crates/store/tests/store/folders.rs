@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::process::Command;
 
-use lockstep_store::{Store, outputs};
+use lockstep_store::Store;
 use tempfile::TempDir;
 
 use crate::fixtures::{MIB, assert_fails, folder, names_in, paths, pattern};
@@ -153,43 +153,34 @@ fn an_anchored_store_never_makes_its_root() {
     assert_fails!(store.get("a/c"), NotFound);
 }
 
-/// Root has every right, so a name that is too long stands for a folder that may not be entered.
 #[test]
-fn an_anchored_store_that_cannot_be_reached_is_refused_and_not_waited_for() {
-    let (_folder, parent) = folder();
-    let store = Store::open(&format!("{}/{}/staging", parent.url(), "x".repeat(300))).unwrap().anchored(&[]);
-    assert_fails!(store.put("a/b", "x".into()), Refused);
-}
-
-#[test]
-fn an_anchored_store_in_a_bare_mount_point_that_may_not_be_entered_is_waited_for() {
+fn an_anchored_store_that_cannot_be_reached_is_an_outage_and_one_that_cannot_be_written_is_refused() {
     let site = tempfile::tempdir_in("/dev/shm").unwrap();
-    fs::create_dir_all(site.path().join("in use/staging")).unwrap();
-    fs::create_dir(site.path().join("bare")).unwrap();
+    let closed = ["in use", "bare", "closed/staging"];
+    for name in ["in use/staging", "bare", "closed/staging"] {
+        fs::create_dir_all(site.path().join(name)).unwrap();
+    }
     let set_modes = |mode| {
-        for name in ["in use", "bare"] {
+        for name in closed {
             fs::set_permissions(site.path().join(name), PermissionsExt::from_mode(mode)).unwrap();
         }
     };
     let put = |name: &str| {
         Store::open(&format!("{}/{name}/staging", site.path().display()))?.anchored(&[]).put("a", "x".into())
     };
-    let staging = Store::open(&format!("{}/in use/staging", site.path().display())).unwrap();
-    let identity = outputs::identify(&staging, None).unwrap();
     let put_without_privileges = || {
         let mut sets = rustix::thread::capabilities(None).unwrap();
         sets.effective = rustix::thread::CapabilitySet::empty();
         rustix::thread::set_capabilities(None, sets).unwrap();
-        // A folder had other identities while a mount covered the point, and is otherwise only closed.
-        assert_eq!(outputs::is_out_of_sight(&staging, "0@0/0@0"), Ok(true));
-        assert_fails!(outputs::is_out_of_sight(&staging, &identity), Refused);
-        (put("in use"), put("bare"))
+        ["in use", "bare", "closed"].map(put)
     };
     set_modes(0);
-    let (in_use, bare) = std::thread::scope(|scope| scope.spawn(put_without_privileges).join().unwrap());
+    let [in_use, bare, closed] =
+        std::thread::scope(|scope| scope.spawn(put_without_privileges).join().unwrap());
     set_modes(0o700);
-    assert_fails!(in_use, Refused, "check the rights");
-    assert_fails!(bare, Unavailable, "is gone");
+    assert_fails!(in_use, Unavailable, "Permission denied");
+    assert_fails!(bare, Unavailable, "Permission denied");
+    assert_fails!(closed, Refused, "check the rights");
 }
 
 #[test]
@@ -261,8 +252,10 @@ fn a_disk_that_vanishes_during_a_publication_leaves_nothing_in_its_mount_point()
         let [point, bare] = ["disk", "bare"].map(|name| site.path().join(name));
         fs::create_dir_all(point.join("results/staging")).unwrap();
         fs::write(point.join("results/staging/part"), "1 2").unwrap();
+        fs::write(point.join("results/token"), "").unwrap();
         fs::create_dir(&bare).unwrap();
-        let store = Store::open(point.join("results").to_str().unwrap()).unwrap();
+        let store =
+            Store::open(point.join("results").to_str().unwrap()).unwrap().with_tokens(vec!["token".into()]);
         let start = std::sync::Barrier::new(9);
         std::thread::scope(|scope| {
             for part in 0..8 {

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use lockstep_store::Store;
-use lockstep_store::outputs::{self, check_folder, make_staging, while_staging_lasts};
+use lockstep_store::outputs::{self, while_staging_lasts};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::fixtures::{Proxied, assert_fails, bucket, folder, names_in, paths, proxied_bucket};
@@ -58,28 +58,73 @@ fn a_label_is_published_with_its_empty_object(store: &Store) {
 }
 
 #[test]
-fn a_folder_is_out_of_sight_if_it_has_been_moved_aside_or_its_disk_is_gone_but_not_if_it_was_deleted() {
-    let (folder, _) = folder();
-    let path = |name: &str| folder.path().join(name);
-    let inner = Store::open(path("outer/inner").to_str().unwrap()).unwrap();
-    fs::create_dir_all(path("outer/inner")).unwrap();
-    let identity = outputs::identify(&inner, None).unwrap();
-    let is_out_of_sight = |identity: &str| outputs::is_out_of_sight(&inner, identity).unwrap();
-    assert!(!is_out_of_sight(&identity));
-    fs::rename(path("outer"), path("aside")).unwrap();
-    assert!(is_out_of_sight(&identity));
-    fs::remove_dir_all(path("aside")).unwrap();
-    assert!(!is_out_of_sight(&identity));
-    // This is what would have been noted if `outer` had been a mount point.
-    assert!(is_out_of_sight(&Vec::from_iter(identity.split('/').take(2)).join("/")));
+fn without_its_token_every_call_to_a_folder_is_an_outage_that_names_the_token() {
+    let (folder, site) = folder();
+    let open = |path: &str| Store::open(&format!("{}/{path}", site.url())).unwrap();
+    site.put("file", "".into()).unwrap();
+    site.put("bare/staged", "".into()).unwrap();
+    for path in ["missing", "file", "bare", &"x".repeat(300)] {
+        let parent = open(path).with_tokens(vec!["token".into(), "claims/claim".into()]);
+        let calls = [
+            parent.put("claims/claim", "".into()),
+            parent.publish("staged", "out/part"),
+            parent.list("out").map(drop),
+            parent.head("staged").map(drop),
+            parent.check_output("out"),
+            parent.make_staging("staging", "out"),
+            parent.delete("staged"),
+        ];
+        for error in calls.map(Result::unwrap_err) {
+            assert!(error.lacks_token() && error.to_string().ends_with(&format!("{path}/token")), "{error}");
+        }
+    }
+    assert_eq!(names_in(folder.path()), ["bare", "file"]);
+    assert_eq!(names_in(&folder.path().join("bare")), ["staged"]);
+
+    site.put("bare/claims/claim", "".into()).unwrap();
+    let parent = open("bare").with_tokens(vec!["token".into(), "claims/claim".into()]);
+    parent.publish("staged", "out/part").unwrap();
+    assert_fails!(parent.head("absent"), NotFound, &format!("{}/bare/absent", site.url()));
 }
 
 #[test]
-fn a_folder_that_was_made_in_a_bare_mount_point_is_not_waited_for_once_the_mount_is_back() {
-    let root = outputs::identify(&Store::open("/").unwrap(), None).unwrap();
-    let covered = Store::open("/proc/results").unwrap();
-    assert_eq!(outputs::is_out_of_sight(&covered, &format!("0@0/0@0/{root}")), Ok(false));
-    assert_eq!(outputs::is_out_of_sight(&covered, "0@0/0@0"), Ok(true), "another disk has taken its place");
+fn under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point() {
+    let (folder, site) = folder();
+    let [point, disk, bare, next] = ["point", "disk", "bare", "next"].map(|name| folder.path().join(name));
+    for path in ["disk/token", "disk/staged", "bare/staged"] {
+        site.put(path, "".into()).unwrap();
+    }
+    let parent = Store::open(point.to_str().unwrap()).unwrap().with_tokens(vec!["token".into()]);
+    let (mut successes, mut outages) = (0, 0);
+    let is_over = std::sync::atomic::AtomicBool::new(false);
+    let is_running = |_: &_| !is_over.load(std::sync::atomic::Ordering::Relaxed);
+    let mut wrong = Vec::new();
+    thread::scope(|scope| {
+        // A link that is turned back and forth stands for the mount, which a test may not make.
+        scope.spawn(|| {
+            for target in [&disk, &bare].into_iter().cycle().take_while(is_running) {
+                symlink(target, &next).unwrap();
+                fs::rename(&next, &point).unwrap();
+            }
+        });
+        while (successes < 100 || outages < 100) && wrong.is_empty() {
+            let name = successes + outages;
+            let calls = [
+                parent.put(&format!("claims/{name}"), "".into()),
+                parent.publish("staged", &format!("out/{name}")),
+                parent.head("token").map(drop),
+            ];
+            for outcome in calls {
+                match outcome {
+                    Ok(()) => successes += 1,
+                    Err(error) if error.lacks_token() => outages += 1,
+                    Err(error) => wrong.push(error),
+                }
+            }
+        }
+        is_over.store(true, std::sync::atomic::Ordering::Relaxed);
+    });
+    assert_eq!((wrong, names_in(&bare)), (vec![], vec!["staged".to_owned()]));
 }
 
 fn a_peek_reads_no_more_than_it_asks_for(store: &Store) {
@@ -100,7 +145,7 @@ fn a_peek_neither_waits_for_a_pipe_nor_reads_a_device() {
 fn staging_in(parent: &Store) -> Store {
     parent.put(".out.lockstep/claim-1", "".into()).unwrap();
     let staging = outputs::open(&format!("{}/{STAGING}", parent.url())).unwrap();
-    make_staging(&staging, &format!("{}/out", parent.url())).unwrap();
+    parent.make_staging(STAGING, "out").unwrap();
     staging
 }
 
@@ -120,7 +165,7 @@ fn a_staging_folder_is_no_more_open_than_its_output_and_no_write_makes_it_again(
 #[test]
 fn in_a_bucket_a_part_that_is_staged_too_late_is_taken_back_and_the_next_is_not_begun() {
     let staging = bucket();
-    make_staging(&staging, "").unwrap();
+    staging.make_staging("", "").unwrap();
     let write = || staging.put("1-1/part", "rows".into()).unwrap();
     while_staging_lasts(&staging, "1-1", write).unwrap();
     let overtaken = || {
@@ -136,20 +181,15 @@ fn in_a_bucket_a_part_that_is_staged_too_late_is_taken_back_and_the_next_is_not_
 fn a_link_in_place_of_the_folder_of_claims_is_refused() {
     let (folder, parent) = folder();
     symlink(".", folder.path().join(".out.lockstep")).unwrap();
-    assert_fails!(
-        check_folder(&Store::open(&format!("{}/out", parent.url())).unwrap()),
-        Refused,
-        "is a link"
-    );
+    assert_fails!(parent.check_output("out"), Refused, "is a link");
 }
 
 #[test]
 fn each_look_at_an_outputs_folder_counts_as_a_call() {
-    let looks: [fn(&Store) -> bool; 4] = [
-        |folder| outputs::check_folder(folder).is_ok(),
-        |folder| outputs::identify(folder, None).is_ok(),
-        |folder| outputs::is_out_of_sight(folder, "").is_ok(),
-        |folder| outputs::make_staging(folder, folder.url()).is_ok(),
+    let looks: [fn(&Store) -> bool; 3] = [
+        |folder| folder.check_output("out").is_ok(),
+        |folder| folder.with_tokens(vec!["token".into()]).check_in_place().is_ok(),
+        |folder| folder.make_staging(STAGING, "out").is_ok(),
     ];
     for (nth, look) in looks.into_iter().enumerate() {
         let (_site, store) = folder();

@@ -170,12 +170,17 @@ impl Caller {
     fn rule(&mut self, io: &Io, view: &View, log: &Log) -> Ruling {
         let ledger = log.ledger();
         let id = match &self.request {
-            Request::Submit(id, spec, key) => {
+            Request::Submit(id, spec, submitter) => {
                 return match ledger.jobs.get(id) {
-                    Some(record) => Ruling::Tell(submission::rule_again(view, record, spec, *key)),
-                    None => {
-                        submission::rule(io, view, ledger, (id, spec, *key), self.since, &mut self.vetting)
-                    }
+                    Some(record) => Ruling::Tell(submission::rule_again(view, record, spec, submitter.key)),
+                    None => submission::rule(
+                        io,
+                        view,
+                        ledger,
+                        (id, spec, *submitter),
+                        self.since,
+                        &mut self.vetting,
+                    ),
                 };
             }
             Request::Beat(_) => unreachable!("the coordinator answers for its beacon"),
@@ -198,7 +203,7 @@ impl Caller {
         let is_stuck = || view.jobs.iter().any(|job| job.id() == id && job.is_stuck());
         let is_too_late = || match record.stage {
             Stage::Committed => !is_stuck(),
-            Stage::Retracting(_) | Stage::Published => true,
+            Stage::Verified(_) | Stage::Retracting(_) | Stage::Published => true,
             _ => record.tally.status.state == JobState::Done,
         };
         match self.request {

@@ -2,25 +2,22 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobId, JobKey, JobSpec, Reply, SubmissionKey, check_worker_counts};
+use lockstep_protocol::{JobId, JobKey, JobSpec, Reply, SubmissionKey, Submitter, check_worker_counts};
 use lockstep_store::Error;
 
 use super::{Ruling, View};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
-use crate::ledger::{Entry, JobRecord, Landmark, Ledger};
+use crate::ledger::{Entry, JobRecord, Ledger};
 use crate::log::check_readable;
 use crate::output::{Output, claim};
 
 /// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
 const VETTING_PATIENCE: Duration = Duration::from_secs(2);
 
-/// The looks at a new job's output.
-pub(super) struct Vetting {
-    verdict: Task<Result<(), Error>>,
-    landmark: Task<Option<Landmark>>,
-}
+/// The look at a new job's output.
+pub(super) type Vetting = Task<Result<(), Error>>;
 
 /// For an id that is in the log already.
 pub(super) fn rule_again(
@@ -44,7 +41,7 @@ pub(super) fn rule(
     io: &Io,
     &View { config, membership, .. }: &View,
     ledger: &Ledger,
-    (id, spec, submission): (&JobId, &JobSpec, SubmissionKey),
+    (id, spec, Submitter { key: submission, has_left_token }): (&JobId, &JobSpec, Submitter),
     since: Tick,
     vetting: &mut Option<Vetting>,
 ) -> Ruling {
@@ -56,22 +53,19 @@ pub(super) fn rule(
     if let Err(reason) = check_room(config, ledger, spec) {
         return Ruling::TellIfStillLeading(Reply::Refused(reason));
     }
-    let vetting = vetting.get_or_insert_with(|| Vetting {
-        landmark: Task::start(io, |io| output.clone().find_landmark(io, VETTING_PATIENCE)),
-        verdict: Task::start(io, |io| claim::vet(io, output)),
-    });
-    match (vetting.verdict.poll(), vetting.landmark.poll()) {
-        (Some(Err(error)), _) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
-        (None, _) if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
-        (_, None) => Ruling::Wait,
-        (_, Some(landmark)) => {
+    let output = output.submitted_as(submission);
+    let needs_token = output.is_on_a_disk() && !has_left_token;
+    let vet = |io| claim::vet(io, output, needs_token);
+    match vetting.get_or_insert_with(|| Task::start(io, vet)).poll() {
+        Some(Err(error)) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
+        None if needs_token || !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
+        _ => {
             let entry = Entry::Submitted {
                 id: id.clone(),
                 key: JobKey(io.nonce()),
                 submission,
                 spec: Box::new(spec.clone()),
                 unix_seconds: config.unix_seconds(io),
-                landmark: landmark.clone(),
                 cluster_workers: membership.unlogged_size(ledger),
             };
             match check_readable(&entry) {

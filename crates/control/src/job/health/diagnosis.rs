@@ -29,7 +29,6 @@ use crate::job::staffing::{Bars, Crowding, Prospects};
 use crate::job::status::Meter;
 use crate::job::{Context, LiveAttempt, input};
 use crate::ledger::JobRecord;
-use crate::output::Output;
 
 /// Lets workers that were killed together be noticed together.
 const SETTLE: Duration = Duration::from_millis(2);
@@ -71,8 +70,6 @@ pub(super) struct Diagnosis {
     second_opinion: Option<(String, input::Trial)>,
     /// It runs beside that try, and gives whether the file may have vanished with the store's mount.
     shared_outage: Option<Task<bool>>,
-    /// It runs once storage has denied a member of this attempt, and gives whether the output's disk was away.
-    locked_point: Option<Task<bool>>,
     /// It runs once a member of this attempt has found the list of input files damaged.
     relisting: Option<Task<Result<bool, Error>>>,
     /// It runs once a member of this attempt has missed a file in the store.
@@ -89,7 +86,6 @@ impl Diagnosis {
         (self.shared_outage, self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
         self.newcomers.begin_attempt();
         self.misreads.begin_attempt();
-        self.locked_point = None;
     }
 
     pub fn examine(
@@ -153,20 +149,6 @@ impl Diagnosis {
             && trial.change.poll().is_none()
         {
             return Health::Failing(complaint.clone());
-        }
-        let denial = attempt.troubles().find_map(|(_, trouble)| match trouble {
-            Trouble::Refused(why) if why.contains("Permission denied") => Some(why),
-            _ => None,
-        });
-        if let Some((why, output)) = denial.and_then(|why| Some((why, Output::at(&record.spec.output).ok()?)))
-        {
-            let landmark = output.landmark(record);
-            let wait = |io| output.outwait_a_locked_point(io, record.key, landmark);
-            let wait = self.locked_point.get_or_insert_with(|| Task::start(io, wait));
-            if wait.poll().is_none() {
-                meter.obstruct(wait.obstacle());
-                return Health::Failing(why.clone());
-            }
         }
         let mut mistaken = match search {
             Ok(mistaken) => mistaken,
@@ -240,9 +222,6 @@ impl Diagnosis {
         let is_outage =
             self.second_opinion.as_ref().is_some_and(|(_, trial)| trial.verdict.obstacle().is_some());
         if is_shared_outage || (is_outage && !std::mem::replace(&mut self.has_excused_input, true)) {
-            evidence.refusals.clear();
-        }
-        if self.locked_point.as_mut().and_then(Task::poll) == Some(&true) {
             evidence.refusals.clear();
         }
         if !evidence.refusals.is_empty() {

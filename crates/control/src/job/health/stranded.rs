@@ -13,7 +13,7 @@ use crate::io::{Io, Task};
 use crate::job::staffing::Prospects;
 use crate::job::{LiveAttempt, input};
 use crate::ledger::JobRecord;
-use crate::output::claim::Tenure;
+use crate::output::tenure::Tenure;
 use crate::output::{Output, commit};
 
 /// At the default failure timeout, this outlasts a request that was sent into an outage that has since ended.
@@ -123,7 +123,7 @@ fn try_storage(
     }
     let tenure = Tenure::of(config, record, output);
     Task::start(io, |io| async move {
-        commit::stage_marker(&io, &tenure.output, tenure.key, None).await?;
+        commit::stage_marker(&io, &tenure, None).await?;
         commit::check_still_free(io, tenure).await.map(drop)
     })
 }

@@ -354,6 +354,7 @@ impl Meter {
         let status = &mut self.tally.status;
         (status.vertices, status.edges, status.superstep) =
             (receipt.vertices, receipt.edges, receipt.superstep);
+        status.rows = receipt.rows;
         (status.messages_sent, status.messages_received) = (receipt.messages, receipt.messages);
         (status.loaded_fraction, self.tally.loaded, self.halted_superstep) = (1.0, true, None);
         self.tally.input_by_receipt = receipt.input;

@@ -15,6 +15,8 @@ use lockstep_control::{ConnectionId, Tick};
 use lockstep_protocol::{
     Build, CheckpointId, FromCoordinator, Phase, Reply, Request, ToCoordinator, ToExecutor,
 };
+use lockstep_store::{outputs, split_url};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::computing::ComputingJob;
 pub use self::network::{HOST, Host, NetworkJob};
@@ -66,7 +68,7 @@ pub struct World {
     /// Coordinator 0 freezes just before its operation of this number, counted from when this is set.
     pub freeze_after: Option<u32>,
     /// The operation that it froze in. It takes effect when the coordinator wakes.
-    interrupted: Option<(OperationId, Operation)>,
+    pub interrupted: Option<(OperationId, Operation)>,
     now: Tick,
     /// By the coordinator's name for the connection: the coordinator, the worker, and the worker's name for it.
     links: BTreeMap<ConnectionId, (usize, usize, ConnectionId)>,
@@ -186,7 +188,13 @@ impl World {
         self.workers[worker].inbox.extend(self.delayed.take().into_iter().flat_map(|(_, backlog)| backlog));
     }
 
-    pub fn send(&mut self, coordinator: usize, request: Request) -> ConnectionId {
+    pub fn send(&mut self, coordinator: usize, mut request: Request) -> ConnectionId {
+        if let Request::Submit(id, spec, submitter) = &mut request {
+            submitter.key.0 ^= xxh3_64(format!("{id} {}", spec.output).as_bytes());
+            if let Some((parent, _)) = split_url(&spec.output).filter(|_| submitter.has_left_token) {
+                self.storage.tokens.insert(format!("{parent}/{}", outputs::token(submitter.key.0)));
+            }
+        }
         let (connection, process) = (self.new_connection(), &mut self.coordinators[coordinator]);
         let message = ToCoordinator::Request(process.machine.id(), Box::new(request));
         process.inbox.push_back(coordinator::Event::Received(connection, message));
@@ -300,9 +308,6 @@ impl World {
             }
             _ if self.cut_from_stores.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("cut off".into()))
-            }
-            Operation::IdentifyFolder { url, holding } if self.hanging_prefix == Some(&url) => {
-                return self.hanging.push((index, id, Operation::IdentifyFolder { url, holding }));
             }
             operation => self.storage.perform(operation),
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lockstep_protocol::{
     AttemptPlan, CheckpointId, CheckpointPart, HeldPart, InputSpec, JobId, JobSpec, JobState, JobStatus,
     OutputFormat, Part, PartitionId, Phase, ProgramSpec, Reply, Request, SavedFile, Seal, Staged,
-    SubmissionKey, Trouble,
+    SubmissionKey, Submitter, Trouble,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,7 +14,8 @@ use super::{Executor, SECOND, World};
 /// Long enough for all that does not wait for a timeout.
 pub const MOMENT: Duration = Duration::from_millis(400);
 
-pub const SUBMISSION: SubmissionKey = SubmissionKey(1);
+/// [`World::send`] makes its key differ between jobs, and leaves its token.
+pub const SUBMISSION: Submitter = Submitter { key: SubmissionKey(1), has_left_token: true };
 
 pub fn id(name: &str) -> JobId {
     JobId(name.into())
@@ -91,6 +92,14 @@ impl World {
         let status = self.status();
         assert_eq!((status.state, status.attempt.0), (state, attempt), "{:?}", status.reason);
         assert!(status.reason.as_deref().unwrap_or_default().contains(reason), "{:?}", status.reason);
+    }
+
+    /// Checks that the job waits for its token, and makes that as its status advises.
+    #[track_caller]
+    pub fn make_missing_token(&mut self) {
+        let reason = self.status().reason.unwrap_or_default();
+        let (_, rest) = reason.split_once("make the empty file ").expect(&reason);
+        self.storage.tokens.insert(rest.split(';').next().unwrap().to_owned());
     }
 
     pub fn executor(&mut self, worker: usize) -> &mut Executor {

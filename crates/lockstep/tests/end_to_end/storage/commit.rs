@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::JobState;
@@ -12,6 +13,16 @@ use crate::support::storage_rig::*;
 use crate::support::{ENDLESS, Process, Signal, Site, eventually, signal};
 
 const COMPANIONS: &str = "results/.out.lockstep";
+
+/// Waits until the job says that it lacks its token, and makes that as its status advises.
+fn make_missing_token(cluster: &Cluster, job: &str) {
+    let advice = "make the empty file ";
+    let status = cluster.await_status(job, |it| it.reason.as_ref().is_some_and(|it| it.contains(advice)));
+    let token = Path::new(status.reason.as_ref().unwrap().split_once(advice).unwrap().1);
+    assert!(!token.with_file_name(".out.lockstep").exists());
+    fs::create_dir_all(token.parent().unwrap()).unwrap();
+    fs::write(token, "").unwrap();
+}
 
 #[test]
 fn a_staged_part_that_is_cut_short_or_deleted_with_its_folder_is_written_again() {
@@ -170,6 +181,9 @@ fn a_job_that_is_put_back_to_its_commit_marks_its_parts_again_and_needs_no_worke
         }
         rig.volume.delete("results/out/_SUCCESS").unwrap();
         rig.start("", 0);
+        if rig.volume.is_local() {
+            make_missing_token(&rig.cluster, &job);
+        }
         rig.cluster.await_done(&job);
         rig.cluster.site.lockstep(&format!("verify {question}")).succeeded();
     });
@@ -194,7 +208,7 @@ fn a_published_part_that_another_program_replaces_with_one_of_its_size_gets_no_m
 }
 
 #[test]
-fn a_job_removes_its_marker_if_another_program_has_replaced_a_part_during_the_markers_copy() {
+fn no_command_succeeds_if_another_program_has_replaced_a_part_during_the_markers_copy() {
     in_each([FOLDER, BUCKET], |rig| {
         rig.start("", 2);
         rig.coordinator_tap.hold_writes("results/out/_SUCCESS");
@@ -204,8 +218,9 @@ fn a_job_removes_its_marker_if_another_program_has_replaced_a_part_during_the_ma
         let parts = rig.paths_in("results/out");
         rig.volume.put(&format!("results/out/{}", parts[0]), "another's".into()).unwrap();
         rig.coordinator_tap.heal();
-        rig.cluster.lockstep(&format!("wait {job}")).exited_with(1, &["results/out/part-00000"]);
-        assert_eq!(rig.paths_in("results/out"), parts);
+        rig.cluster.lockstep(&format!("wait {job}")).exited_with(1, &["has been replaced or changed"]);
+        assert_eq!(rig.cluster.status(&job).state, JobState::Done);
+        assert_eq!(rig.paths_in("results/out"), [vec!["_SUCCESS".to_owned()], parts].concat());
     });
 }
 
@@ -255,12 +270,14 @@ fn a_job_is_done_with_its_counts_although_the_store_is_put_back_to_a_time_before
 }
 
 #[test]
-fn a_job_makes_the_folder_above_its_output_again_if_that_has_been_deleted() {
+fn a_job_whose_folder_above_the_output_is_deleted_makes_nothing_and_says_how_to_go_on() {
     in_each([FOLDER], |rig| {
         rig.start("", 1);
         let job = rig.submit("");
         job.until_state(JobState::Running);
         rig.volume.delete_folder("results").unwrap();
+        rig.release_brake();
+        make_missing_token(&rig.cluster, &job.id);
         rig.finish(&job);
     });
 }
@@ -297,7 +314,7 @@ fn an_output_is_not_claimed_again_in_the_empty_folder_that_a_mount_has_left() {
         fs::rename(&results, &away).unwrap();
         fs::create_dir(&results).unwrap();
         rig.release_brake();
-        job.until_reason(JobState::Paused, "check that it is mounted");
+        job.until_reason(JobState::Paused, "mount its disk again");
         // The coordinator looks every two seconds.
         std::thread::sleep(Duration::from_secs(3));
         fs::rename(&away, &results).expect("nothing has been written to the mount point");

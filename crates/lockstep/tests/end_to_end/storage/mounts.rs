@@ -120,3 +120,28 @@ fn an_input_with_an_empty_disk_is_listed_although_other_mounts_keep_changing() {
                   exec $0 run wcc --input in --output out --workers 1";
     with_fstab(&site, "in/empty tmpfs defaults", script).finish().succeeded();
 }
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_job_writes_nothing_if_only_its_submitter_has_the_outputs_disk_unless_that_may_not_write_there() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    fs::create_dir(site.path("disk")).unwrap();
+    let cluster = Cluster::start(&site, 1);
+    let submit = |mode: &str| {
+        let script = format!(
+            "mount -t tmpfs -o {mode} tmpfs disk && exec $0 submit wcc --store store --input edges.tsv --output disk/out --job-id {mode}"
+        );
+        let mut unshare = site.program("unshare");
+        unshare.args(["--map-root-user", "--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_lockstep")]);
+        Process::spawn(unshare).finish()
+    };
+    submit("rw").succeeded();
+    cluster.await_status("rw", |it| it.reason.as_ref().is_some_and(|it| it.contains("was submitted with")));
+    cluster.lockstep("cancel rw").succeeded();
+    assert_eq!(site.names_in("disk"), [""; 0]);
+
+    submit("ro").exited_with(0, &["on the coordinator's machine"]);
+    cluster.await_done("ro");
+    assert_eq!(site.names_in("disk"), ["out"]);
+}

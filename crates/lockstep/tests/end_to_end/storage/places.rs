@@ -63,6 +63,39 @@ fn an_output_stays_where_its_link_led_at_the_submission() {
 }
 
 #[test]
+fn a_submission_leaves_nothing_beside_the_output_once_it_is_refused_repeated_or_over() {
+    let site = Site::new();
+    site.write("edges.tsv", EDGES);
+    site.write("results/taken/notes", "mine");
+    let cluster = Cluster::start(&site, 1);
+    let submit = |options: &str| cluster.lockstep(&format!("submit wcc --input edges.tsv {options}"));
+    submit("--output results/taken").exited_with(1, &["not empty"]);
+    submit("--output results/out --job-id first").succeeded();
+    cluster.await_done("first");
+    submit("--output results/out --job-id first").exited_with(0, &["earlier job"]);
+    submit("--output results/new/deeper/out --job-id first").exited_with(1, &["with other options"]);
+    assert_eq!(site.names_in("results"), ["out", "taken"]);
+}
+
+#[test]
+fn a_job_waits_while_the_cluster_has_another_folder_than_its_submitter_saw() {
+    let site = Site::new();
+    site.write("edges.tsv", EDGES);
+    let mut cluster = Cluster::start(&site, 0);
+    let job = cluster.submit("wcc --input edges.tsv --output disk/out --workers 1");
+    eventually(|| {
+        site.names_in("disk").contains(&".out.lockstep".into()).then_some(()).ok_or("no claim".into())
+    });
+    fs::rename(site.path("disk"), site.path("away")).unwrap();
+    fs::create_dir(site.path("disk")).unwrap();
+    cluster.add_worker("w0", "--threads 1");
+    cluster.await_status(&job, |it| it.reason.as_ref().is_some_and(|it| it.contains("was submitted with")));
+    fs::rename(site.path("away"), site.path("disk")).expect("nothing has been written to the other folder");
+    cluster.await_done(&job);
+    site.lockstep("verify wcc --input edges.tsv --output disk/out").succeeded();
+}
+
+#[test]
 fn nothing_is_written_inside_a_finished_or_a_claimed_output() {
     on_each_storage(|cluster, root| {
         let (site, input) = (cluster.site, format!("--input {root}/edges.tsv"));

@@ -21,7 +21,7 @@
 
 #define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
 
-enum { RULES_BYTES = 1024, HOLD_CHECK_MICROSECONDS = 20000 };
+enum { RULES_BYTES = 1024, HOLD_CHECK_MICROSECONDS = 20000, MOST_DESCRIPTORS = 65536 };
 
 // Gives the argument of the first rule for `fault`, in `rules`, or NULL.
 static const char *argument(const char *fault, char rules[RULES_BYTES]) {
@@ -62,8 +62,22 @@ static bool strike(const char *path, int error) {
     return true;
 }
 
+// The store names files by way of a descriptor of their folder. These are the names by which such were opened.
+static char *opened_as[MOST_DESCRIPTORS];
+
+// Gives the path with that folder's own name, in `real`.
+static const char *resolve(const char *path, char real[PATH_MAX]) {
+    unsigned folder = 0, length = 0;
+    if (!path || sscanf(path, "/proc/self/fd/%u%n", &folder, (int *)&length) != 1) return path;
+    if (folder >= MOST_DESCRIPTORS || !opened_as[folder] || !(fcntl(folder, F_GETFL) & O_PATH)) return path;
+    snprintf(real, PATH_MAX, "%s%s", opened_as[folder], path + length);
+    return real;
+}
+
 // Delays or holds a call, and says whether it must then fail.
 static bool fails(const char *path, bool writes) {
+    char real[PATH_MAX];
+    path = resolve(path, real);
     if (!strstr(path, "/volume/")) return false;
     long delay_milliseconds = number("delay");
     if (delay_milliseconds) usleep(delay_milliseconds * 1000);
@@ -80,15 +94,23 @@ int open64(const char *path, int flags, ...) {
     va_start(rest, flags);
     mode_t mode = creates ? va_arg(rest, mode_t) : 0;
     va_end(rest);
-    return fails(path, creates) ? -1 : REAL(open64)(path, flags, mode);
+    if (!(flags & O_PATH)) return fails(path, creates) ? -1 : REAL(open64)(path, flags, mode);
+    // Such a descriptor only gives names, and the call that uses it is struck in its turn.
+    int folder = REAL(open64)(path, flags, mode);
+    if (folder >= 0 && folder < MOST_DESCRIPTORS) {
+        free(opened_as[folder]);
+        opened_as[folder] = strdup(path);
+    }
+    return folder;
 }
 
 DIR *opendir(const char *path) { return fails(path, false) ? NULL : REAL(opendir)(path); }
 
-int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+int statx(int folder, const char *given, int flags, unsigned mask, struct statx *found) {
     // A link itself can still be seen when the mount that it leads to is down.
-    char target[1];
-    const char *volatile name = path;  // Rust asks with NULL whether the call exists.
+    char target[1], real[PATH_MAX];
+    const char *volatile name = given;  // Rust asks with NULL whether the call exists.
+    const char *path = resolve(name, real);
     bool is_stale = name && strstr(path, "/volume/") && applies("stale", path) &&
                     !((flags & AT_SYMLINK_NOFOLLOW) && readlink(path, target, 1) > 0);
     bool may_hold = name && strstr(path, "/volume/");
@@ -97,7 +119,7 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
     if (may_hold && applies("deny", path) && strike(path, EACCES)) return -1;
     static int looks;
     if (is_stale && number("stale-looks") && looks++ >= number("stale-looks")) is_stale = false;
-    return is_stale && strike(path, ESTALE) ? -1 : REAL(statx)(folder, path, flags, mask, found);
+    return is_stale && strike(path, ESTALE) ? -1 : REAL(statx)(folder, given, flags, mask, found);
 }
 
 int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {

@@ -1,0 +1,198 @@
+//! From the last superstep, a failure or a cancellation to the job's end.
+//!
+//! ```text
+//!                 the next attempt ◀─ Retracted ◀─ empty the output ◀─ Retracting
+//!                                                                        ▲ a part is lost
+//! check the parts and the input ─▶ Committed ─▶ publish ─▶ Verified ─────┴▶ _SUCCESS ─▶ Published ─┐
+//!                                  Stopping ─▶ executors stop ─────────────────────────────────────┴▶ release ─▶ Ended
+//! ```
+//!
+//! Invariant: a job that was ever committed ends only after its staging is gone, or else leaves its claim, which nobody
+//! breaks without deleting that staging. Each procedure may be
+//! repeated from its start, which is how a new leader finishes what it finds begun.
+
+mod precommit;
+mod recognition;
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobKey, JobState, SubmissionKey};
+use lockstep_store::Error;
+
+pub(super) use self::precommit::Precommit;
+pub(super) use self::recognition::Recognition;
+use super::status::Meter;
+use super::{Context, failure};
+use crate::Tick;
+use crate::io::{Io, Task};
+use crate::ledger::{JobEvent, JobRecord, Stage};
+use crate::output::marker::Marker;
+use crate::output::publication::{self, Escape, Publication, Setback};
+use crate::output::receipt::Receipt;
+use crate::output::retraction::{self, Cause};
+use crate::output::tenure::Tenure;
+use crate::output::{Output, claim, commit};
+
+/// How long a job that has nothing to publish waits for its output's store. Its claim then stays behind,
+/// for the next job to find stale.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(75);
+
+/// How long a committed job tries to clean up while its storage refuses that.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(20);
+
+/// How long a committed job keeps its workers from other jobs while its output holds it up.
+const YIELD_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Storage that has lost parts of so many outputs of one job will not keep the next.
+const MOST_COMMITS: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Ending {
+    /// It gives the next event of a committed job in this stage.
+    publication: Option<(Stage, Task<Result<JobEvent, Error>>)>,
+    /// The markers that this leader has set out to publish.
+    markers: Vec<String>,
+    committed_since: Option<Tick>,
+    escape: Escape,
+    withdrawal: Option<Task<Result<(), Error>>>,
+    release: Option<Task<()>>,
+    stopping_since: Option<Tick>,
+}
+
+impl Ending {
+    /// Whether the job can be cancelled although it is committed.
+    pub fn is_stuck(&self) -> bool {
+        self.escape.is_open()
+    }
+
+    pub fn step(
+        &mut self,
+        io: &Io,
+        output: &Output,
+        record: &JobRecord,
+        is_cancelled: bool,
+        context: &Context,
+        meter: &mut Meter,
+    ) -> Option<JobEvent> {
+        meter.show_ending(record);
+        if record.may_compute() {
+            if is_cancelled && self.is_stuck() && record.stage == Stage::Committed {
+                return Some(JobEvent::Stopping { state: JobState::Cancelled, reason: None });
+            }
+            let marker = &record.commit.as_ref().expect("the job is committed").marker;
+            if self.markers.last() != Some(marker) {
+                self.markers.push(marker.clone());
+                self.publication = None;
+            }
+            let may_replace_marker = self.markers.len() < MOST_COMMITS as usize;
+            self.publication.take_if(|(stage, _)| *stage != record.stage);
+            let (_, publication) = self.publication.get_or_insert_with(|| {
+                let tenure = Tenure::of(context.config, record, output);
+                (
+                    record.stage.clone(),
+                    start_publishing(io, tenure, record, self.escape.clone(), may_replace_marker),
+                )
+            });
+            let result = publication.poll().cloned();
+            meter.show(JobState::Writing, None);
+            meter.obstruct(publication.obstacle());
+            let since = *self.committed_since.get_or_insert(io.now());
+            let Some(result) = result else {
+                let is_in_the_way = context.has_several_jobs && !record.seats().is_empty();
+                return (is_in_the_way && io.has_reached(since + YIELD_PATIENCE))
+                    .then_some(JobEvent::Yielded);
+            };
+            return Some(result.unwrap_or_else(|error| failure(error.to_string())));
+        }
+        self.publication = None;
+
+        let was_committed = record.commit.is_some();
+        if was_committed && matches!(record.stage, Stage::Stopping { state: JobState::Cancelled, .. }) {
+            let start = || Task::start(io, |io| publication::withdraw(io, output.clone(), record.key));
+            let withdrawal = self.withdrawal.get_or_insert_with(start);
+            let outcome = withdrawal.poll().cloned();
+            meter.obstruct(withdrawal.obstacle());
+            if let Err(error) = outcome? {
+                return Some(failure(error.to_string()));
+            }
+        }
+        let since = *self.stopping_since.get_or_insert(io.now());
+        // An executor that is still writing could leave files in a bucket after the deletion.
+        let may_be_writing = !was_committed && context.membership.anyone_works_on(record.key);
+        if self.release.is_none() && may_be_writing && !io.has_reached(since + context.config.failure_timeout)
+        {
+            return None;
+        }
+        let start = || {
+            Task::start(io, |io| release(io, output.clone(), (record.key, record.submission), was_committed))
+        };
+        let release = self.release.get_or_insert_with(start);
+        let is_over =
+            release.poll().is_some() || (!was_committed && io.has_reached(since + RELEASE_PATIENCE));
+        meter.obstruct(release.obstacle());
+        is_over.then_some(JobEvent::Ended)
+    }
+}
+
+fn start_publishing(
+    io: &Io,
+    tenure: Tenure,
+    record: &JobRecord,
+    escape: Escape,
+    may_replace_marker: bool,
+) -> Task<Result<JobEvent, Error>> {
+    let (commit, stage) = (record.commit.clone().expect("the job is committed"), record.stage.clone());
+    let is_last_commit = record.retractions + 1 >= MOST_COMMITS;
+    let receipt = Receipt::new(record, &commit.parts, &record.tally.status);
+    Task::start(io, |io| async move {
+        let overcome = async |setback| match setback {
+            Setback::Failure(error) => Err(error),
+            Setback::NoMarker(_) if may_replace_marker => {
+                commit::replace_marker(&io, &tenure, commit.clone(), &receipt).await.map(JobEvent::Committed)
+            }
+            Setback::Loss(loss) if !is_last_commit => {
+                retraction::plan(&io, &tenure, &commit, Cause::Loss(loss)).await.map(JobEvent::Retracting)
+            }
+            Setback::Loss(loss) | Setback::NoMarker(loss) => Err(tenure.output.incomplete(&loss)),
+        };
+        match stage {
+            Stage::Retracting(retraction) => {
+                if retraction::carry_out(&io, &tenure, &commit, &retraction).await? {
+                    return Ok(JobEvent::Retracted);
+                }
+                let cause = Cause::Unfinished(retraction);
+                retraction::plan(&io, &tenure, &commit, cause).await.map(JobEvent::Retracting)
+            }
+            Stage::Verified(parts) => {
+                let marker = Marker::new(&io, &tenure, &commit, parts);
+                let setback = match marker.create().await {
+                    Ok(event) => return Ok(event),
+                    Err(setback) => setback,
+                };
+                if let Some(published) = marker.fence().await {
+                    return Ok(published);
+                }
+                match overcome(setback).await {
+                    // What has stood in the way may be the marker itself, which a bucket has finished late.
+                    Err(error) => marker.fence().await.ok_or(error),
+                    event => event,
+                }
+            }
+            _ => match Publication::new(&io, &tenure, &commit, escape).complete().await {
+                Ok(parts) => Ok(JobEvent::Verified(parts)),
+                Err(setback) => overcome(setback).await,
+            },
+        }
+    })
+}
+
+/// An output that refuses us may be the very reason why an uncommitted job fails.
+async fn release(io: Io, output: Output, (key, submission): (JobKey, SubmissionKey), was_committed: bool) {
+    let (mut retries, mut deadline) = (io.retries(), None);
+    while let Err(error) = claim::release(&io, &output, key, Some(submission)).await {
+        if !was_committed || io.now() > *deadline.get_or_insert(io.now() + REFUSAL_PATIENCE) {
+            return tracing::warn!("leaving the claim on the output behind: {error}");
+        }
+        retries.after(&error).await;
+    }
+}

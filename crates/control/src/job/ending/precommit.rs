@@ -1,0 +1,111 @@
+//! The checks between a job's last superstep and its commit.
+
+use std::ops::ControlFlow;
+
+use lockstep_protocol::JobState;
+use lockstep_store::Error;
+
+use crate::coordinator::Config;
+use crate::io::{Io, Task};
+use crate::job::status::Meter;
+use crate::job::{LiveAttempt, failure, input};
+use crate::ledger::{Commit, JobEvent, JobRecord};
+use crate::output::Output;
+use crate::output::commit::{self, Flaw};
+use crate::output::receipt::Receipt;
+use crate::output::tenure::Tenure;
+
+/// What must hold before the commit is logged. The folder is checked while members write their parts.
+pub(crate) struct Precommit {
+    output: Output,
+    keeper: Task<Error>,
+    /// It gives a commit that the log has lost, if that has begun to fill the folder.
+    folder: Task<Result<Option<Commit>, Error>>,
+    staging: Option<Task<Result<Result<Commit, Flaw>, Error>>>,
+    input: Option<Task<Result<(), Error>>>,
+}
+
+impl Precommit {
+    pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Precommit {
+        Precommit {
+            output: output.clone(),
+            keeper: Task::start(io, |io| Tenure::of(config, record, output).keep(io)),
+            staging: None,
+            folder: Task::start(io, |io| commit::check_still_free(io, Tenure::of(config, record, output))),
+            input: record.spec.checkup.as_ref().map(|_| Task::start(io, |_| async { Ok(()) })),
+        }
+    }
+
+    /// Returns the outage of a leader that lacks the job's token. It says more than a member that misses its staging folder can.
+    pub fn obstacle(&self) -> Option<String> {
+        self.keeper.obstacle()
+    }
+
+    /// Whether the job must fail for what has become of its output.
+    pub fn is_refused_its_output(&mut self) -> bool {
+        self.keeper.poll().is_some()
+            || matches!(self.folder.poll(), Some(Err(_)))
+            || matches!(self.staging.as_mut().and_then(Task::poll), Some(Err(_)))
+    }
+
+    /// Breaks once the attempt no longer matters, with what to log if that is known yet.
+    pub fn step(
+        &mut self,
+        io: &Io,
+        config: &Config,
+        record: &JobRecord,
+        attempt: &mut LiveAttempt,
+        meter: &mut Meter,
+    ) -> ControlFlow<Option<JobEvent>> {
+        if let Some(refusal) = self.keeper.poll() {
+            return ControlFlow::Break(Some(failure(refusal.to_string())));
+        }
+        let parts = attempt.finished_parts();
+        // Writing can take long, and the input may change meanwhile.
+        if parts.is_some() {
+            let check = |io| input::Original::of(config, record).check_unchanged(io);
+            self.input.get_or_insert_with(|| Task::start(io, check));
+        }
+        let (is_folder_checked, is_input_checked) =
+            match (self.folder.poll(), self.input.as_mut().and_then(Task::poll)) {
+                (Some(Err(error)), _) | (_, Some(Err(error))) => {
+                    return ControlFlow::Break(Some(failure(error.to_string())));
+                }
+                (folder, input) => (folder.is_some(), input.is_some()),
+            };
+        // Durable parts need no worker, so no loss matters any more.
+        let Some(parts) = parts else { return ControlFlow::Continue(()) };
+        meter.show(JobState::Writing, None);
+        meter.make_up_for_takeover(record, attempt);
+        meter.obstruct(self.folder.obstacle().or(self.input.as_ref().and_then(Task::obstacle)));
+        if !is_folder_checked {
+            return ControlFlow::Break(None);
+        }
+        if let Some(Ok(Some(lost))) = self.folder.poll() {
+            return ControlFlow::Break(is_input_checked.then(|| JobEvent::Committed(lost.clone())));
+        }
+        let staging = self.staging.get_or_insert_with(|| {
+            let receipt = Receipt::new(record, &parts, meter.counters());
+            Task::start(io, |io| {
+                commit::prepare(io, Tenure::of(config, record, &self.output), receipt, parts)
+            })
+        });
+        let event = match staging.poll().cloned() {
+            None => {
+                meter.obstruct(staging.obstacle());
+                None
+            }
+            Some(Err(error)) => Some(failure(error.to_string())),
+            Some(Ok(Ok(commit))) => is_input_checked.then_some(JobEvent::Committed(commit)),
+            Some(Ok(Err(Flaw::NoMarker))) => {
+                *self = Precommit::start(io, config, record, &self.output);
+                None
+            }
+            Some(Ok(Err(Flaw::Part(path, why)))) => {
+                attempt.reject_part(&path, why);
+                None
+            }
+        };
+        ControlFlow::Break(event)
+    }
+}

@@ -1,0 +1,162 @@
+//! Noticing that a job is done although its log does not say so, by the [receipt] in its output.
+
+use std::time::Duration;
+
+use lockstep_protocol::JobState;
+use lockstep_store::{Error, Object};
+
+use crate::Tick;
+use crate::io::{Io, Task};
+use crate::job::failure;
+use crate::job::status::Meter;
+use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Stage};
+use crate::output::receipt::{self, Receipt};
+use crate::output::retry::PATIENCE;
+use crate::output::{Output, marker};
+
+/// How long the search for a job's receipt bears refusals, which may be the very reason why the job fails.
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
+
+pub(crate) struct Recognition {
+    io: Io,
+    output: Output,
+    search: Option<Search>,
+    earlier_end: Task<Object>,
+}
+
+impl Recognition {
+    pub fn new(io: &Io, record: &JobRecord, output: &Output, is_inherited: bool) -> Recognition {
+        Recognition {
+            io: io.clone(),
+            output: output.clone(),
+            search: is_inherited.then(|| Search::start(io, record, output, Suspicion::LostEntries)),
+            earlier_end: Task::start(io, |io| receipt::watch_for_earlier_end(io, output.clone(), record.key)),
+        }
+    }
+
+    /// Replaces the events of this step if the output shows that the job is done, and holds a failure back while it may.
+    pub fn overrule(
+        &mut self,
+        record: &JobRecord,
+        mut is_refused_its_output: bool,
+        events: &mut Vec<JobEvent>,
+        meter: &mut Meter,
+    ) {
+        self.search.take_if(|search| search.is_outdated(record));
+        if !record.may_compute() {
+            return;
+        }
+        match (self.earlier_end.poll(), &record.stage) {
+            (Some(marker), Stage::Verified(parts)) => {
+                return *events = vec![marker::published(*parts, marker)];
+            }
+            (Some(_), _) => {
+                (*events, is_refused_its_output) =
+                    (vec![failure(self.output.holds_a_result().to_string())], true)
+            }
+            (None, _) => {}
+        }
+        if self.search.is_none()
+            && ends_in_failure(events)
+            && (record.commit.is_some() || is_refused_its_output)
+        {
+            self.search = Some(Search::start(&self.io, record, &self.output, Suspicion::Copy));
+        }
+        if let Some(search) = &mut self.search {
+            search.overrule(&self.io, record, &self.output, events, meter);
+        }
+    }
+}
+
+/// One look for the job's receipt.
+struct Search {
+    search: Task<Option<(Receipt, Fingerprint)>>,
+    /// The search holds only for the log's commit and stage at its start, since this leader may then take files away.
+    premise: (Option<Commit>, bool),
+    failing_since: Option<Tick>,
+}
+
+/// Why a job may be done although its log does not say so.
+#[derive(Clone, Copy, PartialEq)]
+enum Suspicion {
+    /// The job is inherited, and the log may have lost the entries of its end.
+    LostEntries,
+    /// The job is about to fail for what it finds in its output, which a cluster on a copy of the store may have finished.
+    /// That counts only if it has read the very files that this job has.
+    Copy,
+}
+
+impl Search {
+    fn start(io: &Io, record: &JobRecord, output: &Output, suspicion: Suspicion) -> Search {
+        let input = record.start.as_ref().map(|start| start.input);
+        let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
+        let (commit, is_retracting) = premise.clone();
+        let (output, key, retracted) = (output.clone(), record.key, record.retracted_files.clone());
+        let search = Task::start(io, |io| async move {
+            let (mut retries, mut refused_since) = (io.retries(), None);
+            loop {
+                let find = receipt::find(&io, &output, key, commit.clone(), is_retracting, &retracted);
+                let error = match find.await {
+                    Ok(found) => {
+                        return found.filter(|(it, _)| suspicion != Suspicion::Copy || it.input == input);
+                    }
+                    Err(error) => error,
+                };
+                let is_outage = matches!(error, Error::Unavailable(_));
+                refused_since = refused_since.or(Some(io.now())).filter(|_| !is_outage);
+                let is_final = |since| suspicion == Suspicion::Copy || io.now() > since + RECEIPT_PATIENCE;
+                if refused_since.is_some_and(is_final) {
+                    return None;
+                }
+                retries.after(&error).await;
+            }
+        });
+        let failing_since = (suspicion == Suspicion::Copy).then(|| io.now());
+        Search { search, premise, failing_since }
+    }
+
+    fn is_outdated(&self, record: &JobRecord) -> bool {
+        let (commit, is_retracting) = &self.premise;
+        !record.may_compute()
+            || record.commit.as_ref().map(|it| &it.marker) != commit.as_ref().map(|it| &it.marker)
+            || matches!(record.stage, Stage::Retracting(_)) != *is_retracting
+    }
+
+    /// Such a job finds its folder taken, or its input gone. So its failure waits for a search that begins after it,
+    /// since an earlier one may have been refused, or have looked into a bare mount point.
+    fn overrule(
+        &mut self,
+        io: &Io,
+        record: &JobRecord,
+        output: &Output,
+        events: &mut Vec<JobEvent>,
+        meter: &mut Meter,
+    ) {
+        let fails = ends_in_failure(events);
+        if fails && self.failing_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
+            *self = Search::start(io, record, output, Suspicion::LostEntries);
+        }
+        // A checkup has a time limit to keep.
+        let patience = if record.spec.checkup.is_some() { RECEIPT_PATIENCE } else { PATIENCE };
+        let since = fails.then(|| *self.failing_since.get_or_insert(io.now()));
+        match self.search.poll() {
+            Some(Some((receipt, files))) => {
+                meter.show_receipt(receipt);
+                *events = vec![JobEvent::Published(*files)];
+            }
+            None if since.is_some_and(|since| !io.has_reached(since + patience)) => {
+                // A standby that took over because of this wait would begin it anew.
+                if let Some(JobEvent::Stopping { reason: Some(reason), .. }) = events.last() {
+                    let explain = |obstacle| format!("{obstacle}; unless it is done, it will fail: {reason}");
+                    meter.show_obstacle(self.search.obstacle().map(explain));
+                }
+                events.clear();
+            }
+            _ => {}
+        }
+    }
+}
+
+fn ends_in_failure(events: &[JobEvent]) -> bool {
+    matches!(events, [.., JobEvent::Stopping { state: JobState::Failed, .. }])
+}

@@ -1,0 +1,92 @@
+//! Whether a file is a certain part, as its writer wrote it.
+
+use std::collections::BTreeMap;
+
+use lockstep_protocol::{Part, Seal};
+use lockstep_store::{Error, Object};
+
+use super::Output;
+use crate::io::Io;
+
+/// Files by their paths.
+pub(super) type Listing = BTreeMap<String, Object>;
+
+/// Returns `None` if a look has missed a file that was listed, which calls for another listing.
+pub(super) fn unless_vanished<T>(look: Result<T, Error>) -> Result<Option<T>, Error> {
+    match look {
+        Err(Error::NotFound(_)) => Ok(None),
+        look => look.map(Some),
+    }
+}
+
+pub(super) fn vanished(output: &Output, path: &str) -> Error {
+    Error::Unavailable(format!("{} has gone since it was listed", output.url_of(path)))
+}
+
+/// Machines may see different versions of one file, so that alone proves nothing. Gives `None` if the file has vanished.
+pub(super) async fn is_altered(
+    io: &Io,
+    output: &Output,
+    found: &Object,
+    seal: Option<&Seal>,
+) -> Result<Option<bool>, Error> {
+    let Some(seal) = seal.filter(|seal| seal.version != found.version) else { return Ok(Some(false)) };
+    unless_vanished(has_other_checksum(io, output, found, seal).await)
+}
+
+/// A bad checksum may be the reader's fault, so it counts only if a second reading gives the same. While the readings
+/// differ from each other, this machine cannot judge the file, and that is an outage.
+async fn has_other_checksum(io: &Io, output: &Output, found: &Object, seal: &Seal) -> Result<bool, Error> {
+    let read = || async {
+        match output.parent(io).checksum(&found.path).await {
+            Err(Error::Changed(why)) => Err(Error::Unavailable(why)),
+            checksum => checksum,
+        }
+    };
+    let judge = || async {
+        let first = read().await?;
+        if first == seal.checksum {
+            return Ok(false);
+        }
+        match read().await? {
+            second if second == first || second == seal.checksum => Ok(second == first),
+            _ => {
+                Err(Error::Unavailable(format!("{} reads differently each time", output.url_of(&found.path))))
+            }
+        }
+    };
+    io.persist(judge).await
+}
+
+/// Whether a file in the output is the published copy of a part whose staged file is lost. Its content does not prove that,
+/// since another job may have the same answer. Only a part without an origin goes by its checksum. Gives
+/// [`Error::NotFound`] if the file has vanished.
+pub(super) async fn is_copy_of(io: &Io, output: &Output, found: &Object, part: &Part) -> Result<bool, Error> {
+    let Some(expected) = &part.origin else { return has_content_of(io, output, found, part).await };
+    // On a disk the origin is the version, which the writer and the leader may have seen differently.
+    let is_expected =
+        |it: String| it == *expected || part.seal.as_ref().is_some_and(|seal| seal.version == it);
+    let has_origin = output.parent(io).origin(&found.path).await?.is_some_and(is_expected);
+    let is_proof = !output.is_on_a_disk() || part.seal.is_none();
+    Ok(has_origin && (is_proof || has_content_of(io, output, found, part).await?))
+}
+
+/// On a disk it always reads the file, since another may have been written in the same tick of a coarse clock.
+pub(super) async fn has_content_of(
+    io: &Io,
+    output: &Output,
+    found: &Object,
+    part: &Part,
+) -> Result<bool, Error> {
+    let Some(seal) = part.seal.as_ref().filter(|_| found.bytes == part.bytes) else { return Ok(false) };
+    let has_version = !output.is_on_a_disk() && seal.version == found.version;
+    Ok(has_version || !has_other_checksum(io, output, found, seal).await?)
+}
+
+pub(super) fn altered(output: &Output, found: &Object) -> String {
+    format!("{} has been altered since it was written", output.url_of(&found.path))
+}
+
+pub(super) fn by_path(objects: Vec<Object>) -> Listing {
+    objects.into_iter().map(|object| (object.path.clone(), object)).collect()
+}

@@ -1,0 +1,344 @@
+//! Publishing a committed job's parts, and verifying them in the output.
+//!
+//! Any number of coordinators may run this for one commit, at once or long after: each copy is
+//! create-only, and finds nothing to copy once the staging is deleted. A copy here is whatever
+//! [`Store::publish`](lockstep_store::Store::publish) does, which on a disk and for parts on S3 moves no data.
+//!
+//! Two jobs may also publish into one folder, if it has two names or somebody removed a claim. So the first
+//! part is published alone, under the name that every job of its format begins with, and only the job whose
+//! copy that is goes on. That part is always a true copy or link, since completing an upload may not decide a
+//! race. The folder is listed between the steps, which stops a job of another format, and
+//! the parts are verified only if the folder holds all of them as they were written, and no other visible file.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lockstep_protocol::{JobKey, Part};
+use lockstep_store::outputs::SUCCESS;
+use lockstep_store::{Error, Object};
+
+use super::proof::{
+    Listing, altered, by_path, has_content_of, is_altered, is_copy_of, unless_vanished, vanished,
+};
+use super::retry::{LISTING_LAG, MOST_COPIES_AT_ONCE, PATIENCE, bear, is_refusal, outlast};
+use super::tenure::Tenure;
+use super::{Output, published_name, receipt};
+use crate::io::{Io, Pending, Retries};
+use crate::ledger::{Commit, Fingerprint};
+use crate::{Tick, fingerprint};
+
+/// How long a job waits for a copy that has failed, and for an upload that is gone.
+const LOSS_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Lets a committed job be cancelled after all, for as long as its storage refuses the first part.
+#[derive(Clone, Default)]
+pub(crate) struct Escape(Rc<Cell<bool>>);
+
+impl Escape {
+    pub fn is_open(&self) -> bool {
+        self.0.get()
+    }
+}
+
+/// For a job that was cancelled after its commit. Fails unless nothing is published and nothing can be any more,
+/// since a copy may have been on its way, or a deposed leader may have the rights that this one lacks.
+pub(crate) async fn withdraw(io: Io, output: Output, key: JobKey) -> Result<(), Error> {
+    let check = || async {
+        // Without the claim, an earlier leader has done this, and the folder may be a later job's.
+        if !output.by_name().is_claimed_by(&io, key).await? {
+            return Ok(());
+        }
+        output.parent(&io).delete_folder(&output.staging(key)).await?;
+        match output.visible_files(&io).await?.first() {
+            Some(file) => Err(Error::Refused(format!("{} was published before the cancellation", file.path))),
+            None => Ok(()),
+        }
+    };
+    io.persist(check).await.map_err(|error| output.incomplete(&error))
+}
+
+/// Why a commit cannot be published.
+pub(crate) enum Setback {
+    /// One of its files is lost or damaged.
+    Loss(Error),
+    /// Only its marker is lost: every part is in the output, and is proven to be the commit's.
+    NoMarker(Error),
+    Failure(Error),
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Setback {
+        Setback::Failure(error)
+    }
+}
+
+struct Copy<'a> {
+    from: String,
+    to: String,
+    part: &'a Part,
+}
+
+/// What the tries of some copies have met so far.
+struct Failures<'a> {
+    retries: Retries<'a>,
+    refused_since: Option<Tick>,
+    spoilt_since: Option<Tick>,
+}
+
+impl Failures<'_> {
+    fn new(io: &Io) -> Failures<'_> {
+        Failures { retries: io.retries(), refused_since: None, spoilt_since: None }
+    }
+}
+
+/// Its steps give up only on proof that these files can never be a whole output, or after their [`PATIENCE`], since
+/// the log has promised that they will be.
+pub(crate) struct Publication<'a> {
+    io: &'a Io,
+    tenure: &'a Tenure,
+    output: &'a Output,
+    staging: String,
+    /// In the order of their names.
+    parts: Vec<Copy<'a>>,
+    /// The path of `_SUCCESS`.
+    marker: String,
+    escape: Escape,
+}
+
+impl<'a> Publication<'a> {
+    pub fn new(io: &'a Io, tenure: &'a Tenure, commit: &'a Commit, escape: Escape) -> Publication<'a> {
+        let (output, staging) = (&tenure.output, tenure.output.staging(tenure.key));
+        let copy = |part: &'a Part| Copy {
+            from: format!("{staging}/{}", part.path),
+            to: output.path_of(published_name(&part.path)),
+            part,
+        };
+        let mut parts = Vec::from_iter(commit.parts.iter().map(copy));
+        parts.sort_by(|a, b| a.to.cmp(&b.to));
+        Publication { io, tenure, output, staging, parts, marker: output.path_of(SUCCESS), escape }
+    }
+
+    /// Publishes the parts that the output lacks, and verifies all of them. Returns their fingerprint.
+    pub async fn complete(&self) -> Result<Fingerprint, Setback> {
+        let (first, others) = self.parts.split_at(self.parts.len().min(1));
+        for parts in [first, others] {
+            self.survey().await?;
+            self.copy_all(parts).await?;
+        }
+        // Somebody may have emptied or replaced the folder meanwhile, and a listing may lag.
+        let (mut retries, mut lacking_since) = (self.io.retries(), None);
+        loop {
+            let found = self.survey().await?;
+            let is_lacking = |copy: &&Copy| found.get(&copy.to).is_none_or(|it| it.bytes != copy.part.bytes);
+            let Some(lacking) = self.parts.iter().find(is_lacking) else {
+                match self.check_seals(&found).await? {
+                    None => return Ok(self.fingerprint(&found)),
+                    Some(copy) => retries.after(&vanished(self.output, &copy.to)).await,
+                }
+                continue;
+            };
+            let (what, patience) = match found.get(&lacking.to) {
+                Some(it) => {
+                    (format!("has {} bytes instead of {}", it.bytes, lacking.part.bytes), 5 * LISTING_LAG)
+                }
+                None => ("is missing".to_owned(), PATIENCE),
+            };
+            let error = Error::Unavailable(format!("{} {what}", self.output.url_of(&lacking.to)));
+            lacking_since.take_if(|(to, _)| *to != &lacking.to);
+            if self.io.now() > lacking_since.get_or_insert((&lacking.to, self.io.now())).1 + patience {
+                return Err(Setback::Loss(error));
+            }
+            retries.after(&error).await;
+            self.copy_all(first).await?;
+            self.copy_all(others).await?;
+        }
+    }
+
+    /// Returns the fingerprint of the parts in this listing of the output.
+    pub(super) fn fingerprint(&self, listing: &Listing) -> Fingerprint {
+        let within_output =
+            |file: &Object| Object { path: published_name(&file.path).to_owned(), ..file.clone() };
+        let parts = self.parts.iter().filter_map(|copy| listing.get(&copy.to));
+        fingerprint::of(&Vec::from_iter(parts.map(within_output)))
+    }
+
+    async fn survey(&self) -> Result<Listing, Setback> {
+        self.own_files(self.list(&self.output.name).await?).await
+    }
+
+    /// Returns this job's files in a listing of the output. Fails if the folder holds what would spoil our answer.
+    pub(super) async fn own_files(&self, mut others: Listing) -> Result<Listing, Setback> {
+        let names = self.parts.iter().map(|copy| &copy.to).chain([&self.marker]);
+        let own = Listing::from_iter(names.filter_map(|to| others.remove_entry(to)));
+        let has_marker = own.contains_key(&self.marker);
+        let is_whole = own.len() == self.parts.len() + 1;
+        if has_marker && !is_whole {
+            self.check_not_late(&self.marker).await?;
+        }
+        // Such a marker is not ours, and a reader would take it to mean that our first part is everything.
+        if has_marker && own.len() == 1 && !self.parts.is_empty() {
+            return Err(self.output.intrusion(&self.marker).into());
+        }
+        // Readers skip hidden names, such as the claim of a job inside our output that is about to give up.
+        // Once there is a marker, a reader may have put any file beside it.
+        let is_harmless = |path: &str| {
+            let inner = &path[self.output.name.len()..];
+            inner.contains("/.") || (is_whole && !inner.starts_with("/part"))
+        };
+        let Some(path) = others.keys().find(|path| !is_harmless(path)) else { return Ok(own) };
+        self.check_not_late(path).await?;
+        Err(self.output.intrusion(path).into())
+    }
+
+    /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place, so it is
+    /// sound if its source still is, and if publishing it again finds that it has not been replaced. Gives a part that
+    /// has vanished before it could be checked.
+    async fn check_seals(&self, published: &Listing) -> Result<Option<&Copy<'a>>, Setback> {
+        let mut staged = Listing::new();
+        if !self.output.is_on_a_disk() {
+            self.copy_all(&self.parts).await?;
+            staged = self.list(&self.staging).await?;
+        }
+        for copy in &self.parts {
+            let differs = |found| {
+                outlast(self.io, self.output, move || {
+                    is_altered(self.io, self.output, found, copy.part.seal.as_ref())
+                })
+            };
+            let found = &published[&copy.to];
+            if let Some(source) = staged.get(&copy.from)
+                && differs(source).await? == Some(false)
+            {
+                continue;
+            }
+            match differs(found).await? {
+                Some(false) => {}
+                Some(true) => return Err(Setback::Loss(Error::Corrupt(altered(self.output, found)))),
+                None => return Ok(Some(copy)),
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn list(&self, folder: &str) -> Result<Listing, Error> {
+        let store = self.output.parent(self.io);
+        outlast(self.io, self.output, || store.list(folder)).await.map(by_path)
+    }
+
+    /// A copy that an earlier try or leader made succeeds again, so only a plain success counts.
+    async fn copy_all(&self, copies: &[Copy<'_>]) -> Result<(), Setback> {
+        let (mut copies, mut failures) = (Vec::from_iter(copies), Failures::new(self.io));
+        loop {
+            copies = self.copy_once(copies, &mut failures).await?;
+            if copies.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Gives the copies that have failed, once it is time to try them again.
+    async fn copy_once<'c>(
+        &self,
+        copies: Vec<&'c Copy<'c>>,
+        failures: &mut Failures<'_>,
+    ) -> Result<Vec<&'c Copy<'c>>, Setback> {
+        let Failures { retries, refused_since, spoilt_since } = failures;
+        let failed = self.unless_published(self.try_each(copies).await).await?;
+        self.escape.0.set(false);
+        let find = |fits: fn(&Error) -> bool| failed.iter().find(|(_, error)| fits(error));
+        let Some((_, error)) = find(is_refusal).or(failed.first()) else { return Ok(Vec::new()) };
+        if let Some((copy, _)) = find(|it| matches!(it, Error::AlreadyExists(_))) {
+            self.check_not_late(&copy.to).await?;
+            return Err(self.output.intrusion(&copy.to).into());
+        }
+        if find(|it| matches!(it, Error::NotFound(_))).is_some() {
+            let staged = self.list(&self.staging).await?;
+            if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains_key(&copy.from)) {
+                return Err(Setback::Loss(self.output.removed(&copy.from)));
+            }
+        } else if is_refusal(error) {
+            self.escape.0.set(self.survey().await?.is_empty());
+        }
+        let loss = find(|it| matches!(it, Error::Corrupt(_))).map(|(_, loss)| (loss, LOSS_PATIENCE));
+        let loss = loss.or(find(|it| matches!(it, Error::Changed(_))).map(|(_, doubt)| (doubt, PATIENCE)));
+        *spoilt_since = spoilt_since.or(Some(self.io.now())).filter(|_| loss.is_some());
+        if let Some(((loss, patience), since)) = loss.zip(*spoilt_since)
+            && self.io.now() > since + patience
+        {
+            return Err(Setback::Loss(loss.clone()));
+        }
+        bear(self.io, self.output, error, refused_since)?;
+        retries.after(error).await;
+        Ok(failed.into_iter().map(|(copy, _)| copy).collect())
+    }
+
+    /// Leaves out the copies that were made before their sources were lost.
+    async fn unless_published<'c>(
+        &self,
+        failed: Vec<(&'c Copy<'c>, Error)>,
+    ) -> Result<Vec<(&'c Copy<'c>, Error)>, Error> {
+        // On a disk, an equal file may be that of a job which knows the folder by another name.
+        let lacks_source = |error: &Error| match error {
+            Error::AlreadyExists(_) => !self.output.is_on_a_disk(),
+            error => matches!(error, Error::NotFound(_) | Error::Corrupt(_)),
+        };
+        if !failed.iter().any(|(_, error)| lacks_source(error)) {
+            return Ok(failed);
+        }
+        let (found, mut unpublished) = (self.list(&self.output.name).await?, Vec::new());
+        let read_label = || async { unless_vanished(receipt::read(self.io, self.output).await) };
+        let has_marker = found.contains_key(&self.marker)
+            && outlast(self.io, self.output, read_label)
+                .await?
+                .is_some_and(|label| label.is_none_or(|(_, receipt)| receipt.key == self.tenure.key));
+        for (copy, error) in failed {
+            let is_sound = || async {
+                let Some(found) = found.get(&copy.to).filter(|it| it.bytes == copy.part.bytes) else {
+                    return Ok(false);
+                };
+                let part = copy.part;
+                match (&part.origin, &part.seal) {
+                    // Only the absence of any sign against it speaks for such a file.
+                    (None, None) => Ok(!matches!(error, Error::AlreadyExists(_))),
+                    // A finished output may have been copied back from a backup. Its marker then says whose it is.
+                    (_, Some(_)) if has_marker => has_content_of(self.io, self.output, found, part).await,
+                    _ => is_copy_of(self.io, self.output, found, part).await,
+                }
+            };
+            let look = || async { unless_vanished(is_sound().await) };
+            match if lacks_source(&error) { outlast(self.io, self.output, look).await? } else { Some(false) }
+            {
+                Some(true) => {}
+                Some(false) => unpublished.push((copy, error)),
+                None => unpublished.push((copy, vanished(self.output, &copy.to))),
+            }
+        }
+        Ok(unpublished)
+    }
+
+    /// Gives the copies that failed.
+    async fn try_each<'c>(&self, copies: Vec<&'c Copy<'c>>) -> Vec<(&'c Copy<'c>, Error)> {
+        let store = self.output.parent(self.io);
+        let start = |copy: &'c Copy<'c>| (store.publish(&copy.from, copy.to.clone()), copy);
+        let mut waiting = copies.into_iter();
+        let mut in_flight = Vec::from_iter(waiting.by_ref().take(MOST_COPIES_AT_ONCE).map(start));
+        let mut failed = Vec::new();
+        while let Some((outcome, copy)) = Pending::first_of(&mut in_flight).await {
+            if let Err(error) = outcome {
+                failed.push((copy, error));
+            }
+            in_flight.extend(waiting.next().map(start));
+        }
+        failed
+    }
+
+    /// Only a retraction can remove a late file.
+    async fn check_not_late(&self, path: &str) -> Result<(), Setback> {
+        if !self.tenure.is_late(self.io, &path[self.output.name.len() + 1..]).await? {
+            return Ok(());
+        }
+        let url = self.output.url_of(path);
+        Err(Setback::Loss(Error::Corrupt(format!("{url} has come late, from an earlier commit"))))
+    }
+}

@@ -1,0 +1,69 @@
+//! How long a job that has its answer bears its storage's errors, and how many calls it has in flight.
+
+use std::time::Duration;
+
+use lockstep_store::Error;
+
+use super::Output;
+use crate::Tick;
+use crate::io::{Io, Pending};
+
+/// A copy takes a few round trips or more, and its coordinator a thread and a connection or two. S3 allows 3,500
+/// writes a second under one prefix.
+pub(super) const MOST_COPIES_AT_ONCE: usize = 256;
+
+/// A mount may show another machine's file, or its whole size, only after a moment.
+pub(super) const LISTING_LAG: Duration = Duration::from_secs(2);
+
+/// How long a committed job outlasts errors that should be final. Rights may be restored, and S3 denies knowing an
+/// upload for as long as it is completing it, which can take minutes.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(15 * 60);
+
+/// Tries a step of a job that has its answer until it succeeds, or has been refused for too long.
+pub(super) async fn outlast<T, F>(
+    io: &Io,
+    output: &Output,
+    mut try_once: impl FnMut() -> F,
+) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let (mut retries, mut refused_since) = (io.retries(), None);
+    loop {
+        match try_once().await {
+            Ok(result) => return Ok(result),
+            Err(error) => {
+                bear(io, output, &error, &mut refused_since)?;
+                retries.after(&error).await;
+            }
+        }
+    }
+}
+
+/// Fails once refusals have come without a break for too long.
+pub(super) fn bear(io: &Io, output: &Output, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
+    *since = since.or(Some(io.now())).filter(|_| is_refusal(error));
+    if since.is_some_and(|since| io.now() > since + PATIENCE) {
+        Err(output.incomplete(error))
+    } else {
+        Ok(())
+    }
+}
+
+pub(super) fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::Refused(_))
+}
+
+/// Runs many operations, some at once, until one fails.
+pub(super) async fn each<T>(
+    items: impl IntoIterator<Item = T>,
+    start: impl Fn(T) -> Pending,
+) -> Result<(), Error> {
+    let mut waiting = items.into_iter().map(|item| (start(item), ()));
+    let mut in_flight = Vec::from_iter(waiting.by_ref().take(MOST_COPIES_AT_ONCE));
+    while let Some((outcome, ())) = Pending::first_of(&mut in_flight).await {
+        outcome?;
+        in_flight.extend(waiting.next());
+    }
+    Ok(())
+}

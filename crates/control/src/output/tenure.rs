@@ -1,0 +1,157 @@
+//! Keeping a job's claim and staging folder, which somebody may delete while the job runs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lockstep_protocol::JobKey;
+use lockstep_store::Error;
+use lockstep_store::outputs::SUCCESS;
+
+use super::retry::{PATIENCE, outlast};
+use super::rivals::{Claim, check_not_nested, check_unrivalled};
+use super::{Output, receipt};
+use crate::coordinator::Config;
+use crate::io::Io;
+use crate::ledger::{Fingerprint, JobRecord};
+use crate::log::{self, read_ledger};
+
+const STAGING_RECHECK: Duration = Duration::from_secs(2);
+
+/// What a job that has started needs in order to keep its output.
+pub(crate) struct Tenure {
+    pub output: Output,
+    pub key: JobKey,
+    claim: Claim,
+    /// The fingerprint of the files that the job reads.
+    pub(super) input: Fingerprint,
+    pub(super) retracted_files: BTreeSet<String>,
+}
+
+impl Tenure {
+    pub fn of(config: &Config, record: &JobRecord, output: &Output) -> Tenure {
+        Tenure {
+            output: output.clone(),
+            key: record.key,
+            claim: Claim::new(config, record),
+            input: record.started().input,
+            retracted_files: record.retracted_files.clone(),
+        }
+    }
+
+    /// Whether the output's file of this name is from a commit that has been taken back. Deleting its source stops no copy
+    /// that a server has begun, so it may have come at any time since. A link is never late, and on a disk another's file may
+    /// have the time of a retracted part.
+    pub(super) async fn is_late(&self, io: &Io, name: &str) -> Result<bool, Error> {
+        if self.retracted_files.is_empty() || self.output.is_on_a_disk() {
+            return Ok(false);
+        }
+        let output = &self.output;
+        let look = || async {
+            let trace = match name {
+                SUCCESS => receipt::read(io, output).await.map(|label| label.map(|(marker, _)| marker)),
+                _ => output.parent(io).origin(&output.path_of(name)).await,
+            };
+            match trace {
+                Err(Error::NotFound(_)) => Ok(false),
+                trace => Ok(trace?.is_some_and(|it| self.retracted_files.contains(&it))),
+            }
+        };
+        outlast(io, output, look).await
+    }
+
+    /// Refuses unless the output is empty, or has only late files, which the retraction of the next commit removes.
+    pub(super) async fn check_empty(&self, io: &Io) -> Result<(), Error> {
+        let outcome = self.output.check_empty(io).await;
+        if outcome.is_ok() || self.retracted_files.is_empty() {
+            return outcome;
+        }
+        self.output.check_folder(io).await?;
+        for file in io.persist(|| self.output.files(io)).await? {
+            if !self.is_late(io, &file.path).await? {
+                return outcome;
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses if somebody has removed this job's claim, and another job has taken the folder since.
+    pub(super) async fn check_still_held(&self, io: &Io) -> Result<(), Error> {
+        if outlast(io, &self.output, || self.output.is_claimed_by(io, self.key)).await? {
+            return Ok(());
+        }
+        check_unrivalled(io, &self.output, self.key).await
+    }
+
+    /// Claims the output again, unless the log shows that the job is past needing it.
+    async fn renew(&self, io: &Io) -> Result<(), Error> {
+        let Tenure { output, key, claim, .. } = self;
+        check_unrivalled(io, output, *key).await?;
+        check_not_nested(io, output).await?;
+        // The listing makes an NFS client forget that it once found an entry absent.
+        io.store(&claim.store).list(log::FOLDER).await?;
+        let ledger = read_ledger(io, &claim.store).await?;
+        if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == *key && job.may_compute()) {
+            return Err(Error::Unavailable(format!("another coordinator has ended job {}", claim.job)));
+        }
+        tracing::warn!("the claim on {} has gone; claiming it again", output.url);
+        claim.write(io, output, *key).await?;
+        check_unrivalled(io, output, *key).await?;
+        output.make_staging(io, *key).await
+    }
+
+    /// Makes the claim and the staging folder again whenever somebody has deleted them. It ends only if the claim has gone,
+    /// and the output cannot be claimed again.
+    pub async fn keep(self, io: Io) -> Error {
+        let mut read_only_since = None;
+        loop {
+            io.sleep(STAGING_RECHECK).await;
+            let look = || async {
+                match self.output.is_claimed_by(&io, self.key).await {
+                    // Only this outage is retried here, and so shown. The members' own words say more of any other.
+                    Err(outage) if outage.lacks_token() => Err(outage),
+                    outcome => Ok(outcome.ok()),
+                }
+            };
+            let Ok(Some(has_claim)) = io.persist(look).await else { continue };
+            if has_claim {
+                read_only_since = None;
+                self.output.make_staging(&io, self.key).await.ok();
+            } else if let Err(refusal @ Error::Refused(_)) = self.reclaim(&io).await
+                && (!refusal.is_read_only() || io.now() > *read_only_since.get_or_insert(io.now()) + PATIENCE)
+            {
+                return refusal;
+            }
+        }
+    }
+
+    async fn reclaim(&self, io: &Io) -> Result<(), Error> {
+        check_unrivalled(io, &self.output, self.key).await?;
+        self.check_empty(io).await?;
+        self.renew(io).await
+    }
+
+    /// Tries a step of a committed job until it has an outcome. The claim and the staging folder may be among what was lost, so
+    /// before each try it makes them again.
+    pub(super) async fn in_staging<T, F>(&self, io: &Io, step: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<Result<T, Error>, Error>>,
+    {
+        let output = &self.output;
+        let try_once = || async {
+            if !output.is_claimed_by(io, self.key).await? {
+                let files = output.visible_files(io).await?;
+                if files.iter().any(|file| file.path == SUCCESS) {
+                    return Ok(Err(output.intrusion(&output.path_of(SUCCESS))));
+                }
+                match self.renew(io).await {
+                    // A job that has claimed the folder meanwhile gives it up only if it finds our parts there.
+                    Err(refusal @ Error::Refused(_)) if files.is_empty() => return Ok(Err(refusal)),
+                    renewal => renewal?,
+                }
+            }
+            output.make_staging(io, self.key).await?;
+            step().await
+        };
+        outlast(io, output, try_once).await?
+    }
+}
