@@ -24,7 +24,7 @@ sightings! {
     WriteSucceededWithError, WriteLandedLate,
     SavedFileDamaged, StagedPartSpoilt, CommittedPartSpoilt, ScratchFull, InputChanged, FaultsPassed,
     // Faults that aim at copies and moves.
-    MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice, WorkerStartedLate,
+    DiskLost, ZoneLost, SegmentDecoded, MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice, WorkerStartedLate,
     // Links.
     LinkReset, LinkStalledForGood, CreditGranted,
     ReplacedInMidFrame, ReplacedTwiceInAFrame, ReplacedDuringCheckpoint, OldConnectionDeliveredLate,

@@ -75,6 +75,9 @@ struct Options {
     /// Give notice to all workers of paused jobs, which must save their checkpoints before they leave
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled", "runs"])]
     exodus: bool,
+    /// Lose machines or a zone with their disks, or every process, which must not cost the checkpoint that is called safe
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled", "runs", "exodus"])]
+    disks: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -102,6 +105,7 @@ fn main() -> ExitCode {
         Options { rivals: true, .. } => Scale::Rivals,
         Options { runs: true, .. } => Scale::Runs,
         Options { exodus: true, .. } => Scale::Exodus,
+        Options { disks: true, .. } => Scale::Disks,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

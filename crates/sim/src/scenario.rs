@@ -15,6 +15,8 @@ pub const OUTPUTS: &str = "/out";
 pub const LINK: &str = "/out/latest";
 /// A folder inside that output folder.
 const INNER: &str = "/out/0/inner";
+/// The machines of a cluster that has zones are in each of this many in turn.
+pub const ZONES: usize = 3;
 pub const STORES: [&str; 2] = ["/first", "/second"];
 
 /// So a worker of n + 1 MiB holds n partitions. A small job has 16 for each of its workers.
@@ -41,6 +43,8 @@ pub enum Scale {
     Exodus,
     /// One longer job on up to twelve workers, with faults that aim at its copies and its moves.
     Peers,
+    /// One job with a store too slow to help, which loses machines or a zone with their disks, or every process.
+    Disks,
     /// As peers, but the only fault is an outage of the whole network.
     Outage,
     /// As peers, but the store is put back to an earlier copy in the middle of the job.
@@ -66,6 +70,8 @@ pub enum Scale {
 #[derive(Debug)]
 pub struct Scenario {
     pub theme: Theme,
+    pub keeps_segments: bool,
+    pub has_zones: bool,
     pub has_bad_control_connections: bool,
     /// See [`Scale::LostParts`].
     pub loses_parts: bool,
@@ -118,6 +124,8 @@ pub enum Theme {
     Moves,
     /// The network goes away and comes back. No worker fails, so the checkpoint on the peers may not be lost.
     Outage,
+    /// See [`Scale::Disks`].
+    Disks,
     /// See [`Scale::Divide`].
     Divide,
     /// See [`Scale::HungWrite`].
@@ -215,6 +223,7 @@ impl Scenario {
                 }
                 scenario
             }
+            Scale::Disks => Scenario::disks(dice),
             Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
             Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
             Scale::HungWrite => Scenario::eviction(dice, Theme::HungWrite),
@@ -276,6 +285,8 @@ impl Scenario {
             loses_parts: false,
             starves_jobs: false,
             has_exodus: false,
+            keeps_segments: std::env::var_os("LOCKSTEP_SEGMENTS").is_some(),
+            has_zones: false,
             only_jobs: Vec::new(),
             has_one_silence: false,
             failure_timeout: seconds(5),
@@ -305,6 +316,8 @@ impl Scenario {
             loses_parts: false,
             starves_jobs: false,
             has_exodus: false,
+            keeps_segments: std::env::var_os("LOCKSTEP_SEGMENTS").is_some(),
+            has_zones: false,
             only_jobs: Vec::new(),
             has_one_silence: false,
             failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
@@ -372,6 +385,17 @@ impl Scenario {
         job.superstep_time = dice.pick(&[millis(100), millis(250)]);
         job.has_spare_memory = !dice.one_in(4);
         scenario
+    }
+
+    fn disks(dice: &Dice) -> Scenario {
+        let mut scenario = Scenario { theme: Theme::Disks, transfer_time: seconds(60), ..Scenario::peers(dice) };
+        let (machines, size) = (dice.pick(&[4, 5, 6, 8, 12]), dice.pick(&[1, 1, 2]));
+        let (cluster, job) = (&mut scenario.clusters[0], &mut scenario.jobs[0]);
+        cluster.worker_machines = (0..machines * size).map(|worker| worker / size).collect();
+        cluster.worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; machines * size];
+        job.spec.workers = Some(dice.pick(&[2, machines * size - 1, machines * size]) as u32);
+        (job.spec.checkpoint_every, job.last_superstep) = (dice.pick(&[None, Some(3)]), 150);
+        Scenario { keeps_segments: true, has_zones: dice.one_in(2), max_store_transfers: None, ..scenario }
     }
 
     /// The job has two spares, and a store so slow that its checkpoints are on the peers alone.

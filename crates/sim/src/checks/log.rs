@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat, Start};
 use lockstep_control::log;
-use lockstep_protocol::{Attempt, Checkpoint, JobKey, JobSpec, PartitionId, SavedFile, Term, count_owners};
+use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile, Term, count_owners};
 
-use super::{AttemptFacts, JobFacts, Verdict, ending, judge, moves, output, wide};
+use super::{AttemptFacts, JobFacts, Verdict, ending, judge, moves, output, segments, wide};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
 use crate::scenario::{AMPLE_MEMORY_BYTES, STORES, Theme};
@@ -122,7 +122,12 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
             job.reference = graph.reference();
             ensure!(job.start.replace(start).is_none(), "the job starts twice");
         }
-        JobEvent::Attempt { roster, .. } => {
+        JobEvent::Attempt { roster, resume_from, .. } => {
+            if job.keeps_segments() {
+                let term = world.checks.logs.borrow()[plan.cluster].term;
+                segments::check_choice(world, job, term, resume_from)
+                    .map_err(|it| format!("an attempt is to resume from {resume_from:?}, but {it}"))?;
+            }
             check_roster(job, &plan.spec, &roster, is_hand_over(world, job, &roster, pauses))?;
             check_succession(world, job, &roster)?;
             wide::check_attempt(world, job, &roster)?;
@@ -130,12 +135,17 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
                 world.see(Seen::DonorSeated);
             }
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
-            job.attempts.push(AttemptFacts::next(world, job, roster, None));
+            job.attempts.push(AttemptFacts::next(world, job, roster, None, resume_from));
         }
         JobEvent::Move { roster, superstep, .. } => {
             check_roster(job, &plan.spec, &roster, false)?;
             wide::check_attempt(world, job, &roster)?;
-            let attempt = AttemptFacts::next(world, job, roster, Some(superstep));
+            let stop = Some(CheckpointId { attempt: Attempt(job.attempts.len() as u32), superstep });
+            if job.keeps_segments() {
+                let term = world.checks.logs.borrow()[plan.cluster].term;
+                segments::check_choice(world, job, term, stop).map_err(|it| format!("a move is to resume from {stop:?}, but {it}"))?;
+            }
+            let attempt = AttemptFacts::next(world, job, roster, Some(superstep), stop);
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
         }
@@ -147,7 +157,9 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
         }
         JobEvent::CheckpointComplete(checkpoint) => {
             check_checkpoint(world, job, &checkpoint)?;
-            check_recency(world, job, &checkpoint)?;
+            if !job.keeps_segments() {
+                check_recency(world, job, &checkpoint)?;
+            }
             job.store_ready_at = job.attempts.last().map(|attempt| (job.attempts.len(), attempt.furthest));
             world.see(Seen::CheckpointLogged);
             job.stored_supersteps.insert(checkpoint.id.superstep);
@@ -344,7 +356,10 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
     ensure!(job.checkpoints.last().is_none_or(|last| last.id < id), "checkpoint {id:?} is not the newest");
     if id.attempt.0 as usize != job.attempts.len() {
         // The job's line goes back from each attempt to the checkpoint that it resumed from.
-        let origin = |attempt: usize| job.attempts[attempt - 1].resumed_from.flatten();
+        let origin = |attempt: usize| match job.keeps_segments() {
+            true => job.attempts[attempt - 1].resume_from,
+            false => job.attempts[attempt - 1].resumed_from.flatten(),
+        };
         let mut line = std::iter::successors(origin(job.attempts.len()), |it| origin(it.attempt.0 as usize));
         ensure!(
             line.any(|it| it.attempt == id.attempt && it.superstep >= id.superstep),
@@ -359,7 +374,9 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
         let name = file.path.rsplit('/').next().and_then(|name| name.split_once('-')?.1.split_once('.'));
         name.and_then(|(number, _)| number.parse::<usize>().ok()) >= Some(job.reference[0].len())
     };
-    if checkpoint.files.iter().all(is_salvaged) {
+    if job.keeps_segments() && job.attempts.last().is_some_and(|it| it.has_paused) {
+        world.see(Seen::Salvaged);
+    } else if checkpoint.files.iter().all(is_salvaged) {
         let is_paused = job.attempts.last().is_some_and(|it| it.has_paused);
         ensure!(is_paused || may_yield(world, job), "a job that is not paused salvages");
         world.see(Seen::Salvaged);

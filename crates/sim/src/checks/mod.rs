@@ -9,6 +9,7 @@
 //! | `moves` | When a move is logged, and while its attempt begins |
 //! | `output` | At each change to an output folder |
 //! | `peers` | When a member calls a checkpoint complete on the peers, and when an attempt resumes |
+//! | `segments` | When a checkpoint is released, deleted, chosen or restored |
 //! | `permits` | At the start of each transfer |
 //! | `replies` | At each answer that a client accepts |
 //! | `restore` | Only a restore takes a saved file before it is logged. The account then goes back with the store |
@@ -35,6 +36,7 @@ mod permits;
 mod reach;
 mod replies;
 mod restore;
+mod segments;
 mod wide;
 
 use std::cell::{Cell, RefCell};
@@ -44,7 +46,7 @@ use std::time::Duration;
 
 use lockstep_control::ledger::{Commit, Roster, Seat, Start};
 use lockstep_protocol::{
-    Attempt, AttemptPlan, Checkpoint, CheckpointId, Incarnation, JobKey, JobState, Rank, SavedFile,
+    Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Incarnation, JobKey, JobState, Rank, SavedFile,
 };
 
 pub use self::ending::at_the_end;
@@ -53,9 +55,10 @@ pub use self::log::computing;
 pub use self::moves::loading;
 use self::peers::{Participant, Successor};
 pub use self::peers::{letting_go, progress_shown, resuming, uploading};
-pub use self::permits::Transfer;
+pub use self::permits::{Mover, Transfer};
 pub use self::replies::Witness;
 pub use self::restore::check_losses;
+pub use self::segments::{Releases, directing, file_written, restoring};
 use crate::coverage::Seen;
 use crate::executor::Holdings;
 use crate::graph::{File, Vertex};
@@ -68,6 +71,7 @@ type Verdict = Result<(), String>;
 pub struct Checks {
     pub permits: permits::Permits,
     pub reach: reach::Reach,
+    pub disks: segments::Disks,
     pub load: load::Meter,
     pub allowance: wide::Allowance,
     /// By cluster.
@@ -104,6 +108,7 @@ struct JobFacts {
     /// All vertices at the start of each superstep.
     reference: Vec<Vec<Vertex>>,
     attempts: Vec<AttemptFacts>,
+    segments: segments::SegmentFacts,
     graph: Vec<SavedFile>,
     /// The attempt in which the log got its last checkpoint, and how many supersteps were behind it then.
     store_ready_at: Option<(usize, u64)>,
@@ -141,6 +146,10 @@ struct JobFacts {
 struct AttemptFacts {
     roster: Roster,
     restore: Option<CheckpointId>,
+    /// The checkpoint that its entry names.
+    resume_from: Option<CheckpointId>,
+    /// This is set when the first member begins it.
+    author: Option<CoordinatorId>,
     logged_at: Duration,
     has_paused: bool,
     participants: BTreeMap<Rank, Participant>,
@@ -177,11 +186,13 @@ struct AttemptFacts {
 
 impl AttemptFacts {
     /// Returns the attempt that follows those of `job`.
-    fn next(world: &World, job: &JobFacts, roster: Roster, moved_at: Option<u64>) -> AttemptFacts {
+    fn next(world: &World, job: &JobFacts, roster: Roster, moved_at: Option<u64>, resume_from: Option<CheckpointId>) -> AttemptFacts {
         let shown_before = job.attempts.last().map_or(0, |before| before.shown_as.0);
         AttemptFacts {
             roster,
-            restore: job.checkpoints.last().map(|checkpoint| checkpoint.id),
+            restore: job.checkpoints.last().map(|it| it.id).filter(|&id| !job.keeps_segments() || Some(id) == resume_from),
+            resume_from,
+            author: None,
             logged_at: world.now(),
             has_paused: false,
             participants: BTreeMap::new(),
@@ -218,6 +229,10 @@ impl AttemptFacts {
 }
 
 impl JobFacts {
+    fn keeps_segments(&self) -> bool {
+        self.start.as_ref().is_some_and(|start| start.keeps_segments)
+    }
+
     fn is_active(&self) -> bool {
         self.decided_at.is_none()
     }
@@ -372,6 +387,7 @@ fn check_beginning(
     }
     peers::count_keeper(earlier, &member);
     logged.participants.insert(rank, member);
+    logged.author = Some(plan.author);
     Ok(())
 }
 

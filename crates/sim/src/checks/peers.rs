@@ -38,7 +38,7 @@ pub fn letting_go(world: &World, worker: Incarnation) {
                     || note_successor(world, job))
         })
     };
-    if reach.is_leaving(worker) {
+    if reach.is_leaving(worker) && !world.scenario.keeps_segments {
         reach.excuses.borrow_mut().entry(worker).or_insert_with(|| jobs.borrow().values().any(is_excused_by));
     }
 }
@@ -128,6 +128,9 @@ fn can_salvage(world: &World, job: &JobFacts, attempt: &AttemptFacts) -> bool {
 impl Checks {
     /// Returns the hosts that have one partition's state in the first job's newest checkpoint on the peers.
     pub fn keepers_of_a_partition(&self, dice: &Dice) -> Vec<Host> {
+        if self.jobs.borrow().get(&0).is_some_and(JobFacts::keeps_segments) {
+            return self.keepers_of_a_segment(dice);
+        }
         let jobs = self.jobs.borrow();
         let Some((attempt, id)) = jobs.get(&0).and_then(|job| newest_on_peers(&job.attempts)) else {
             return Vec::new();
@@ -174,7 +177,7 @@ fn newest_on_peers(attempts: &[AttemptFacts]) -> Option<(&AttemptFacts, Checkpoi
 
 /// A member that begins an attempt may have been given more of the newest checkpoint since that was complete.
 pub(super) fn count_keeper(earlier: &mut [AttemptFacts], member: &Participant) {
-    if let Some(attempt) = earlier.iter_mut().rfind(|it| !it.on_peers.is_empty()) {
+    if let Some(attempt) = earlier.iter_mut().rfind(|it| !it.keepers.is_empty()) {
         add_keeper(&mut attempt.keepers, attempt.on_peers[attempt.on_peers.len() - 1], member);
     }
 }
@@ -251,6 +254,9 @@ fn check_progress(world: &World, job: &mut JobFacts, rank: Rank, progress: &Prog
 /// A status names only checkpoints that exist. One on the peers must have been complete in the status's own attempt,
 /// since the members that an earlier one has lost may have taken it with them.
 pub(super) fn check_status(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
+    if job.keeps_segments() {
+        return super::segments::check_status(world, job, status);
+    }
     // The checkpoint after the last superstep shows as that superstep.
     let last = world.scenario.jobs[job.index].last_superstep;
     let is_named = |shown: u64, superstep: u64| shown == superstep || (shown, superstep) == (last, last + 1);

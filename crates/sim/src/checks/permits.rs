@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, JobKey, Permit, Rank};
+use lockstep_protocol::{Attempt, Incarnation, JobKey, Permit, Rank, Upload};
 
 use super::{JobFacts, Verdict, judge};
 use crate::coverage::Seen;
@@ -23,13 +23,24 @@ pub struct Permits {
 
 pub struct Transfer {
     pub job: JobKey,
-    pub attempt: Attempt,
-    pub rank: Rank,
+    pub mover: Mover,
     pub permit: Permit,
     pub wanted_at: Duration,
 }
 
+pub enum Mover {
+    Member(Attempt, Rank),
+    Worker(Incarnation),
+}
+
 impl Permits {
+    pub fn begin_upload(&self, process: &Process, worker: Incarnation, order: &Upload) -> Rc<Transfer> {
+        // The order may have been on its way for this long.
+        let wanted_at = process.world.now().saturating_sub(process.world.scenario.failure_timeout);
+        let (job, permit) = (order.segment.checkpoint.job, order.permit);
+        self.begin(process, Transfer { job, mover: Mover::Worker(worker), permit, wanted_at })
+    }
+
     /// The transfer lasts until the result is dropped.
     pub fn begin(&self, executor: &Process, transfer: Transfer) -> Rc<Transfer> {
         let transfer = Rc::new(transfer);
@@ -46,16 +57,16 @@ impl Permits {
 impl Transfer {
     fn counts(&self, world: &World) -> bool {
         let jobs = world.checks.jobs.borrow();
-        let is_current = |job: &&JobFacts| {
-            job.is_active() && (job.key, job.attempts.len()) == (self.job, self.attempt.0 as usize)
+        let Some(job) = jobs.values().find(|job| job.is_active() && job.key == self.job) else { return false };
+        let worker = match self.mover {
+            Mover::Worker(worker) => Some(worker),
+            Mover::Member(attempt, rank) => {
+                let current = job.attempts.last().filter(|_| job.attempts.len() == attempt.0 as usize);
+                // The transfer may be of a larger attempt of this number, which the log has lost.
+                current.and_then(|it| it.roster.seats.get(rank.index())).map(|seat| seat.worker.incarnation)
+            }
         };
-        jobs.values().find(is_current).and_then(|job| job.attempts.last()).is_some_and(|attempt| {
-            // The transfer may be of a larger attempt of this number, which the log has lost.
-            let seat = attempt.roster.seats.get(self.rank.index());
-            seat.is_some_and(|seat| {
-                world.checks.reach.has_lasted_since(world, seat.worker.incarnation, self.wanted_at)
-            })
-        })
+        worker.is_some_and(|worker| world.checks.reach.has_lasted_since(world, worker, self.wanted_at))
     }
 }
 

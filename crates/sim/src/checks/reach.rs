@@ -109,6 +109,11 @@ impl Reach {
         self.followers_at_proposal.borrow_mut().remove(&(term, path.to_owned())).unwrap_or_default()
     }
 
+    /// Whether the leader has been in touch with the worker since `time`, and still is.
+    pub(super) fn has_followed_since(&self, world: &World, worker: Incarnation, time: Duration) -> bool {
+        self.followers.borrow().contains_key(&worker) && self.has_lasted_since(world, worker, time)
+    }
+
     /// False if a leader's connection to the worker has ended since `time`, or if the worker has taken most
     /// of a failure timeout to find a new leader.
     pub(super) fn has_lasted_since(&self, world: &World, worker: Incarnation, time: Duration) -> bool {

@@ -59,6 +59,7 @@ impl Checks {
         self.lost_executors.borrow_mut().extend(lost.map(|member| member.process));
         (job.graph, job.checkpoints, job.store_ready_at) =
             (backup.graph, backup.checkpoints, backup.store_ready_at);
+        job.segments.forget_after(backup.attempts);
         // Workers that join afresh drop their copies.
         job.has_damaged_state = true;
         self.logs.borrow_mut()[0] = backup.log;

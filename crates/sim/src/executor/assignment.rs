@@ -11,7 +11,7 @@ use lockstep_recovery::{Member, Need, Next};
 
 use super::{Data, Error, Event, Line, Neighbour, REPORT_EVERY, Result};
 use crate::Seen;
-use crate::checks::{self, Transfer};
+use crate::checks::{self, Mover, Transfer};
 use crate::world::until;
 
 pub struct Assignment {
@@ -168,7 +168,7 @@ impl Assignment {
                 .world
                 .checks
                 .permits
-                .begin(process, Transfer { job, attempt, rank, permit, wanted_at });
+                .begin(process, Transfer { job, mover: Mover::Member(attempt, rank), permit, wanted_at });
             transfer(process.world.dice.up_to(process.world.scenario.transfer_time)).await
         };
         let result = result.await;

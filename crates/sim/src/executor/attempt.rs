@@ -121,7 +121,15 @@ impl Executor {
                 let id = CheckpointId { attempt: assignment.plan.attempt, superstep: state.superstep };
                 Event::SnapshotTaken(assignment.line.holdings.new_snapshot(id, state.clone()))
             }
-            Task::Checkpoint(_) => unreachable!("no simulated job keeps segments"),
+            Task::Checkpoint(segment) => {
+                let disk = &assignment.line.disk;
+                assignment.work_for(self.world.scenario.copy_time).await?;
+                assignment.wait_for(|| (!disk.worker.is_paused()).then_some(())).await?;
+                if disk.worker.is_alive() {
+                    disk.put(segment.into(), Rc::new(state.clone()));
+                }
+                Event::CheckpointWritten
+            }
             Task::DropSpools => Event::SpoolsDropped,
             Task::Write => {
                 self.world.see(Seen::MemberWriting);
@@ -213,8 +221,10 @@ impl Executor {
 
     async fn restore(&self, assignment: &Assignment, restore: Option<Restore<Data>>) -> Result<File> {
         let resumed_from = restore.as_ref().map(|restore| restore.id);
-        checks::resuming(&assignment.line.process, self.graph.job, assignment.plan.attempt, resumed_from);
+        let check = if assignment.plan.keeps_segments { checks::restoring } else { checks::resuming };
+        check(&assignment.line.process, self.graph.job, assignment.plan.attempt, resumed_from);
         let state = match restore {
+            Some(_) if let Some(from) = &assignment.plan.resume_from => save::fetch(assignment, from).await?,
             Some(restore) => save::restore(assignment, restore).await?,
             None => File {
                 superstep: 0,

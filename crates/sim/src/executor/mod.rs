@@ -31,7 +31,7 @@ pub use self::holdings::Holdings;
 use self::mesh::{End, Neighbour};
 pub use self::mesh::{PeerMessage, PeerSocket};
 pub use self::round::Exchanges;
-use crate::node::Node;
+use crate::node::{Disk, Node};
 use crate::world::network::{Received, Socket};
 use crate::world::{Process, millis, until};
 
@@ -55,6 +55,8 @@ type Event = lockstep_recovery::Event<Data>;
 /// What an executor's threads share.
 struct Line {
     node: Rc<Node>,
+    /// Its worker's.
+    disk: Rc<Disk>,
     process: Rc<Process>,
     job: Arc<JobSetup>,
     resources: Resources,
@@ -88,11 +90,11 @@ struct Listener {
     early_calls: Vec<(PeerHello, PeerSocket)>,
 }
 
-pub fn start(node: &Rc<Node>, process: &Rc<Process>, worker: Socket<Progress, FromWorker>) {
-    process.spawn(serve(node.clone(), process.clone(), worker));
+pub fn start(node: &Rc<Node>, disk: &Rc<Disk>, process: &Rc<Process>, worker: Socket<Progress, FromWorker>) {
+    process.spawn(serve(node.clone(), disk.clone(), process.clone(), worker));
 }
 
-async fn serve(node: Rc<Node>, process: Rc<Process>, worker: Socket<Progress, FromWorker>) {
+async fn serve(node: Rc<Node>, disk: Rc<Disk>, process: Rc<Process>, worker: Socket<Progress, FromWorker>) {
     let Received::Message(FromWorker::Instruction(ToExecutor::Setup(job, resources))) =
         until(|| worker.receive(&process)).await
     else {
@@ -100,6 +102,7 @@ async fn serve(node: Rc<Node>, process: Rc<Process>, worker: Socket<Progress, Fr
     };
     let line = Rc::new(Line {
         node,
+        disk,
         process: process.clone(),
         member: RefCell::new(Member::new(job.clone())),
         job,

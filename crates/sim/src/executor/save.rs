@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{CheckpointId, PartitionId, SavedFile, Trouble};
+use lockstep_protocol::{CheckpointId, PartitionId, ResumeFrom, SavedFile, SegmentToRead, Trouble};
 use lockstep_recovery::{Item, Member, Need, Restore, SalvageUpload, State, Upload};
 use lockstep_store::Error as StoreError;
 
@@ -150,6 +150,28 @@ pub async fn restore(
     }
     let find = |id| known.iter().find(|vertex| vertex.id == id).copied().ok_or_else(damaged);
     Ok(File { superstep: id.superstep, vertices: assignment.partitions().map(find).collect::<Result<_>>()? })
+}
+
+/// Reads this member's part of a checkpoint from the workers, and from the store what they cannot give.
+pub async fn fetch(assignment: &Assignment, ResumeFrom { checkpoint, segments }: &ResumeFrom) -> Result<File> {
+    let Line { process, disk, .. } = &*assignment.line;
+    let (mut vertices, mut stored) = (Vec::new(), Vec::new());
+    for SegmentToRead { rank, partitions, sources } in segments {
+        let content = disk.fetch(process, checkpoint.segment(*rank), sources).await;
+        assignment.check()?;
+        match (content, sources.stored.clone()) {
+            (Some(content), _) => vertices.extend(&content.vertices),
+            (None, Some(path)) => stored.push(SavedFile { path, partitions: partitions.clone(), bytes: 1 }),
+            (None, None) => return Err(Error::Trouble(Trouble::SegmentUnreadable(format!("no source has segment {rank}")))),
+        }
+    }
+    process.world.see(if stored.is_empty() { Seen::RestoredFromMemory } else { Seen::RestoredFromStore });
+    let damaged = || Error::Trouble(Trouble::CheckpointDamaged("a file is missing or truncated".to_owned()));
+    for file in read(assignment, &stored).await? {
+        vertices.extend(file.ok_or_else(damaged)?.vertices);
+    }
+    let find = |id| vertices.iter().find(|vertex: &&Vertex| vertex.id == id).copied().ok_or_else(damaged);
+    Ok(File { superstep: checkpoint.superstep, vertices: assignment.partitions().map(find).collect::<Result<_>>()? })
 }
 
 /// A damaged file gives `None`.

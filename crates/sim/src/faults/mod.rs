@@ -1,6 +1,7 @@
 //! What goes wrong, and when. Each fault is a thread that strikes, waits, and undoes what it did.
 
 mod control_connections;
+mod disks;
 mod divide;
 mod evictions;
 mod lasting;
@@ -72,6 +73,7 @@ impl Saboteur {
             | Theme::Wide
             | Theme::Moves
             | Theme::Outage
+            | Theme::Disks
             | Theme::Divide
             | Theme::HungWrite
             | Theme::FullDisks
@@ -105,6 +107,7 @@ impl Saboteur {
             Theme::Sleeper => self.sleep_into_next_job().await,
             Theme::Rift => self.open_rift().await,
             Theme::Divide => self.divide_coordinators().await,
+            Theme::Disks => self.lose_disks().await,
             Theme::Outage => self.cause_outage().await,
             Theme::HungWrite => self.hang_a_write().await,
             Theme::FullDisks => self.fill_disks().await,

@@ -116,6 +116,9 @@ impl Saboteur {
         self.world().see(Seen::CopyDamaged);
         let odds = self.dice().pick(&[1, 10, 50]);
         self.world().checks.damage_copies(|| self.dice().one_in(odds));
+        if self.world().scenario.keeps_segments {
+            self.world().checks.damage_files(|| self.dice().one_in(odds));
+        }
         if self.dice().one_in(2) {
             self.world().await_seeing(&self.process, Seen::DamagedBaseFound, seconds(2)).await;
         }

@@ -43,7 +43,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         max_queued_jobs: world.scenario.max_queued_jobs,
         max_store_transfers: world.scenario.max_store_transfers,
         store_bytes_per_second: world.scenario.store_bytes_per_second,
-        keeps_segments: false,
+        keeps_segments: world.scenario.keeps_segments,
         retention: RETENTION,
         ephemeral: None,
         unix_time_at_zero: Default::default(),
@@ -113,6 +113,7 @@ impl Driver {
             match action {
                 Action::Send(id, message) => {
                     crate::checks::coordinator_says(&process.world, &message);
+                    crate::checks::directing(&process.world, process, &message);
                     crate::checks::check_losses(&process.world, &message);
                     if let FromCoordinator::Directive(Directive { duty: None, .. }) = &message
                         && let Some(worker) = self.workers.get(&id)

@@ -1,6 +1,7 @@
 //! The hosts of a cluster, each running one real coordinator or worker machine.
 
 mod coordinator;
+mod disk;
 mod worker;
 
 use std::cell::{Cell, RefCell};
@@ -11,6 +12,8 @@ use std::time::Duration;
 use lockstep_control::io::{Operation, OperationId, Outcome};
 use lockstep_control::{GRACE, Tick};
 
+use self::disk::Files;
+pub use self::disk::{Directory, Disk};
 use crate::scenario::ClusterPlan;
 use crate::world::{Host, Process, World, seconds, storage};
 
@@ -27,7 +30,10 @@ pub struct Node {
     /// That of the present process.
     notice: RefCell<Rc<Notice>>,
     /// How many faults now fill the scratch disk.
-    pub scratch_faults: Cell<u32>,
+    pub scratch_faults: Rc<Cell<u32>>,
+    /// That of the last worker process, and the files that the next one is to find instead.
+    disk: RefCell<Option<Rc<Disk>>>,
+    replaced_disk: Cell<Option<Files>>,
     /// How many times as long as usual its supersteps take.
     pub slowness: Cell<u32>,
     /// Whether the next data frame that leaves this host is lost or repeated.
@@ -58,7 +64,9 @@ pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<
         executor: RefCell::default(),
         port: Cell::default(),
         notice: RefCell::default(),
-        scratch_faults: Cell::default(),
+        scratch_faults: Rc::default(),
+        disk: RefCell::default(),
+        replaced_disk: Cell::default(),
         slowness: Cell::new(1),
         garbles_a_frame: Cell::default(),
     };
@@ -80,7 +88,10 @@ impl Node {
         match self.role {
             Role::Coordinator => coordinator::start(self, &process, address),
             Role::Worker { memory_bytes, machine } => {
-                worker::start(self, &process, address, memory_bytes, machine)
+                let files = self.replaced_disk.take().unwrap_or_else(|| self.copy_disk());
+                let disk = Disk::open(&process, &address, files, self.scratch_faults.clone());
+                self.disk.replace(Some(disk.clone()));
+                worker::start(self, disk, address, memory_bytes, machine)
             }
         }
     }
@@ -88,6 +99,15 @@ impl Node {
     pub fn start_at_new_port(self: &Rc<Self>) {
         self.port.update(|port| port + 1);
         self.start();
+    }
+
+    pub fn copy_disk(&self) -> Files {
+        self.disk.borrow().as_ref().map(|disk| disk.files.borrow().clone()).unwrap_or_default()
+    }
+
+    /// The next worker process finds these files.
+    pub fn replace_disk(&self, files: Files) {
+        self.replaced_disk.set(Some(files));
     }
 
     pub fn process(&self) -> Option<Rc<Process>> {

@@ -1,13 +1,20 @@
 //! Drives the real [`Worker`], and hands its peers' calls to its executor.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 use std::rc::Rc;
 
+use lockstep_checkpoint::keeper::{self, TransferId};
+use lockstep_protocol::TransferFailure;
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
 use lockstep_control::{ConnectionId, Machine};
 use lockstep_protocol::{FromCoordinator, Incarnation, Orders, Progress, ToCoordinator, ToExecutor, Trouble};
 
-use super::{Answers, Clock, Node, Notice};
+use super::{Answers, Clock, Disk, Node, Notice};
+use crate::checks::Releases;
+use crate::scenario::ZONES;
 use crate::coverage::Seen;
 use crate::executor::{self, FromWorker, PeerMessage, PeerSocket};
 use crate::world::network::{Listener, Received, Socket, socket_pair};
@@ -17,6 +24,10 @@ struct Driver {
     machine: Worker,
     node: Rc<Node>,
     process: Rc<Process>,
+    disk: Rc<Disk>,
+    releases: Releases,
+    /// The transfers of files that have been neither finished nor cancelled.
+    transfers: Rc<RefCell<BTreeSet<TransferId>>>,
     clock: Clock,
     answers: Answers,
     notice: Rc<Notice>,
@@ -34,7 +45,9 @@ struct Executor {
     channel: Socket<FromWorker, Progress>,
 }
 
-pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_bytes: u64, machine: usize) {
+pub fn start(node: &Rc<Node>, disk: Rc<Disk>, address: String, memory_bytes: u64, machine: usize) {
+    let process = &disk.worker.clone();
+    let zone = process.world.scenario.has_zones.then(|| format!("zone{}", machine % ZONES));
     let (world, clock) = (&process.world, Clock::draw(process));
     let listener = world.network.workers.listen(process, &address);
     let (store_url, name) = (node.store_url.to_owned(), node.name.clone());
@@ -46,7 +59,7 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
         name,
         address,
         machine,
-        zone: None,
+        zone,
         local_address: String::new(),
         notice: lockstep_control::GRACE,
         threads: 1,
@@ -60,6 +73,9 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
         machine: Worker::new(config, world.dice.seed(), clock.now()),
         node: node.clone(),
         process: process.clone(),
+        disk,
+        releases: Releases::default(),
+        transfers: Rc::default(),
         clock,
         answers: Answers::default(),
         notice: node.notice.borrow().clone(),
@@ -87,12 +103,16 @@ impl Driver {
         while let Some((id, outcome)) = self.answers.next() {
             handle(Event::Answered(id, outcome));
         }
+        while let Some(event) = self.disk.next_event() {
+            handle(Event::Files(event));
+        }
         self.coordinators.retain(|&id, socket| {
             while let Some(received) = socket.receive(&self.process) {
                 let Received::Message(message) = received else {
                     handle(Event::Closed(id));
                     return false;
                 };
+                self.releases.hear(&self.process.world, &message);
                 handle(Event::Received(id, message));
             }
             true
@@ -121,6 +141,7 @@ impl Driver {
                 Action::Send(id, message) => {
                     if let ToCoordinator::Hello(_, worker) = &message {
                         self.incarnation = Some(worker.incarnation);
+                        process.world.checks.disks.add(worker.incarnation, &self.disk);
                     }
                     if let Some(socket) = self.coordinators.get(&id) {
                         socket.send(message);
@@ -132,7 +153,7 @@ impl Driver {
                     .world
                     .conclude(Err(format!("{} starts an executor after its notice", process.name))),
                 Action::StartExecutor(id) => self.start_executor(id),
-                Action::Files(action) => panic!("{action:?} is ordered, but this worker keeps no files"),
+                Action::Files(action) => self.act_on_files(action),
                 Action::Leave => {
                     let could_stay =
                         is_sound && self.machine.is_following() && !self.notice.is_running_out(&process);
@@ -161,11 +182,53 @@ impl Driver {
         self.clock.wake_at(self.machine.wake_at());
     }
 
+    fn act_on_files(&mut self, action: keeper::Action) {
+        let (disk, process) = (self.disk.clone(), &self.process);
+        match action {
+            keeper::Action::Delete(name) => {
+                self.releases.check_deletion(process, name);
+                disk.files.borrow_mut().remove(&name);
+            }
+            keeper::Action::Protect(id, order) => self.transfer(id, async move { disk.protect(order).await }),
+            keeper::Action::Upload(id, order) => {
+                let (worker, store_url) = (self.incarnation.expect("it has a leader"), self.node.store_url);
+                self.transfer(id, async move {
+                    let _in_progress = disk.worker.world.checks.permits.begin_upload(&disk.worker, worker, &order);
+                    disk.upload(order, store_url).await
+                });
+            }
+            keeper::Action::Cancel(id) => {
+                self.transfers.borrow_mut().remove(&id);
+                process.wake();
+            }
+        }
+    }
+
+    /// Runs `work` on a thread of its own, until it ends or is cancelled.
+    fn transfer(&self, id: TransferId, work: impl Future<Output = Result<u64, TransferFailure>> + 'static) {
+        let (disk, transfers) = (self.disk.clone(), self.transfers.clone());
+        transfers.borrow_mut().insert(id);
+        self.process.spawn(async move {
+            let mut work = pin!(work);
+            until(|| {
+                if transfers.borrow().contains(&id) {
+                    let Poll::Ready(outcome) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
+                        return None;
+                    };
+                    transfers.borrow_mut().remove(&id);
+                    disk.tell(keeper::Event::Ended(id, outcome));
+                }
+                Some(())
+            })
+            .await
+        });
+    }
+
     fn start_executor(&mut self, id: ExecutorId) {
         let (world, host) = (&self.process.world, self.process.host);
         let process = world.start_process(format!("executor{}", host.0), host);
         let (channel, to_worker) = socket_pair(world, host, host);
-        executor::start(&self.node, &process, to_worker);
+        executor::start(&self.node, &self.disk, &process, to_worker);
         self.node.executor.replace(Some(process.clone()));
         self.executors.insert(id, Executor { process, channel });
         self.process.wake();

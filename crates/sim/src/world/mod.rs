@@ -23,6 +23,7 @@ use self::storage::Storage;
 use crate::checks::Checks;
 use crate::coverage::{Coverage, Seen};
 use crate::executor::Exchanges;
+use crate::node::Directory;
 use crate::scenario::{Scale, Scenario};
 
 /// Takes the lines of a run's trace.
@@ -38,6 +39,7 @@ pub struct World {
     pub dice: Dice,
     pub network: Network,
     pub storage: Storage,
+    pub disks: Directory,
     pub exchanges: Exchanges,
     pub checks: Checks,
     now: Cell<Duration>,
@@ -61,6 +63,7 @@ impl World {
             dice,
             network: Network::default(),
             storage: Storage::default(),
+            disks: Directory::default(),
             exchanges: Exchanges::default(),
             checks: Checks::default(),
             now: Cell::default(),

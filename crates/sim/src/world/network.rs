@@ -57,6 +57,10 @@ impl Network {
         self.cuts.borrow().iter().any(|(&(from, to), &count)| count > 0 && (from == host || to == host))
     }
 
+    pub fn is_cut_either_way(&self, one: Host, other: Host) -> bool {
+        self.is_cut(one, other) || self.is_cut(other, one)
+    }
+
     fn is_cut(&self, from: Host, to: Host) -> bool {
         self.cuts.borrow().get(&(from, to)).is_some_and(|cuts| *cuts > 0)
     }
@@ -227,7 +231,7 @@ impl<Call, Answer> Ports<Call, Answer> {
     pub fn refuses(&self, caller: &Process, address: &str) -> bool {
         let (ports, network) = (self.0.borrow(), &caller.world.network);
         let Some(port) = ports.get(address) else { return false };
-        let is_cut = network.is_cut(caller.host, port.host) || network.is_cut(port.host, caller.host);
+        let is_cut = network.is_cut_either_way(caller.host, port.host);
         port.listener.strong_count() == 0 && !is_cut
     }
 }

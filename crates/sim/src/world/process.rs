@@ -97,6 +97,10 @@ impl Process {
         self.wake();
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.pauses.get() > 0
+    }
+
     pub fn pause(&self) {
         self.trace(format_args!("is paused"));
         self.world.checks.reach.strike(self);

@@ -1,0 +1,285 @@
+//! The invariants of the checkpoints that workers keep.
+//!
+//! 1. A worker deletes a file only on the order of the highest term that it has heard.
+//! 2. A leader releases a checkpoint only if it is abandoned, or a later one has reached its level, or the job is over. It never
+//!    chooses one that it has released.
+//! 3. An attempt restores what its entry names, and that belongs to the job's history.
+//! 4. An attempt resumes at or after the newest checkpoint that has been called safe, unless too many of its files are out of reach.
+//!
+//! These checks go by the log, and by the files that are really on the workers' disks.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Attempt, CheckpointId, CheckpointName, Directive, FileName, FromCoordinator, Incarnation, JobKey, JobStatus,
+    Rank, Term,
+};
+
+use super::{Checks, JobFacts, Verdict, judge, moves};
+use crate::coverage::Seen;
+use crate::node::Disk;
+use crate::scenario::Theme;
+use crate::world::{Dice, Host, Process, World};
+
+/// What has become of one job's checkpoints.
+#[derive(Default)]
+pub(super) struct SegmentFacts {
+    written: BTreeMap<CheckpointId, Written>,
+    /// The newest checkpoint that a leader has called safe, and when it first did.
+    safe: Option<(CheckpointId, Duration)>,
+    /// The checkpoints that the leader of each term has released.
+    released: BTreeSet<(Term, CheckpointId)>,
+    /// A fault that the job must survive has struck, so no later attempt may resume before this superstep.
+    floor: u64,
+}
+
+/// By rank, the hosts that have ever had a file of each segment of one checkpoint.
+struct Written {
+    hosts: Vec<BTreeSet<Host>>,
+    /// How many segments have been on one host at least, and how many on two.
+    counts: [usize; 2],
+}
+
+impl Written {
+    fn is_whole(&self) -> bool {
+        self.counts[0] == self.hosts.len()
+    }
+
+    fn is_spread(&self) -> bool {
+        self.counts[1] == self.hosts.len()
+    }
+}
+
+/// The disk of each worker process that has greeted a coordinator.
+#[derive(Default)]
+pub struct Disks(RefCell<BTreeMap<Incarnation, Weak<Disk>>>);
+
+impl Disks {
+    pub fn add(&self, worker: Incarnation, disk: &Rc<Disk>) {
+        self.0.borrow_mut().insert(worker, Rc::downgrade(disk));
+    }
+
+    fn live(&self) -> Vec<(Incarnation, Rc<Disk>)> {
+        let disks = self.0.borrow();
+        let open = disks.iter().filter_map(|(&worker, disk)| Some((worker, disk.upgrade()?)));
+        open.filter(|(_, disk)| disk.worker.is_alive()).collect()
+    }
+}
+
+impl JobFacts {
+    /// Follows the job's history back from its newest attempt, by the checkpoint that each attempt was to resume from.
+    fn descends_from(&self, id: CheckpointId) -> bool {
+        let origin = |attempt: usize| self.attempts.get(attempt.checked_sub(1)?)?.resume_from;
+        let mut line = std::iter::successors(origin(self.attempts.len()), |it| origin(it.attempt.0 as usize));
+        id.attempt.0 as usize == self.attempts.len()
+            || line.any(|it| it.attempt == id.attempt && it.superstep >= id.superstep)
+    }
+
+    /// A log that has been put back gives an attempt's number out again, under another author.
+    fn has_taken(&self, name: CheckpointName) -> bool {
+        let attempt = self.attempts.get(name.attempt.0 as usize - 1);
+        self.key == name.job && attempt.is_some_and(|attempt| attempt.author == Some(name.author))
+    }
+}
+
+pub fn file_written(worker: &Process, FileName { segment, .. }: FileName) {
+    let (world, id) = (&worker.world, segment.checkpoint.id());
+    let mut jobs = world.checks.jobs.borrow_mut();
+    let Some(job) = jobs.values_mut().find(|job| job.has_taken(segment.checkpoint)) else { return };
+    let members = job.attempts[id.attempt.0 as usize - 1].roster.seats.len();
+    let new = || Written { hosts: vec![BTreeSet::new(); members], counts: [0; 2] };
+    let written = job.segments.written.entry(id).or_insert_with(new);
+    let hosts = &mut written.hosts[segment.rank.index()];
+    if hosts.insert(worker.host) && hosts.len() <= 2 {
+        written.counts[hosts.len() - 1] += 1;
+        if written.is_spread() {
+            job.attempts[id.attempt.0 as usize - 1].on_peers.push(id);
+            world.see(Seen::PeerCheckpointComplete);
+        }
+    }
+}
+
+/// What one worker process has been ordered to delete.
+#[derive(Default)]
+pub struct Releases {
+    highest_term: Term,
+    ordered: BTreeSet<CheckpointName>,
+}
+
+impl Releases {
+    pub fn hear(&mut self, world: &World, message: &FromCoordinator) {
+        let FromCoordinator::Directive(Directive { term, files, .. }) = message else { return };
+        // A store that is put back has its old terms again.
+        if *term >= self.highest_term || world.times_seen(Seen::StoreRestored) > 0 {
+            self.highest_term = *term;
+            self.ordered.extend(&files.release);
+        }
+    }
+
+    pub fn check_deletion(&self, worker: &Process, name: FileName) {
+        if !self.ordered.contains(&name.segment.checkpoint) {
+            judge(&worker.world, Err(format!("{} deletes {} without its leader's order", worker.name, name.segment)));
+        }
+    }
+}
+
+/// A coordinator is about to send this.
+pub fn directing(world: &World, coordinator: &Process, message: &FromCoordinator) {
+    let FromCoordinator::Directive(Directive { term, duty, files, .. }) = message else { return };
+    let leads = world.checks.logs.borrow().iter().any(|log| (log.leader, log.term) == (Some(coordinator.id), *term));
+    let mut jobs = world.checks.jobs.borrow_mut();
+    for job in jobs.values_mut().filter(|job| job.is_active() && leads) {
+        let orders = duty.filter(|it| it.job == job.key).map(|duty| duty.orders);
+        if let Some(safe) = orders.and_then(|it| it.safe).filter(|&it| job.descends_from(it))
+            && job.segments.safe.is_none_or(|(before, _)| safe > before)
+        {
+            job.segments.safe = Some((safe, world.now()));
+        }
+        for &name in &files.release {
+            if job.has_taken(name) && job.segments.released.insert((*term, name.id())) {
+                judge(world, check_release(job, name.id()).map_err(|it| format!("{name:?} is released, but {it}")));
+            }
+        }
+    }
+}
+
+fn check_release(job: &JobFacts, id: CheckpointId) -> Verdict {
+    if !job.descends_from(id) {
+        return Ok(());
+    }
+    let facts = &job.segments;
+    let later = || facts.written.range(id..).filter(|(it, _)| **it > id).map(|(_, written)| written);
+    ensure!(later().any(Written::is_whole), "no later one is whole");
+    let is_protected = facts.safe.is_some_and(|(safe, _)| safe == id) && job.newest_ever_stored < Some(id);
+    ensure!(!is_protected || later().any(Written::is_spread), "it is protected, and no later one is");
+    Ok(())
+}
+
+/// The log is about to get an attempt that resumes from `choice`.
+pub(super) fn check_choice(world: &World, job: &mut JobFacts, term: Term, choice: Option<CheckpointId>) -> Verdict {
+    let (stored, superstep) = (job.checkpoints.last().map(|it| it.id), choice.map_or(0, |id| id.superstep));
+    ensure!(choice >= stored, "the store has {stored:?}");
+    if let Some(id) = choice.filter(|_| choice != stored) {
+        ensure!(job.descends_from(id), "the log has abandoned that");
+        ensure!(job.segments.written.get(&id).is_some_and(Written::is_whole), "that was never whole");
+        ensure!(!job.segments.released.contains(&(term, id)), "its leader has released that");
+        world.see(Seen::ResumedFromPeers);
+    } else if choice.is_some() && world.times_seen(Seen::DiskLost) > 0 {
+        world.see(Seen::ResumedFromStoreWithNoSurvivor);
+    }
+    ensure!(superstep >= job.segments.floor, "superstep {} had to survive", job.segments.floor);
+    let Some((safe, since)) = job.segments.safe.take_if(|(safe, _)| Some(*safe) > choice) else { return Ok(()) };
+    world.see(Seen::PeerCheckpointLost);
+    ensure!(world.scenario.theme != Theme::Outage, "{safe:?} was safe, and no worker has failed");
+    let reach = &world.checks.reach;
+    let is_within_reach = |(worker, disk): &(Incarnation, Rc<Disk>)| {
+        reach.has_followed_since(world, *worker, since) && reach.is_spared_since(world, disk.worker.host, since)
+    };
+    let disks = Vec::from_iter(world.checks.disks.live().into_iter().filter(is_within_reach).map(|(_, it)| it));
+    ensure!(!is_readable(job, safe, &disks), "{safe:?} was safe, and sound workers have all of it");
+    Ok(())
+}
+
+fn is_readable(job: &JobFacts, id: CheckpointId, disks: &[Rc<Disk>]) -> bool {
+    let mut sound = BTreeMap::<(Rank, _), BTreeSet<_>>::new();
+    for disk in disks {
+        for (FileName { segment, fragment }, kept) in &*disk.files.borrow() {
+            if !kept.is_damaged && job.has_taken(segment.checkpoint) && segment.checkpoint.id() == id {
+                sound.entry((segment.rank, fragment.map(|it| it.code))).or_default().insert(*fragment);
+            }
+        }
+    }
+    sound.retain(|(_, code), files| files.len() >= code.map_or(1, |code| code.data.into()));
+    let ranks = BTreeSet::from_iter(sound.keys().map(|(rank, _)| rank));
+    ranks.len() == job.attempts[id.attempt.0 as usize - 1].roster.seats.len()
+}
+
+/// A member is about to restore this checkpoint, or to start from superstep 0.
+pub fn restoring(executor: &Process, key: JobKey, attempt: Attempt, checkpoint: Option<CheckpointId>) {
+    if executor.world.checks.is_lost(executor) {
+        return;
+    }
+    let mut jobs = executor.world.checks.jobs.borrow_mut();
+    let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
+    let index = attempt.0 as usize - 1;
+    let (logged, is_first) = (job.attempts[index].resume_from, job.attempts[index].resumed_from.replace(checkpoint).is_none());
+    let verdict = match checkpoint == logged {
+        true if is_first => moves::check_resumption(&executor.world, job, index, checkpoint),
+        true => Ok(()),
+        false => Err(format!("its entry names {logged:?}")),
+    };
+    judge(&executor.world, verdict.map_err(|it| format!("attempt {attempt} resumes from {checkpoint:?}, but {it}")));
+}
+
+/// A status names only checkpoints that exist.
+pub(super) fn check_status(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
+    // The checkpoint after the last superstep shows as that superstep.
+    let last = world.scenario.jobs[job.index].last_superstep;
+    let is_named = |shown: u64, superstep: u64| shown == superstep || (shown, superstep) == (last, last + 1);
+    let is_stored = |shown| job.stored_supersteps.iter().any(|&superstep| is_named(shown, superstep));
+    ensure!(status.checkpoint_superstep.is_none_or(is_stored), "the store has no such checkpoint");
+    let Some(shown) = status.peer_checkpoint_superstep else { return Ok(()) };
+    let mut spread = job.segments.written.iter().filter(|(_, written)| written.is_spread());
+    ensure!(spread.any(|(id, _)| is_named(shown, id.superstep)), "the workers have no such checkpoint");
+    world.see(Seen::PeerCheckpointShown);
+    Ok(())
+}
+
+impl SegmentFacts {
+    /// For a log that has been put back to when it had so many attempts.
+    pub fn forget_after(&mut self, attempts: usize) {
+        self.written.retain(|id, _| id.attempt.0 as usize <= attempts);
+        (self.safe, self.released) = Default::default();
+    }
+}
+
+/// For faults that aim at checkpoints.
+impl Checks {
+    /// From now on no job may resume before the newest checkpoint that has been called safe.
+    pub fn hold_jobs_to_safe_checkpoints(&self) {
+        for SegmentFacts { safe, floor, .. } in self.jobs.borrow_mut().values_mut().map(|job| &mut job.segments) {
+            *floor = safe.map_or(0, |(id, _)| id.superstep).max(*floor);
+        }
+    }
+
+    /// From now on no job may resume before the newest checkpoint that is whole on the disks.
+    pub fn hold_jobs_to_local_checkpoints(&self) {
+        let disks = Vec::from_iter(self.disks.live().into_iter().map(|(_, disk)| disk));
+        for job in self.jobs.borrow_mut().values_mut() {
+            let mut ids = job.segments.written.keys().copied();
+            let local = ids.rfind(|&id| job.descends_from(id) && is_readable(job, id, &disks));
+            job.segments.floor = local.map_or(0, |id| id.superstep).max(job.segments.floor);
+        }
+    }
+
+    /// Returns when the first job's newest safe checkpoint was first called that.
+    pub fn safe_since(&self) -> Option<Duration> {
+        Some(self.jobs.borrow().get(&0)?.segments.safe?.1)
+    }
+
+    /// Returns the hosts that have had files of one segment in the first job's newest checkpoint that is on several.
+    pub fn keepers_of_a_segment(&self, dice: &Dice) -> Vec<Host> {
+        let jobs = self.jobs.borrow();
+        let newest = jobs.get(&0).and_then(|job| job.segments.written.values().rfind(|it| it.is_spread()));
+        newest.map_or(Vec::new(), |written| dice.pick(&written.hosts).into_iter().collect())
+    }
+
+    pub fn damage_files(&self, is_hit: impl Fn() -> bool) {
+        for (_, disk) in self.disks.live() {
+            disk.files.borrow_mut().values_mut().for_each(|kept| kept.is_damaged |= is_hit());
+        }
+        self.jobs.borrow_mut().values_mut().for_each(|job| job.has_damaged_state = true);
+    }
+}
+
+/// Once all jobs have ended, a worker that follows a leader keeps nothing.
+pub(super) fn check_tidiness(world: &World) -> Verdict {
+    for (_, disk) in world.checks.disks.live().iter().filter(|(it, _)| world.checks.reach.is_staying(*it)) {
+        let left = disk.files.borrow().keys().next().map(|name| name.segment);
+        ensure!(left.is_none(), "{} still keeps {left:?}", disk.worker.name);
+    }
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! A worker's state directory, and the transfers of its files.
+//!
+//! A fragment here has all of its segment's content, but is of use only together with enough others of its code.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use lockstep_checkpoint::keeper::Event;
+use lockstep_control::io::StoreCall;
+use lockstep_protocol::{FileName, Fragment, Protect, SegmentName, Sources, TransferFailure, Upload};
+
+use crate::checks;
+use crate::coverage::Seen;
+use crate::graph::File;
+use crate::world::{Process, millis, storage};
+
+/// How often a caller looks whether a worker that does not answer has come back.
+const RETRY_GAP: Duration = millis(50);
+
+#[derive(Clone)]
+pub struct Kept {
+    content: Rc<File>,
+    pub is_damaged: bool,
+    /// The disk was full, so the file is in the worker's memory.
+    is_volatile: bool,
+}
+
+pub type Files = BTreeMap<FileName, Kept>;
+
+/// The state directory as one worker process has it.
+pub struct Disk {
+    pub worker: Rc<Process>,
+    pub files: RefCell<Files>,
+    events: RefCell<VecDeque<Event>>,
+    /// How many faults now fill it.
+    faults: Rc<Cell<u32>>,
+}
+
+/// The disk of the worker that was last started at each address.
+#[derive(Default)]
+pub struct Directory(RefCell<BTreeMap<String, Weak<Disk>>>);
+
+impl Disk {
+    /// The worker finds those of the `files` that an earlier process has written to the disk.
+    pub fn open(worker: &Rc<Process>, address: &str, mut files: Files, faults: Rc<Cell<u32>>) -> Rc<Disk> {
+        files.retain(|_, kept| !kept.is_volatile);
+        let events = files.keys().map(|&name| Event::Kept(name, 1)).chain([Event::Scanned]).collect();
+        let (files, events) = (RefCell::new(files), RefCell::new(events));
+        let disk = Rc::new(Disk { worker: worker.clone(), files, events, faults });
+        worker.world.disks.0.borrow_mut().insert(address.to_owned(), Rc::downgrade(&disk));
+        disk
+    }
+
+    pub fn next_event(&self) -> Option<Event> {
+        self.events.borrow_mut().pop_front()
+    }
+
+    pub fn tell(&self, event: Event) {
+        self.events.borrow_mut().push_back(event);
+        self.worker.wake();
+    }
+
+    /// Returns whether the file is kept. A full disk takes no fragment.
+    pub fn put(&self, name: FileName, content: Rc<File>) -> bool {
+        let is_full = self.faults.get() > 0;
+        if is_full && name.fragment.is_some() {
+            self.worker.world.see(Seen::NoRoomForCopy);
+            self.tell(Event::Refused("its disk is full".to_owned()));
+            return false;
+        }
+        self.files.borrow_mut().entry(name).or_insert(Kept { content, is_damaged: false, is_volatile: is_full });
+        checks::file_written(&self.worker, name);
+        self.tell(Event::Kept(name, 1));
+        true
+    }
+
+    fn get(&self, name: FileName) -> Option<Rc<File>> {
+        let kept = self.files.borrow().get(&name)?.clone();
+        if kept.is_damaged {
+            self.worker.world.see(Seen::DamagedCopyFound);
+            self.files.borrow_mut().remove(&name);
+            self.tell(Event::Lost(name));
+        }
+        (!kept.is_damaged).then_some(kept.content)
+    }
+
+    /// Reads a segment for the worker or its executor: from this disk, or else from the workers among the `sources`.
+    pub async fn fetch(&self, reader: &Process, segment: SegmentName, sources: &Sources) -> Option<Rc<File>> {
+        let mut content = self.get(segment.into());
+        if content.is_none() {
+            let holders = sources.holders.iter().map(|address| (segment.into(), address));
+            call_each(reader, holders, |name, disk| {
+                content = disk.get(name);
+                content.is_some()
+            })
+            .await;
+        }
+        if content.is_none() {
+            let name = |fragment: &Fragment| FileName { segment, fragment: Some(*fragment) };
+            let mut found = BTreeSet::<Fragment>::new();
+            call_each(reader, sources.fragments.iter().map(|(it, address)| (name(it), address)), |name, disk| {
+                let Some((fragment, whole)) = name.fragment.zip(disk.get(name)) else { return false };
+                found.insert(fragment);
+                let count = found.iter().filter(|it| it.code == fragment.code).count();
+                content = (count >= fragment.code.data.into()).then_some(whole);
+                content.is_some()
+            })
+            .await;
+            content.iter().for_each(|_| reader.world.see(Seen::SegmentDecoded));
+        }
+        content
+    }
+
+    async fn obtain(&self, segment: SegmentName, sources: &Sources) -> Result<Rc<File>, TransferFailure> {
+        let content = self.fetch(&self.worker, segment, sources).await;
+        let content = content.ok_or_else(|| TransferFailure::Unavailable("no source has it".to_owned()))?;
+        if !self.files.borrow().contains_key(&segment.into()) {
+            self.put(segment.into(), content.clone());
+        }
+        Ok(content)
+    }
+
+    pub async fn protect(&self, order: Protect) -> Result<u64, TransferFailure> {
+        let (Protect { segment, sources, code, targets, .. }, world) = (order, &self.worker.world);
+        world.see(Seen::CopyBegun);
+        let content = self.obtain(segment, &sources).await?;
+        self.worker.sleep(world.dice.up_to(world.scenario.copy_time)).await;
+        let name = |index| FileName { segment, fragment: Some(Fragment { code, index }) };
+        let mut undelivered = BTreeMap::from_iter(targets.iter().map(|(index, it)| (name(*index), it)));
+        call_each(&self.worker, undelivered.clone().into_iter(), |name, disk| {
+            if disk.put(name, content.clone()) {
+                undelivered.remove(&name);
+            }
+            false
+        })
+        .await;
+        match undelivered.is_empty() {
+            true => Ok(1),
+            false => Err(TransferFailure::Undelivered(undelivered.into_values().cloned().collect())),
+        }
+    }
+
+    pub async fn upload(&self, order: Upload, store_url: &str) -> Result<u64, TransferFailure> {
+        let (content, world) = (self.obtain(order.segment, &order.sources).await?, &self.worker.world);
+        self.worker.sleep(world.dice.up_to(world.scenario.transfer_time)).await;
+        let put = storage::call(&self.worker, store_url, &order.path, StoreCall::Put(content.encode().into()));
+        put.await.map_err(|error| TransferFailure::Store(error.to_string()))?;
+        world.see(Seen::CheckpointFileSaved);
+        Ok(1)
+    }
+}
+
+/// Calls all of these workers at once, and hands `visit` the disk of each that answers within a failure timeout. It stops once
+/// `visit` returns true.
+async fn call_each(
+    caller: &Process,
+    calls: impl Iterator<Item = (FileName, &String)>,
+    mut visit: impl FnMut(FileName, &Disk) -> bool,
+) {
+    let world = &caller.world;
+    let disk_at = |address: &String| world.disks.0.borrow().get(address)?.upgrade();
+    let mut calls = Vec::from_iter(calls.filter_map(|(name, address)| Some((name, disk_at(address)?))));
+    let deadline = caller.now() + world.scenario.failure_timeout;
+    caller.sleep(world.dice.up_to(world.scenario.network_delay)).await;
+    loop {
+        let is_connected = |disk: &Disk| !world.network.is_cut_either_way(caller.host, disk.worker.host);
+        calls.retain(|(_, disk)| disk.worker.is_alive() || !is_connected(disk));
+        let mut answering = calls.extract_if(.., |(_, disk)| is_connected(disk) && !disk.worker.is_paused());
+        if answering.any(|(name, disk)| visit(name, &disk)) {
+            return;
+        }
+        drop(answering);
+        if calls.is_empty() || caller.now() >= deadline {
+            return;
+        }
+        caller.sleep(RETRY_GAP).await;
+    }
+}
