@@ -132,7 +132,7 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::Checksum => return store.checksum(&store.head(path)?).map(Answer::Checksum),
         StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),
-        StoreCall::VerifyBundle => BundleReader::open(store, path, Pace::new(None))?.verify_all()?,
+        StoreCall::VerifyBundle(label) => BundleReader::open_labelled(store, store.head(path)?, &label)?.verify_all()?,
         StoreCall::Put(content) => store.put(path, content)?,
         StoreCall::Create(content) => store.create(path, content)?,
         StoreCall::Publish { to } => store.publish(path, &to)?,

@@ -76,7 +76,7 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     // No job may lose its output after its commit here. The races for outputs have those that do.
     // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
     let usual = Seen::ALL.iter().filter(|event| {
-        ![Seen::Salvaged, Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored, Seen::OrphanAborted]
+        ![Seen::DiskLost, Seen::ZoneLost, Seen::SegmentDecoded, Seen::Salvaged, Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored, Seen::OrphanAborted]
             .contains(event)
     });
     let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event) && !LOST_PARTS.contains(event));
@@ -165,6 +165,16 @@ fn an_outage_of_the_whole_network_never_costs_the_checkpoint_on_the_peers() {
     assert!(
         summary.coverage.count(Seen::NetworkDown) > 0 && summary.coverage.count(Seen::ResumedFromPeers) > 0
     );
+}
+
+#[test]
+fn a_job_keeps_its_checkpoint_when_machines_or_a_zone_go_with_their_disks_or_every_process_restarts() {
+    let summary = run_all(0..100, Scale::Disks);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for event in [Seen::MachineLost, Seen::ZoneLost, Seen::EverythingKilled, Seen::WorkerGivenNotice, Seen::SegmentDecoded] {
+        assert!(summary.coverage.count(event) > 5, "{}", summary.coverage);
+    }
 }
 
 #[test]

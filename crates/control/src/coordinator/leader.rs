@@ -6,14 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{
-    CoordinatorId, FileOrders, Incarnation, JobId, JobKey, KeptFiles, Request, Upload, Work, WorkerInfo,
+    CoordinatorId, FileOrders, Incarnation, JobId, JobKey, KeptFiles, Request, Work, WorkerInfo,
 };
 use rustc_hash::FxHashSet;
 
 use super::desk::{Desk, View};
 use super::membership::{Membership, Standing};
-use super::permits::{Permits, Requester, Transfer};
+use super::permits::{Permits, Requester};
 use super::retention::Retention;
+use super::uploads::Uploads;
 use super::{Config, Outbox};
 use crate::io::Io;
 use crate::job::history::Historian;
@@ -30,6 +31,7 @@ pub(super) struct Leader {
     /// Of ended jobs, until their histories are in the store.
     historians: Vec<Historian>,
     permits: Permits,
+    uploads: Uploads,
     desk: Desk,
     /// When the store last seemed not to answer, or this leader began.
     doubted_at: Tick,
@@ -47,6 +49,7 @@ impl Leader {
             jobs: ledger.open_records().map(|record| Job::new(io, config, ledger, record, true)).collect(),
             historians: Vec::new(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
+            uploads: Uploads::default(),
             desk: Desk::new(io),
             doubted_at: io.now(),
             beacon_written_at: io.now(),
@@ -126,7 +129,9 @@ impl Leader {
             membership.expect_anew();
         }
         let mut entries = self.step_jobs(config, log, membership);
-        self.note_wishes(membership);
+        let uploads = self.uploads.wishes(self.io.now(), &self.jobs, membership, &mut self.permits, config.failure_timeout);
+        let attempts = self.jobs.iter().filter_map(Job::live_attempt);
+        self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)).chain(uploads));
         self.grant_permits(membership);
         self.direct_workers(None, membership, outbox);
         let peak_store_transfers = self.permits.peak_holders();
@@ -238,40 +243,13 @@ impl Leader {
         entries
     }
 
-    /// A worker wishes for a permit as long as it uploads a segment, or some job wants it to.
-    fn note_wishes(&mut self, membership: &Membership) {
-        for (worker, bytes) in self.jobs.iter_mut().flat_map(Job::take_ended_uploads) {
-            self.permits.hear(self.io.now(), Requester::Worker(worker), None, bytes);
-        }
-        let of_workers = membership.keepers().filter_map(|(worker, _, files)| {
-            let is_wanted = self
-                .jobs
-                .iter()
-                .any(|job| job.file_orders(worker.incarnation).is_some_and(|it| it.upload.is_some()));
-            let held = files.upload.map(|(_, permit)| permit);
-            (is_wanted || held.is_some()).then_some((Transfer::Segment(worker.incarnation), held))
-        });
-        let attempts = self.jobs.iter().filter_map(Job::live_attempt);
-        self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)).chain(of_workers));
-    }
-
     /// Merges what the jobs want done with a worker's `files`. The files of all other jobs are released.
     fn file_orders(&self, worker: Incarnation, files: &KeptFiles) -> FileOrders {
-        let mut merged = FileOrders::default();
+        let mut merged = FileOrders { upload: self.uploads.order_for(worker, &self.permits), ..FileOrders::default() };
         for orders in self.jobs.iter().filter_map(|job| job.file_orders(worker)) {
             merged.release.extend(&orders.release);
             merged.protect.extend_from_slice(&orders.protect);
             merged.is_needed |= orders.is_needed;
-            // One job's upload does not replace another's.
-            let may_begin = |it: &&Upload| {
-                files.upload.is_none_or(|(running, _)| running.checkpoint.job == it.segment.checkpoint.job)
-            };
-            let permit = self.permits.held_for(Transfer::Segment(worker));
-            if let (None, Some(order), Some(permit)) =
-                (&merged.upload, orders.upload.as_ref().filter(may_begin), permit)
-            {
-                merged.upload = Some(Upload { permit, ..order.clone() });
-            }
         }
         let is_closed = |key| {
             self.jobs.iter().find(|job| job.key() == key).map_or(!self.in_doubt, Job::is_past_checkpoints)
@@ -290,6 +268,7 @@ impl Leader {
             let members: usize = attempts.map(|attempt| attempt.seats().len()).sum();
             granted = self.permits.grant(self.io.now(), members.max(self.permits.uploaders()));
         }
+        self.uploads.note_orders(self.io.now(), &self.permits);
         if !granted.is_empty() {
             self.jobs.iter_mut().for_each(|job| job.count_writers(self.permits.holders()));
         }

@@ -19,6 +19,7 @@ pub(crate) mod membership;
 pub(crate) mod permits;
 mod presence;
 mod retention;
+mod uploads;
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;

@@ -47,7 +47,8 @@ pub enum StoreCall {
     },
     Checksum,
     /// Calls [`lockstep_store::bundle::BundleReader::verify_all`].
-    VerifyBundle,
+    /// It holds the label that the bundle is sealed with.
+    VerifyBundle(String),
     List,
     Put(Bytes),
     Create(Bytes),

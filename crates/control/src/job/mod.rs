@@ -374,11 +374,6 @@ impl Job {
         self.durability.is_none()
     }
 
-    /// Returns the workers whose uploads have ended since the last call, each with the bytes that it has moved.
-    pub fn take_ended_uploads(&mut self) -> Vec<(Incarnation, u64)> {
-        self.durability.as_mut().map(Durability::take_ended_uploads).unwrap_or_default()
-    }
-
     /// Of the executors that hold permits, those that are past loading write, and the others read.
     pub fn count_writers(&mut self, holders: impl Iterator<Item = Transfer>) {
         let Some(attempt) = &self.attempt else { return };

@@ -149,8 +149,8 @@ impl Storage {
                 return content.map(|_| Answer::Objects(vec![self.describe(&url, path.to_owned())]));
             }
             StoreCall::Checksum => return content.map(|it| Answer::Checksum(xxh3_64(&it))),
-            StoreCall::VerifyBundle if content.clone()? == "damaged" => return Err(Error::Corrupt(url)),
-            StoreCall::VerifyBundle => {}
+            StoreCall::VerifyBundle(_) if content.clone()? == "damaged" => return Err(Error::Corrupt(url)),
+            StoreCall::VerifyBundle(_) => {}
             StoreCall::SampleNames { .. } => {
                 let names =
                     self.under(&url).into_iter().filter_map(|it| it.split('/').next().map(str::to_owned));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, Incarnation, JobKey, Permit, Rank, Upload};
 
-use super::{JobFacts, Verdict, judge};
+use super::{Verdict, judge};
 use crate::coverage::Seen;
 use crate::world::{Process, World};
 

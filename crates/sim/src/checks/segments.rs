@@ -65,7 +65,7 @@ impl Disks {
     fn live(&self) -> Vec<(Incarnation, Rc<Disk>)> {
         let disks = self.0.borrow();
         let open = disks.iter().filter_map(|(&worker, disk)| Some((worker, disk.upgrade()?)));
-        open.filter(|(_, disk)| disk.worker.is_alive()).collect()
+        open.filter(|(_, disk)| disk.worker.is_alive() && !disk.worker.is_paused()).collect()
     }
 }
 

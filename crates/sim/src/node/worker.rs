@@ -184,6 +184,11 @@ impl Driver {
 
     fn act_on_files(&mut self, action: keeper::Action) {
         let (disk, process) = (self.disk.clone(), &self.process);
+        match &action {
+            keeper::Action::Upload(id, order) => process.trace(format_args!("begins {id:?} to {}", order.path)),
+            keeper::Action::Cancel(id) => process.trace(format_args!("cancels {id:?}")),
+            _ => {}
+        }
         match action {
             keeper::Action::Delete(name) => {
                 self.releases.check_deletion(process, name);

@@ -322,7 +322,7 @@ impl Request {
                 }]));
             }
             StoreCall::Checksum => return through_link().map(|it| Answer::Checksum(xxh3_64(&it.bytes))),
-            StoreCall::VerifyBundle => unreachable!("no simulated executor names a corrupt bundle"),
+            StoreCall::VerifyBundle(_) => unreachable!("no simulated executor names a corrupt bundle"),
             StoreCall::Label => {
                 let label = through_link()?.source.and_then(|it| storage.labels.borrow().get(&it).cloned());
                 return Ok(Answer::Bytes(label.unwrap_or_default().into()));

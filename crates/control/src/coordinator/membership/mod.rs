@@ -372,11 +372,20 @@ impl Membership {
             .map(|contact| &contact.worker)
     }
 
-    /// Returns each of [`Self::joined`] with its zone and the files that it keeps.
+    /// Returns the workers that can serve their files, each with its zone and those files. A worker can do so even if its
+    /// job has given it up for a silent executor.
     pub fn keepers(&self) -> impl Iterator<Item = (&WorkerInfo, Option<&str>, &KeptFiles)> {
-        let present =
-            self.by_name.values().map(|id| &self.contacts[id]).filter(|contact| contact.is_present());
+        let is_heard = |it: &&Contact| {
+            it.has_joined && it.given_up_at.is_none_or(|at| it.heard_at > at)
+        };
+        let present = self.by_name.values().map(|id| &self.contacts[id]).filter(is_heard);
         present.map(|contact| (&contact.worker, contact.zone.as_deref(), &contact.files))
+    }
+
+    /// Returns the last report on files from each worker that is still connected, however silent it is, and when that came.
+    pub fn last_reports(&self) -> impl Iterator<Item = (Incarnation, &KeptFiles, Tick)> {
+        let joined = self.contacts.values().filter(|contact| contact.has_joined);
+        joined.map(|contact| (contact.worker.incarnation, &contact.files, contact.heard_at))
     }
 
     /// Those of [`Self::joined`] that [may serve](Self::may_serve) the job.
@@ -420,6 +429,13 @@ impl Membership {
     /// Whether a worker is expected that has not reported in this term. One that has merely disconnected has.
     pub fn awaits_first_reports(&self) -> bool {
         self.expected.values().any(|absentee| absentee.probe.is_none())
+    }
+
+    /// Whether this leader is new, and some of the cluster's workers may have yet to find it, other than these.
+    pub fn awaits_others_than<'a>(&self, workers: impl Iterator<Item = &'a WorkerInfo>) -> bool {
+        let names = BTreeSet::from_iter(workers.map(|it| &it.name).chain(self.joined().map(|it| &it.name)));
+        let search_time = self.failure_timeout + search_spread(self.failure_timeout, self.most_workers);
+        names.len() < self.most_workers as usize && !self.io.has_reached(self.took_lead_at + search_time)
     }
 
     pub fn anyone_is_leaving(&self) -> bool {

@@ -79,9 +79,12 @@ pub(super) struct Durability {
     /// When this leader took the job over, if another had started it.
     inherited_at: Option<Tick>,
     next_review: Tick,
+    job_age: Duration,
     levels: Levels,
     /// The newest checkpoint that has been protected, and the workers that then had its files. It may have lost some since.
     last_protected: Option<(CheckpointName, Vec<WorkerInfo>)>,
+    /// The newest checkpoint that has been readable.
+    last_local: Option<CheckpointName>,
     /// The checkpoints that entries on their way to the log may name.
     proposed: BTreeSet<Option<CheckpointName>>,
     failed_reads: BTreeMap<CheckpointName, u32>,
@@ -101,8 +104,10 @@ impl Durability {
             io: io.clone(),
             inherited_at: record.start.is_some().then(|| io.now()),
             next_review: io.now(),
+            job_age: Duration::ZERO,
             levels: Levels::default(),
             last_protected: None,
+            last_local: None,
             proposed: BTreeSet::new(),
             failed_reads: BTreeMap::new(),
             retention: Retention::default(),
@@ -119,11 +124,6 @@ impl Durability {
     /// An upload in these orders still lacks its permit.
     pub fn orders(&self, worker: Incarnation) -> Option<&FileOrders> {
         self.orders.get(&worker)
-    }
-
-    /// Returns the workers whose uploads have ended since the last call, each with the bytes that it has moved.
-    pub fn take_ended_uploads(&mut self) -> Vec<(Incarnation, u64)> {
-        self.uploader.take_ended()
     }
 
     /// Returns the checkpoint that is to be logged as stored, and the time that its upload has taken.
@@ -159,6 +159,7 @@ impl Durability {
         }
         self.failed_reads.retain(|&name, _| Some(name) == logged.plan.resumed_name());
         self.last_protected.take_if(|(name, _)| record.ancestor_of(*name).is_none());
+        self.last_local = logged.plan.resumed_name().filter(|_| over.is_some());
         (self.proposed, self.absentees, self.is_finished) = Default::default();
         self.next_review = self.io.now();
     }
@@ -172,6 +173,7 @@ impl Durability {
         job_age: Duration,
         context: &Context,
     ) {
+        self.job_age = job_age;
         let was_waiting = std::mem::take(&mut self.is_waiting);
         if !self.io.has_reached(self.next_review) {
             return;
@@ -185,7 +187,7 @@ impl Durability {
         self.measure(&catalogue, &checkpoints);
         self.orders.clear();
         if record.spec.checkpoint_every != Some(0) {
-            self.order_transfers(&catalogue, attempt.as_deref(), was_waiting, job_age, context);
+            self.order_transfers(&catalogue, attempt.as_deref(), was_waiting, context);
         }
         let resumed_from = attempt.as_deref().and_then(LiveAttempt::checkpoint_being_restored);
         self.release(&catalogue, &checkpoints, resumed_from, context);
@@ -215,6 +217,7 @@ impl Durability {
         let protected =
             checkpoints.iter().copied().rfind(|&it| may_be_protected(it) && catalogue.is_protected(it));
         self.levels = Levels { local, protected, tolerance };
+        self.last_local = self.last_local.max(local);
         if let Some(name) = protected.filter(|&name| tolerance > 0 && Some(name) > self.last_protected()) {
             let holders = catalogue.reports().filter(|(_, files)| files.of(name).is_some());
             self.last_protected = Some((name, holders.map(|(worker, _)| worker.clone()).collect()));
@@ -230,7 +233,6 @@ impl Durability {
         catalogue: &Catalogue,
         attempt: Option<&LiveAttempt>,
         is_waiting: bool,
-        job_age: Duration,
         context: &Context,
     ) {
         let (record, levels, now) = (catalogue.record, self.levels, self.io.now());
@@ -261,7 +263,7 @@ impl Durability {
             let is_exposed = levels.tolerance == 0 || is_waiting || (is_paused && has_leavers);
             let urgency = if is_exposed { urgency } else { Urgency::Routine };
             let uploads =
-                self.uploader.step(&self.io, catalogue, (levels, urgency), (job_age, longest_interval));
+                self.uploader.step(&self.io, catalogue, (levels, urgency), (self.job_age, longest_interval));
             for (worker, order) in uploads {
                 self.orders.entry(worker).or_default().upload = Some(order);
             }
@@ -366,22 +368,28 @@ impl Durability {
         let on_workers = candidates.rfind(|&name| catalogue.is_readable(name));
         let choice = on_workers.max(stored);
         let is_for_cut_off = choice < self.levels.local.filter(|&name| !is_passed_over(name));
-        // Without a protected checkpoint to go by, any that the members had may be newer than the choice.
-        let expected =
-            self.last_protected().or(attempt.plan().resumed_name()).filter(|&it| !is_passed_over(it));
-        let may_have_more = self.last_protected.is_none()
-            && on_workers.is_none()
-            && record.spec.checkpoint_every != Some(0)
-            && (self.inherited_at.is_some() || attempt.furthest().is_some());
-
-        let stake = stake(choice.map(|name| name.superstep));
+        let expected = self.last_protected().or(self.last_local).max(attempt.plan().resumed_name());
+        let expected = expected.filter(|&it| !is_passed_over(it));
+        // A new leader that has found no checkpoint cannot tell what the absent workers have.
+        let is_inherited = attempt.is_inherited() && record.spec.checkpoint_every != Some(0);
+        let may_have_more = is_inherited && self.last_local.is_none();
+        let newest = catalogue.checkpoints().pop_last();
+        let mut stake = stake(choice.map(|name| name.superstep));
+        // Nor may it know how far the job had come, or how long a superstep takes.
+        if let Some(newest) = newest.filter(|_| is_inherited && attempt.furthest().is_none()) {
+            let kept = choice.map_or(0, |name| name.superstep) as f64 / newest.superstep as f64;
+            stake = stake.max(self.job_age.mul_f64((1.0 - kept).max(0.0)));
+        }
         let holders = self.last_protected.iter().flat_map(|(_, holders)| holders);
         let holders = attempt.seats().iter().map(|seat| &seat.worker).chain(holders);
         let awaited = match choice < expected || may_have_more {
             true => self.absentees.await_any(&self.io, holders, stake, context),
             false => None,
         };
-        let wait = if let Some(name) = awaited {
+        let members = attempt.seats().iter().map(|seat| &seat.worker);
+        let wait = if is_inherited && (may_have_more || choice < newest) && context.membership.awaits_others_than(members) {
+            "a new coordinator is waiting to hear which checkpoints the workers have".to_owned()
+        } else if let Some(name) = awaited {
             format!(
                 "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
             )

@@ -45,8 +45,6 @@ pub(super) struct Uploader {
     paused_until: BTreeMap<Incarnation, Tick>,
     /// The latest failure, and when the first came, if no upload has succeeded since.
     failure: Option<(String, Tick)>,
-    /// The uploads that have ended since the leader last asked, each with its size.
-    ended: Vec<(Incarnation, u64)>,
 }
 
 struct Target {
@@ -68,10 +66,6 @@ impl Uploader {
 
     pub fn obstacle(&self, now: Tick) -> Option<&String> {
         self.failure.as_ref().filter(|(_, since)| now - *since > NOTABLE_OUTAGE).map(|(why, _)| why)
-    }
-
-    pub fn take_ended(&mut self) -> Vec<(Incarnation, u64)> {
-        std::mem::take(&mut self.ended)
     }
 
     /// Returns the checkpoint to log once all of its segments are in the store, and the time that this has taken.
@@ -150,7 +144,6 @@ impl Uploader {
             for &(rank, bytes) in files.of(target.name).iter().flat_map(|kept| &kept.uploaded) {
                 if target.add_file(catalogue.record, rank, worker.incarnation, bytes) {
                     (target.ended, self.failure) = (now, None);
-                    self.ended.push((worker.incarnation, bytes));
                 }
             }
             for (segment, failure) in &files.failures {

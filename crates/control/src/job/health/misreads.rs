@@ -51,7 +51,11 @@ impl Misreads {
         }
         let complaints = || complaints(attempt).filter_map(|(rank, path)| Some((rank, path?)));
         if let Some((_, path)) = complaints().find(|(_, path)| !self.findings.contains_key(*path)) {
-            let read = |io| read_again(io, store_url.to_owned(), path.clone());
+            // A stored checkpoint has its files in the order of their ranks.
+            let rank = attempt.plan().restore.iter().flat_map(|it| &it.files).position(|it| it.path == *path);
+            let segment = attempt.plan().resumed_name().zip(rank).map(|(it, rank)| it.segment(Rank(rank as u32)));
+            let label = segment.map_or(path.clone(), |segment| segment.to_string());
+            let read = |io| read_again(io, store_url.to_owned(), path.clone(), label);
             self.reading.get_or_insert_with(|| Task::start(io, read));
             return None;
         }
@@ -78,8 +82,8 @@ fn complaints(attempt: &LiveAttempt) -> impl Iterator<Item = (Rank, Option<&Stri
 }
 
 /// Gives the path back, and whether the file has proved sound.
-async fn read_again(io: Io, store_url: String, path: String) -> (String, bool) {
+async fn read_again(io: Io, store_url: String, path: String, label: String) -> (String, bool) {
     let store = io.store(&store_url);
-    let outcome = io.within(READING_PATIENCE, io.persist(|| store.verify_bundle(&path))).await;
+    let outcome = io.within(READING_PATIENCE, io.persist(|| store.verify_bundle(&path, label.clone()))).await;
     (path, outcome == Some(Ok(())))
 }
