@@ -10,7 +10,7 @@ use std::time::Duration;
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_security::Secret;
 use lockstep_store::bundle::BundleReader;
-use lockstep_store::{Error, Pace, Store, calls, cluster, outputs, start_thread};
+use lockstep_store::{Error, Store, calls, cluster, outputs, start_thread};
 use parking_lot::Mutex;
 
 use crate::inspector::{self, Question};
@@ -132,7 +132,9 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::Checksum => return store.checksum(&store.head(path)?).map(Answer::Checksum),
         StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),
-        StoreCall::VerifyBundle(label) => BundleReader::open_labelled(store, store.head(path)?, &label)?.verify_all()?,
+        StoreCall::VerifyBundle(label) => {
+            BundleReader::open_labelled(store, store.head(path)?, &label)?.verify_all()?
+        }
         StoreCall::Put(content) => store.put(path, content)?,
         StoreCall::Create(content) => store.create(path, content)?,
         StoreCall::Publish { to } => store.publish(path, &to)?,

@@ -388,7 +388,8 @@ impl Scenario {
     }
 
     fn disks(dice: &Dice) -> Scenario {
-        let mut scenario = Scenario { theme: Theme::Disks, transfer_time: seconds(60), ..Scenario::peers(dice) };
+        let mut scenario =
+            Scenario { theme: Theme::Disks, transfer_time: seconds(60), ..Scenario::peers(dice) };
         let (machines, size) = (dice.pick(&[4, 5, 6, 8, 12]), dice.pick(&[1, 1, 2]));
         let (cluster, job) = (&mut scenario.clusters[0], &mut scenario.jobs[0]);
         cluster.worker_machines = (0..machines * size).map(|worker| worker / size).collect();

@@ -76,8 +76,17 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     // No job may lose its output after its commit here. The races for outputs have those that do.
     // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
     let usual = Seen::ALL.iter().filter(|event| {
-        ![Seen::DiskLost, Seen::ZoneLost, Seen::SegmentDecoded, Seen::Salvaged, Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored, Seen::OrphanAborted]
-            .contains(event)
+        ![
+            Seen::DiskLost,
+            Seen::ZoneLost,
+            Seen::SegmentDecoded,
+            Seen::Salvaged,
+            Seen::Yielded,
+            Seen::LostRaceToPublish,
+            Seen::StoreRestored,
+            Seen::OrphanAborted,
+        ]
+        .contains(event)
     });
     let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event) && !LOST_PARTS.contains(event));
     let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
@@ -172,7 +181,13 @@ fn a_job_keeps_its_checkpoint_when_machines_or_a_zone_go_with_their_disks_or_eve
     let summary = run_all(0..100, Scale::Disks);
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for event in [Seen::MachineLost, Seen::ZoneLost, Seen::EverythingKilled, Seen::WorkerGivenNotice, Seen::SegmentDecoded] {
+    for event in [
+        Seen::MachineLost,
+        Seen::ZoneLost,
+        Seen::EverythingKilled,
+        Seen::WorkerGivenNotice,
+        Seen::SegmentDecoded,
+    ] {
         assert!(summary.coverage.count(event) > 5, "{}", summary.coverage);
     }
 }

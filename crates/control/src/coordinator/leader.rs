@@ -129,7 +129,13 @@ impl Leader {
             membership.expect_anew();
         }
         let mut entries = self.step_jobs(config, log, membership);
-        let uploads = self.uploads.wishes(self.io.now(), &self.jobs, membership, &mut self.permits, config.failure_timeout);
+        let uploads = self.uploads.wishes(
+            self.io.now(),
+            &self.jobs,
+            membership,
+            &mut self.permits,
+            config.failure_timeout,
+        );
         let attempts = self.jobs.iter().filter_map(Job::live_attempt);
         self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)).chain(uploads));
         self.grant_permits(membership);
@@ -245,7 +251,8 @@ impl Leader {
 
     /// Merges what the jobs want done with a worker's `files`. The files of all other jobs are released.
     fn file_orders(&self, worker: Incarnation, files: &KeptFiles) -> FileOrders {
-        let mut merged = FileOrders { upload: self.uploads.order_for(worker, &self.permits), ..FileOrders::default() };
+        let mut merged =
+            FileOrders { upload: self.uploads.order_for(worker, &self.permits), ..FileOrders::default() };
         for orders in self.jobs.iter().filter_map(|job| job.file_orders(worker)) {
             merged.release.extend(&orders.release);
             merged.protect.extend_from_slice(&orders.protect);

@@ -42,7 +42,8 @@ impl Uploads {
                 uploaded_bytes(files, order.segment).is_none()
                     && current.is_none_or(|it| it.checkpoint.job == order.segment.checkpoint.job)
             };
-            let wanted = jobs.iter().find_map(|job| job.file_orders(worker)?.upload.as_ref().filter(may_begin));
+            let wanted =
+                jobs.iter().find_map(|job| job.file_orders(worker)?.upload.as_ref().filter(may_begin));
             if let Some(&(segment, _)) = self.ordered.get(&worker).filter(|_| files.upload.is_none()) {
                 let has_failed = wanted.is_none() && files.failures.iter().any(|(it, _)| *it == segment);
                 if let Some(bytes) = uploaded_bytes(files, segment).or(has_failed.then_some(0)) {

@@ -57,7 +57,11 @@ impl Remote {
         }
     }
 
-    pub fn verify_bundle(&self, path: &str, label: String) -> impl Future<Output = Result<(), Error>> + use<> {
+    pub fn verify_bundle(
+        &self,
+        path: &str,
+        label: String,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
         let pending = self.start(path, StoreCall::VerifyBundle(label));
         async { pending.await.map(drop) }
     }

@@ -171,7 +171,8 @@ fn damage_that_the_leader_finds_too_is_given_up_at_once_and_costs_no_worker() {
 fn a_worker_is_believed_if_the_leader_cannot_read_the_file_for_a_minute() {
     let mut world = lone_worker_that_restores();
     world.storage.meddler = Some(|url, call| {
-        (*call == StoreCall::VerifyBundle(_)).then(|| Err(lockstep_store::Error::Unavailable(url.into())))
+        matches!(call, StoreCall::VerifyBundle(_))
+            .then(|| Err(lockstep_store::Error::Unavailable(url.into())))
     });
     call_corrupt(&mut world, 0);
     world.run(50 * SECOND);

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat, Start};
 use lockstep_control::log;
-use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile, Term, count_owners};
+use lockstep_protocol::{
+    Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile, Term, count_owners,
+};
 
 use super::{AttemptFacts, JobFacts, Verdict, ending, judge, moves, output, segments, wide};
 use crate::coverage::Seen;
@@ -143,7 +145,8 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
             let stop = Some(CheckpointId { attempt: Attempt(job.attempts.len() as u32), superstep });
             if job.keeps_segments() {
                 let term = world.checks.logs.borrow()[plan.cluster].term;
-                segments::check_choice(world, job, term, stop).map_err(|it| format!("a move is to resume from {stop:?}, but {it}"))?;
+                segments::check_choice(world, job, term, stop)
+                    .map_err(|it| format!("a move is to resume from {stop:?}, but {it}"))?;
             }
             let attempt = AttemptFacts::next(world, job, roster, Some(superstep), stop);
             moves::check_move(world, job, &attempt)?;

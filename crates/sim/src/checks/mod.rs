@@ -46,7 +46,8 @@ use std::time::Duration;
 
 use lockstep_control::ledger::{Commit, Roster, Seat, Start};
 use lockstep_protocol::{
-    Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Incarnation, JobKey, JobState, Rank, SavedFile,
+    Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Incarnation, JobKey, JobState, Rank,
+    SavedFile,
 };
 
 pub use self::ending::at_the_end;
@@ -186,11 +187,21 @@ struct AttemptFacts {
 
 impl AttemptFacts {
     /// Returns the attempt that follows those of `job`.
-    fn next(world: &World, job: &JobFacts, roster: Roster, moved_at: Option<u64>, resume_from: Option<CheckpointId>) -> AttemptFacts {
+    fn next(
+        world: &World,
+        job: &JobFacts,
+        roster: Roster,
+        moved_at: Option<u64>,
+        resume_from: Option<CheckpointId>,
+    ) -> AttemptFacts {
         let shown_before = job.attempts.last().map_or(0, |before| before.shown_as.0);
         AttemptFacts {
             roster,
-            restore: job.checkpoints.last().map(|it| it.id).filter(|&id| !job.keeps_segments() || Some(id) == resume_from),
+            restore: job
+                .checkpoints
+                .last()
+                .map(|it| it.id)
+                .filter(|&id| !job.keeps_segments() || Some(id) == resume_from),
             resume_from,
             author: None,
             logged_at: world.now(),

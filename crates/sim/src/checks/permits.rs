@@ -35,8 +35,8 @@ pub enum Mover {
 
 impl Permits {
     pub fn begin_upload(&self, process: &Process, worker: Incarnation, order: &Upload) -> Rc<Transfer> {
-        // The order may have been on its way for this long.
-        let wanted_at = process.world.now().saturating_sub(process.world.scenario.failure_timeout);
+        // The order may have been on its way for a failure timeout, and for as long as the worker was paused.
+        let wanted_at = process.now().saturating_sub(process.world.scenario.failure_timeout);
         let (job, permit) = (order.segment.checkpoint.job, order.permit);
         self.begin(process, Transfer { job, mover: Mover::Worker(worker), permit, wanted_at })
     }
@@ -57,7 +57,9 @@ impl Permits {
 impl Transfer {
     fn counts(&self, world: &World) -> bool {
         let jobs = world.checks.jobs.borrow();
-        let Some(job) = jobs.values().find(|job| job.is_active() && job.key == self.job) else { return false };
+        let Some(job) = jobs.values().find(|job| job.is_active() && job.key == self.job) else {
+            return false;
+        };
         let worker = match self.mover {
             Mover::Worker(worker) => Some(worker),
             Mover::Member(attempt, rank) => {

@@ -14,8 +14,8 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, CheckpointId, CheckpointName, Directive, FileName, FromCoordinator, Incarnation, JobKey, JobStatus,
-    Rank, Term,
+    Attempt, CheckpointId, CheckpointName, Directive, FileName, FromCoordinator, Incarnation, JobKey,
+    JobStatus, Rank, Term,
 };
 
 use super::{Checks, JobFacts, Verdict, judge, moves};
@@ -121,7 +121,10 @@ impl Releases {
 
     pub fn check_deletion(&self, worker: &Process, name: FileName) {
         if !self.ordered.contains(&name.segment.checkpoint) {
-            judge(&worker.world, Err(format!("{} deletes {} without its leader's order", worker.name, name.segment)));
+            judge(
+                &worker.world,
+                Err(format!("{} deletes {} without its leader's order", worker.name, name.segment)),
+            );
         }
     }
 }
@@ -129,7 +132,8 @@ impl Releases {
 /// A coordinator is about to send this.
 pub fn directing(world: &World, coordinator: &Process, message: &FromCoordinator) {
     let FromCoordinator::Directive(Directive { term, duty, files, .. }) = message else { return };
-    let leads = world.checks.logs.borrow().iter().any(|log| (log.leader, log.term) == (Some(coordinator.id), *term));
+    let leads =
+        world.checks.logs.borrow().iter().any(|log| (log.leader, log.term) == (Some(coordinator.id), *term));
     let mut jobs = world.checks.jobs.borrow_mut();
     for job in jobs.values_mut().filter(|job| job.is_active() && leads) {
         let orders = duty.filter(|it| it.job == job.key).map(|duty| duty.orders);
@@ -140,7 +144,10 @@ pub fn directing(world: &World, coordinator: &Process, message: &FromCoordinator
         }
         for &name in &files.release {
             if job.has_taken(name) && job.segments.released.insert((*term, name.id())) {
-                judge(world, check_release(job, name.id()).map_err(|it| format!("{name:?} is released, but {it}")));
+                judge(
+                    world,
+                    check_release(job, name.id()).map_err(|it| format!("{name:?} is released, but {it}")),
+                );
             }
         }
     }
@@ -159,7 +166,12 @@ fn check_release(job: &JobFacts, id: CheckpointId) -> Verdict {
 }
 
 /// The log is about to get an attempt that resumes from `choice`.
-pub(super) fn check_choice(world: &World, job: &mut JobFacts, term: Term, choice: Option<CheckpointId>) -> Verdict {
+pub(super) fn check_choice(
+    world: &World,
+    job: &mut JobFacts,
+    term: Term,
+    choice: Option<CheckpointId>,
+) -> Verdict {
     let (stored, superstep) = (job.checkpoints.last().map(|it| it.id), choice.map_or(0, |id| id.superstep));
     ensure!(choice >= stored, "the store has {stored:?}");
     if let Some(id) = choice.filter(|_| choice != stored) {
@@ -171,14 +183,18 @@ pub(super) fn check_choice(world: &World, job: &mut JobFacts, term: Term, choice
         world.see(Seen::ResumedFromStoreWithNoSurvivor);
     }
     ensure!(superstep >= job.segments.floor, "superstep {} had to survive", job.segments.floor);
-    let Some((safe, since)) = job.segments.safe.take_if(|(safe, _)| Some(*safe) > choice) else { return Ok(()) };
+    let Some((safe, since)) = job.segments.safe.take_if(|(safe, _)| Some(*safe) > choice) else {
+        return Ok(());
+    };
     world.see(Seen::PeerCheckpointLost);
     ensure!(world.scenario.theme != Theme::Outage, "{safe:?} was safe, and no worker has failed");
     let reach = &world.checks.reach;
     let is_within_reach = |(worker, disk): &(Incarnation, Rc<Disk>)| {
-        reach.has_followed_since(world, *worker, since) && reach.is_spared_since(world, disk.worker.host, since)
+        reach.has_followed_since(world, *worker, since)
+            && reach.is_spared_since(world, disk.worker.host, since)
     };
-    let disks = Vec::from_iter(world.checks.disks.live().into_iter().filter(is_within_reach).map(|(_, it)| it));
+    let disks =
+        Vec::from_iter(world.checks.disks.live().into_iter().filter(is_within_reach).map(|(_, it)| it));
     ensure!(!is_readable(job, safe, &disks), "{safe:?} was safe, and sound workers have all of it");
     Ok(())
 }
@@ -205,13 +221,17 @@ pub fn restoring(executor: &Process, key: JobKey, attempt: Attempt, checkpoint: 
     let mut jobs = executor.world.checks.jobs.borrow_mut();
     let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
     let index = attempt.0 as usize - 1;
-    let (logged, is_first) = (job.attempts[index].resume_from, job.attempts[index].resumed_from.replace(checkpoint).is_none());
+    let (logged, is_first) =
+        (job.attempts[index].resume_from, job.attempts[index].resumed_from.replace(checkpoint).is_none());
     let verdict = match checkpoint == logged {
         true if is_first => moves::check_resumption(&executor.world, job, index, checkpoint),
         true => Ok(()),
         false => Err(format!("its entry names {logged:?}")),
     };
-    judge(&executor.world, verdict.map_err(|it| format!("attempt {attempt} resumes from {checkpoint:?}, but {it}")));
+    judge(
+        &executor.world,
+        verdict.map_err(|it| format!("attempt {attempt} resumes from {checkpoint:?}, but {it}")),
+    );
 }
 
 /// A status names only checkpoints that exist.
@@ -240,7 +260,9 @@ impl SegmentFacts {
 impl Checks {
     /// From now on no job may resume before the newest checkpoint that has been called safe.
     pub fn hold_jobs_to_safe_checkpoints(&self) {
-        for SegmentFacts { safe, floor, .. } in self.jobs.borrow_mut().values_mut().map(|job| &mut job.segments) {
+        for SegmentFacts { safe, floor, .. } in
+            self.jobs.borrow_mut().values_mut().map(|job| &mut job.segments)
+        {
             *floor = safe.map_or(0, |(id, _)| id.superstep).max(*floor);
         }
     }

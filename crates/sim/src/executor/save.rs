@@ -153,7 +153,10 @@ pub async fn restore(
 }
 
 /// Reads this member's part of a checkpoint from the workers, and from the store what they cannot give.
-pub async fn fetch(assignment: &Assignment, ResumeFrom { checkpoint, segments }: &ResumeFrom) -> Result<File> {
+pub async fn fetch(
+    assignment: &Assignment,
+    ResumeFrom { checkpoint, segments }: &ResumeFrom,
+) -> Result<File> {
     let Line { process, disk, .. } = &*assignment.line;
     let (mut vertices, mut stored) = (Vec::new(), Vec::new());
     for SegmentToRead { rank, partitions, sources } in segments {
@@ -162,7 +165,11 @@ pub async fn fetch(assignment: &Assignment, ResumeFrom { checkpoint, segments }:
         match (content, sources.stored.clone()) {
             (Some(content), _) => vertices.extend(&content.vertices),
             (None, Some(path)) => stored.push(SavedFile { path, partitions: partitions.clone(), bytes: 1 }),
-            (None, None) => return Err(Error::Trouble(Trouble::SegmentUnreadable(format!("no source has segment {rank}")))),
+            (None, None) => {
+                return Err(Error::Trouble(Trouble::SegmentUnreadable(format!(
+                    "no source has segment {rank}"
+                ))));
+            }
         }
     }
     process.world.see(if stored.is_empty() { Seen::RestoredFromMemory } else { Seen::RestoredFromStore });
@@ -171,7 +178,10 @@ pub async fn fetch(assignment: &Assignment, ResumeFrom { checkpoint, segments }:
         vertices.extend(file.ok_or_else(damaged)?.vertices);
     }
     let find = |id| vertices.iter().find(|vertex: &&Vertex| vertex.id == id).copied().ok_or_else(damaged);
-    Ok(File { superstep: checkpoint.superstep, vertices: assignment.partitions().map(find).collect::<Result<_>>()? })
+    Ok(File {
+        superstep: checkpoint.superstep,
+        vertices: assignment.partitions().map(find).collect::<Result<_>>()?,
+    })
 }
 
 /// A damaged file gives `None`.

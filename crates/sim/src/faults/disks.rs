@@ -69,7 +69,8 @@ impl Saboteur {
     }
 
     fn workers_of(&self, is_hit: impl Fn(usize) -> bool) -> Vec<Rc<Node>> {
-        let is_on_one = |node: &&Rc<Node>| matches!(node.role, Role::Worker { machine, .. } if is_hit(machine));
+        let is_on_one =
+            |node: &&Rc<Node>| matches!(node.role, Role::Worker { machine, .. } if is_hit(machine));
         self.workers().iter().filter(is_on_one).cloned().collect()
     }
 

@@ -70,7 +70,11 @@ impl Disk {
             self.tell(Event::Refused("its disk is full".to_owned()));
             return false;
         }
-        self.files.borrow_mut().entry(name).or_insert(Kept { content, is_damaged: false, is_volatile: is_full });
+        self.files.borrow_mut().entry(name).or_insert(Kept {
+            content,
+            is_damaged: false,
+            is_volatile: is_full,
+        });
         checks::file_written(&self.worker, name);
         self.tell(Event::Kept(name, 1));
         true
@@ -100,13 +104,17 @@ impl Disk {
         if content.is_none() {
             let name = |fragment: &Fragment| FileName { segment, fragment: Some(*fragment) };
             let mut found = BTreeSet::<Fragment>::new();
-            call_each(reader, sources.fragments.iter().map(|(it, address)| (name(it), address)), |name, disk| {
-                let Some((fragment, whole)) = name.fragment.zip(disk.get(name)) else { return false };
-                found.insert(fragment);
-                let count = found.iter().filter(|it| it.code == fragment.code).count();
-                content = (count >= fragment.code.data.into()).then_some(whole);
-                content.is_some()
-            })
+            call_each(
+                reader,
+                sources.fragments.iter().map(|(it, address)| (name(it), address)),
+                |name, disk| {
+                    let Some((fragment, whole)) = name.fragment.zip(disk.get(name)) else { return false };
+                    found.insert(fragment);
+                    let count = found.iter().filter(|it| it.code == fragment.code).count();
+                    content = (count >= fragment.code.data.into()).then_some(whole);
+                    content.is_some()
+                },
+            )
             .await;
             content.iter().for_each(|_| reader.world.see(Seen::SegmentDecoded));
         }
@@ -145,7 +153,8 @@ impl Disk {
     pub async fn upload(&self, order: Upload, store_url: &str) -> Result<u64, TransferFailure> {
         let (content, world) = (self.obtain(order.segment, &order.sources).await?, &self.worker.world);
         self.worker.sleep(world.dice.up_to(world.scenario.transfer_time)).await;
-        let put = storage::call(&self.worker, store_url, &order.path, StoreCall::Put(content.encode().into()));
+        let put =
+            storage::call(&self.worker, store_url, &order.path, StoreCall::Put(content.encode().into()));
         put.await.map_err(|error| TransferFailure::Store(error.to_string()))?;
         world.see(Seen::CheckpointFileSaved);
         Ok(1)

@@ -3,20 +3,20 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::task::{Context, Poll, Waker};
 use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
 
 use lockstep_checkpoint::keeper::{self, TransferId};
-use lockstep_protocol::TransferFailure;
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
 use lockstep_control::{ConnectionId, Machine};
+use lockstep_protocol::TransferFailure;
 use lockstep_protocol::{FromCoordinator, Incarnation, Orders, Progress, ToCoordinator, ToExecutor, Trouble};
 
 use super::{Answers, Clock, Disk, Node, Notice};
 use crate::checks::Releases;
-use crate::scenario::ZONES;
 use crate::coverage::Seen;
 use crate::executor::{self, FromWorker, PeerMessage, PeerSocket};
+use crate::scenario::ZONES;
 use crate::world::network::{Listener, Received, Socket, socket_pair};
 use crate::world::{Process, until};
 
@@ -185,7 +185,9 @@ impl Driver {
     fn act_on_files(&mut self, action: keeper::Action) {
         let (disk, process) = (self.disk.clone(), &self.process);
         match &action {
-            keeper::Action::Upload(id, order) => process.trace(format_args!("begins {id:?} to {}", order.path)),
+            keeper::Action::Upload(id, order) => {
+                process.trace(format_args!("begins {id:?} to {}", order.path))
+            }
             keeper::Action::Cancel(id) => process.trace(format_args!("cancels {id:?}")),
             _ => {}
         }
@@ -198,7 +200,8 @@ impl Driver {
             keeper::Action::Upload(id, order) => {
                 let (worker, store_url) = (self.incarnation.expect("it has a leader"), self.node.store_url);
                 self.transfer(id, async move {
-                    let _in_progress = disk.worker.world.checks.permits.begin_upload(&disk.worker, worker, &order);
+                    let _in_progress =
+                        disk.worker.world.checks.permits.begin_upload(&disk.worker, worker, &order);
                     disk.upload(order, store_url).await
                 });
             }
@@ -217,7 +220,8 @@ impl Driver {
             let mut work = pin!(work);
             until(|| {
                 if transfers.borrow().contains(&id) {
-                    let Poll::Ready(outcome) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
+                    let Poll::Ready(outcome) = work.as_mut().poll(&mut Context::from_waker(Waker::noop()))
+                    else {
                         return None;
                     };
                     transfers.borrow_mut().remove(&id);

@@ -375,9 +375,7 @@ impl Membership {
     /// Returns the workers that can serve their files, each with its zone and those files. A worker can do so even if its
     /// job has given it up for a silent executor.
     pub fn keepers(&self) -> impl Iterator<Item = (&WorkerInfo, Option<&str>, &KeptFiles)> {
-        let is_heard = |it: &&Contact| {
-            it.has_joined && it.given_up_at.is_none_or(|at| it.heard_at > at)
-        };
+        let is_heard = |it: &&Contact| it.has_joined && it.given_up_at.is_none_or(|at| it.heard_at > at);
         let present = self.by_name.values().map(|id| &self.contacts[id]).filter(is_heard);
         present.map(|contact| (&contact.worker, contact.zone.as_deref(), &contact.files))
     }

@@ -250,7 +250,8 @@ impl LiveAttempt {
     /// A member that was given up early may well be alive, so it keeps its permit until its attempt is replaced.
     pub fn wishes(&self, membership: &Membership) -> impl Iterator<Item = Wish> {
         let is_gone = |rank| {
-            self.is_dismissed(rank) || (self.is_lost(rank, membership) && !membership.is_given_up(self.worker(rank).incarnation))
+            (self.is_dismissed(rank) && self.keeps_segments())
+                || (self.is_lost(rank, membership) && !membership.is_given_up(self.worker(rank).incarnation))
         };
         self.ranks().filter_map(move |rank| self.wish(rank).filter(|_| !is_gone(rank)))
     }

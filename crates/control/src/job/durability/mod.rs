@@ -22,6 +22,7 @@ mod upload;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use lockstep_checkpoint::Census;
 use lockstep_protocol::{
     Checkpoint, CheckpointName, FileOrders, Incarnation, KeptFiles, Phase, Sources, Trouble, WorkerInfo,
 };
@@ -339,8 +340,13 @@ impl Durability {
             let role_of = |it: &WorkerInfo| if bars.is_cut_off(it) { Role::Excluded } else { Role::Source };
             let catalogue = Catalogue::new(record, context.membership, role_of);
             let census = catalogue.census(name).filter(|_| !self.retention.has_released(name));
-            let sources: Vec<Sources> =
-                census.iter().flat_map(|it| it.ranks().map(|rank| it.sources(rank))).collect();
+            // An attempt does not outlast a member, so a segment that a member has needs no other source.
+            let is_member = |&site: &usize| attempt.rank_of(catalogue.workers[site].incarnation).is_some();
+            let sources_of = |census: &Census, rank| match census.holders(rank).iter().any(is_member) {
+                true => Sources { fragments: Vec::new(), ..census.sources(rank) },
+                false => census.sources(rank),
+            };
+            let sources = census.iter().flat_map(|it| it.ranks().map(|rank| sources_of(it, rank))).collect();
             attempt.set_sources(sources);
         }
     }
@@ -387,7 +393,10 @@ impl Durability {
             false => None,
         };
         let members = attempt.seats().iter().map(|seat| &seat.worker);
-        let wait = if is_inherited && (may_have_more || choice < newest) && context.membership.awaits_others_than(members) {
+        let wait = if is_inherited
+            && (may_have_more || choice < newest)
+            && context.membership.awaits_others_than(members)
+        {
             "a new coordinator is waiting to hear which checkpoints the workers have".to_owned()
         } else if let Some(name) = awaited {
             format!(

@@ -53,7 +53,8 @@ impl Misreads {
         if let Some((_, path)) = complaints().find(|(_, path)| !self.findings.contains_key(*path)) {
             // A stored checkpoint has its files in the order of their ranks.
             let rank = attempt.plan().restore.iter().flat_map(|it| &it.files).position(|it| it.path == *path);
-            let segment = attempt.plan().resumed_name().zip(rank).map(|(it, rank)| it.segment(Rank(rank as u32)));
+            let segment =
+                attempt.plan().resumed_name().zip(rank).map(|(it, rank)| it.segment(Rank(rank as u32)));
             let label = segment.map_or(path.clone(), |segment| segment.to_string());
             let read = |io| read_again(io, store_url.to_owned(), path.clone(), label);
             self.reading.get_or_insert_with(|| Task::start(io, read));
