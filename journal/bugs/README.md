@@ -12,14 +12,12 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
 - [An evicted worker's copies are not used once all members of an attempt that it has missed are lost](reserve-without-a-witness-is-not-used.md)
 - [`doctor` cannot check the workers of a paused job while they save its checkpoint](doctor-waits-for-a-slow-salvage.md)
-- [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
 - [Members that get SIGTERM during a long write can take the last checkpoint with them, if the store is slow too](notice-while-writing-loses-the-last-checkpoint.md)
 - [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
 - [One machine's misread can still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
 - [A short remount of the input's disk can fail a job that lists its input or reads a prepared graph](short-remount-still-fails-some-jobs.md)
 - [A job of one worker fails on that worker's refusals while the cluster's other workers are down](lone-member-is-refused-while-others-are-down.md)
 - [A job that cannot spare a member keeps single copies for the rest of its write](job-without-a-spare-writes-with-single-copies.md)
-- [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
 - [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
 - [SIGTERM to a member that has written its part can have all parts written again](drained-writer-has-the-parts-written-again.md)
 - [One faulty machine can still fail a job while the other machines serve another](one-machine-still-fails-a-job-beside-busy-workers.md)
@@ -96,6 +94,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Between spaces, empty weights hid pandas' numbered header, or a later empty cell](empty-weights-hide-a-header-or-a-gap.md)
 - [`generate` removed its marker although a file had gone](generate-does-not-notice-a-lost-file.md)
 - [A 3 x 3 adjacency matrix in a DuckDB relation or an Arrow reader was read as three edges](matrix-in-a-stream-is-read-as-edges.md)
+- [A worker that is started on a copy of the store joins the live cluster](worker-of-a-copy-joins-the-live-cluster.md)
+- [A cluster on a copy of the store can still make the live job fail](copy-can-still-fail-the-live-job.md)
 - [A cluster that was started on a copy of the store finished a live job's output, and the live job then failed](cluster-on-a-copy-fails-the-live-job.md)
 - [A failed job leaves `_SUCCESS` if it cannot prove that the marker is its own, recent and false](failed-job-leaves-a-marker-that-it-cannot-prove.md)
 - [In a bucket, a job that failed on a part that was replaced during the marker's copy left `_SUCCESS`](failed-job-leaves-its-marker-over-a-replaced-part.md)

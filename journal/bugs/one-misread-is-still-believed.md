@@ -6,13 +6,13 @@
 
 - A gzip input fails its checksum on one worker, and the job fails although the file is sound.
 - A member misreads every file of a checkpoint, and no worker can take its place. The job discards the checkpoint in its fourth attempt.
-- A coordinator misreads a log entry once, and exits.
+- A coordinator misreads a log entry once, and exits. This part is fixed: it believes a fault in the log only when two readings in a row find the same.
 
 **Cause.** Only checkpoints get a second opinion. That ends after three attempts, since the leader's own cache may hide real damage.
 
-**Fix.** None has been tried. A second member could read the input or the checkpoint's file, and a coordinator could read an entry again. With one worker, nothing tells a lasting misread from damage that the leader's cache hides.
+**Fix.** None has been tried. A second member could read the input or the checkpoint's file. With one worker, nothing tells a lasting misread from damage that the leader's cache hides.
 
-**Test.** `a_gzip_input_that_fails_its_checksum_for_one_reader_is_left_to_a_second_opinion`, `a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint` and
-`a_coordinator_outlasts_one_misread_of_a_log_entry` are expected to fail.
+**Test.** `a_gzip_input_that_fails_its_checksum_for_one_reader_is_left_to_a_second_opinion` and `a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint` are expected to fail.
+`a_coordinator_outlasts_one_misread_of_a_log_entry` passes.
 
 **Cost.** None.

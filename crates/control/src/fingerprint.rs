@@ -53,7 +53,9 @@ pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
     let read = record.tally.input_by_receipt.or(record.start.as_ref().map(|start| start.input));
     let input = record.spec.input.clone();
     Task::start(io, |io| async move {
-        let Some(read) = read else { return Finding::Unknown("the log has no start of the job".to_owned()) };
+        let Some(read) = read else {
+            return Finding::Unknown("the log has no record of the files that the job read".to_owned());
+        };
         let url = &input.edges;
         match io.within(PATIENCE, io.start(Operation::FindInput(input.clone()))).await {
             Some(Ok(Answer::Objects(files))) if of(&files) == read => Finding::Unchanged,
@@ -74,12 +76,14 @@ pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
 /// prepared graph's file. They may do so as soon as `_SUCCESS` appears, which is before the job is done.
 pub(crate) async fn output_files(io: &Io, output: &Output) -> Result<Vec<Object>, Error> {
     let mut files = output.files(io).await?;
-    files.retain(|file| {
-        let name = &file.path;
-        name == SUCCESS
-            || !name.starts_with(['.', '_']) && (name.starts_with("part") || name.ends_with(".prepared"))
-    });
+    files.retain(|file| is_of_output(&file.path));
     Ok(files)
+}
+
+/// Whether a file with this name in an output's folder counts as one of the output's.
+pub fn is_of_output(name: &str) -> bool {
+    name == SUCCESS
+        || !name.starts_with(['.', '_']) && (name.starts_with("part") || name.ends_with(".prepared"))
 }
 
 pub(crate) fn of_file(file: &Object) -> u64 {
@@ -92,6 +96,6 @@ pub(crate) fn with(others: Fingerprint, file: &Object) -> Fingerprint {
 }
 
 /// The order of the files does not matter.
-pub(crate) fn of(files: &[Object]) -> Fingerprint {
+pub fn of(files: &[Object]) -> Fingerprint {
     files.iter().fold(Fingerprint::default(), with)
 }

@@ -15,7 +15,7 @@
 //! | [`io`] | Single store operations, and tasks made of several |
 
 pub mod coordinator;
-mod fingerprint;
+pub mod fingerprint;
 pub mod io;
 mod job;
 pub mod ledger;

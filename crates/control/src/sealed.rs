@@ -43,8 +43,13 @@ pub(crate) fn has_checksum(object: &[u8], checksum: u64) -> bool {
     object.starts_with(&checksum.to_le_bytes())
 }
 
-/// Gives the checksum and the value. Fields that `T` lacks are skipped.
-pub fn unseal<T: DeserializeOwned>(seed: u64, object: &[u8]) -> Result<(u64, T), Unreadable> {
+/// Returns the checksum with which an intact object was sealed.
+pub fn checksum_of(object: &[u8]) -> u64 {
+    u64::from_le_bytes(*object.first_chunk().expect("an intact object begins with its checksum"))
+}
+
+/// Returns the checksum, the format and the body of an intact object of any format that has a number.
+pub fn open(seed: u64, object: &[u8]) -> Result<(u64, u32, &[u8]), Unreadable> {
     let (checksum, content) = object.split_first_chunk().ok_or(Unreadable::Damaged)?;
     let checksum = u64::from_le_bytes(*checksum);
     if checksum != xxh3_64_with_seed(content, seed) {
@@ -52,7 +57,12 @@ pub fn unseal<T: DeserializeOwned>(seed: u64, object: &[u8]) -> Result<(u64, T),
     }
     let (format, body) =
         content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(Unreadable::Unversioned)?;
-    let format = u32::from_le_bytes(*format);
+    Ok((checksum, u32::from_le_bytes(*format), body))
+}
+
+/// Returns the checksum and the value. Fields that `T` lacks are skipped.
+pub fn unseal<T: DeserializeOwned>(seed: u64, object: &[u8]) -> Result<(u64, T), Unreadable> {
+    let (checksum, format, body) = open(seed, object)?;
     if format != FORMAT {
         return Err(Unreadable::OtherFormat(format));
     }

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `coordinator`, `worker` | Each process: how it starts, and the driver of its machine |
 //! | `client` | Finding the leader, and calling it |
+//! | `identity`, [`admin`] | Which store this is, and the commands that migrate, adopt or alias one |
 //! | `event_loop` | The loop between a machine and its driver |
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
@@ -14,6 +15,7 @@
 //! | `inspector` | The child process that looks at a job's input for a coordinator |
 //! | `own_program` | Starting children that run the same code as their parent |
 
+pub mod admin;
 mod client;
 mod connection;
 mod coordinator;
@@ -23,6 +25,7 @@ mod fstab;
 mod host;
 mod http;
 mod hung_calls;
+mod identity;
 mod inspector;
 mod mounts;
 mod notice;

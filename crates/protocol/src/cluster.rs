@@ -8,7 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, FileOrders, Incarnation, JobHistory, JobId,
-    JobKey, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit, Progress, Rank, SubmissionKey, Term,
+    JobKey, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit, Progress, Rank, StoreId, SubmissionKey,
+    Term,
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
@@ -180,6 +181,7 @@ pub struct LogEnd {
 /// All that the leader wants of a worker, and its sign of life. Workers obey the highest term they have seen in one log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
+    pub store: StoreId,
     pub term: Term,
     /// All that the directive says follows from the log up to here.
     pub log: LogEnd,
@@ -245,6 +247,8 @@ pub enum Request {
     Watch(JobId),
     /// Answered once the job has ended, or refused if its output is committed.
     Cancel(JobId),
+    /// Releases a job that an adopted store holds. Any other job is left as it is.
+    Resume(JobId),
     /// For a job that has ended, this is read from the store.
     History(JobId),
     /// For a job that is done: whether its output folder still holds the files that it published.

@@ -1,7 +1,7 @@
 //! The one secret of a cluster, from which every key and token is derived.
 //!
-//! It is written once, create-only, so all who race to make it end up with the same one. It is never
-//! replaced, not even when damaged, because running processes may still be using what it was.
+//! It is written once, create-only, so all who race to make it end up with the same one. No process
+//! replaces it, not even when damaged, because running processes may still be using what it was.
 
 use std::fmt;
 
@@ -46,6 +46,12 @@ impl Secret {
             },
             found => found,
         }
+    }
+
+    /// Gives a store whose cluster is stopped a new secret.
+    pub fn replace(store: &Store) -> Result<()> {
+        store.delete(PATH)?;
+        Secret::read_or_create(store).map(drop)
     }
 
     /// HMAC-SHA256 of the label. The result tells nothing of the secret, or of what other labels give.

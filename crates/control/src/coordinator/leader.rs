@@ -170,7 +170,8 @@ impl Leader {
             self.historians.push(job.end(&record.tally.status));
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
-        self.jobs.extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, false)));
+        self.jobs
+            .extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, record.is_resumed)));
         self.historians.retain_mut(Historian::linger);
     }
 

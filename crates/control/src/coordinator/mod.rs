@@ -26,7 +26,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, Build, CoordinatorId, FromCoordinator, JobKey, Reply, Request, Term, ToCoordinator, WorkerBuild,
+    Beacon, Build, CoordinatorId, FromCoordinator, JobKey, Reply, Request, StoreId, Term, ToCoordinator,
+    WorkerBuild,
 };
 
 use self::departure::Departure;
@@ -41,6 +42,7 @@ use crate::{ConnectionId, Machine, Tick};
 #[derive(Clone, Debug)]
 pub struct Config {
     pub store_url: String,
+    pub store_id: StoreId,
     /// Where workers and clients reach this coordinator.
     pub address: String,
     /// Where it serves HTTP.
@@ -123,7 +125,7 @@ impl Coordinator {
         Coordinator {
             id: CoordinatorId(io.nonce()),
             log: Log::new(&io, &config.store_url, config.failure_timeout),
-            membership: Membership::new(&io, config.failure_timeout, config.build),
+            membership: Membership::new(&io, config.failure_timeout, config.build, config.store_id),
             term: None,
             presence: None,
             leader: None,

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use lockstep_protocol::{
     Attempt, Build, Checkpoint, CheckpointId, CoordinatorId, Exchange, Footprint, JobId, JobKey, JobSpec,
-    JobState, JobStatus, Part, PreparedGraph, Rank, Reading, SavedFile, SubmissionKey, Term, WorkerInfo,
+    JobState, JobStatus, Part, PreparedGraph, Rank, Reading, SavedFile, StoreId, SubmissionKey, Term,
+    WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,21 @@ pub enum Entry {
         id: JobId,
         events: Vec<JobEvent>,
         tally: Box<Tally>,
+    },
+    /// A migration has copied this job from these earlier positions of the log, whose dates still give its age.
+    Migrated {
+        id: JobId,
+        submitted_at_position: u64,
+        ended_at_position: Option<u64>,
+    },
+    /// The store is a copy that has been taken into use. Its open jobs are held, since the original may be running them.
+    Adopted {
+        store: StoreId,
+        url: String,
+    },
+    /// A user has released a held job.
+    Resumed {
+        id: JobId,
     },
 }
 

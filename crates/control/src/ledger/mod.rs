@@ -31,7 +31,7 @@ pub struct Ledger {
     /// The last few leaders before that one, each with the log's length at the end of its term.
     pub predecessors: Vec<(CoordinatorId, u64)>,
     pub jobs: BTreeMap<JobId, JobRecord>,
-    /// The jobs that have not ended, oldest first.
+    /// The jobs that have not ended and are not held, in the order in which they were submitted or resumed.
     pub open_jobs: Vec<JobId>,
     /// The most workers that the cluster is on record as having had at once.
     pub most_workers: u32,
@@ -48,6 +48,10 @@ pub struct JobRecord {
     /// How many jobs were submitted before this one.
     pub number: usize,
     pub stage: Stage,
+    /// Whether the job was open when the store was adopted, and has not been resumed or cancelled since.
+    pub is_held: bool,
+    /// Whether it has been resumed after that, so that another cluster's leader has logged its past.
+    pub is_resumed: bool,
     pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
     pub start: Option<Start>,
@@ -194,6 +198,10 @@ impl Ledger {
         self.length += 1;
     }
 
+    fn record_mut(&mut self, id: &JobId) -> &mut JobRecord {
+        self.jobs.get_mut(id).expect("a job is submitted before anything else")
+    }
+
     fn apply(&mut self, entry: Entry) {
         match entry {
             Entry::Leader(leadership) => {
@@ -224,9 +232,24 @@ impl Ledger {
                     record.apply(event, author);
                 }
                 if record.stage == Stage::Ended {
-                    record.ended_at_position = Some(self.length);
+                    (record.ended_at_position, record.is_held) = (Some(self.length), false);
                     self.open_jobs.retain(|open| *open != id);
                 }
+            }
+            Entry::Migrated { id, submitted_at_position, ended_at_position } => {
+                let record = self.record_mut(&id);
+                record.submitted_at_position = submitted_at_position;
+                record.ended_at_position = ended_at_position;
+            }
+            Entry::Adopted { .. } => {
+                for id in std::mem::take(&mut self.open_jobs) {
+                    self.record_mut(&id).is_held = true;
+                }
+            }
+            Entry::Resumed { id } => {
+                let record = self.record_mut(&id);
+                (record.is_held, record.is_resumed) = (false, true);
+                self.open_jobs.push(id);
             }
         }
     }
@@ -247,6 +270,8 @@ impl JobRecord {
             spec,
             number,
             stage: Stage::Active,
+            is_held: false,
+            is_resumed: false,
             submitted_at_position: 0,
             ended_at_position: None,
             start: None,

@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use super::path;
 use crate::io::Io;
-use crate::sealed::unseal;
+use crate::sealed;
 
 /// A larger entry is passed over, like any other that cannot be read.
 const MOST_ENTRY_BYTES: u64 = 2 << 20;
@@ -67,11 +67,9 @@ pub fn skim(position: u64, object: &[u8]) -> Vec<Milestone> {
             job.filter(|it| it.tally.status.ended_unix_seconds.is_some()).map(|it| Milestone::Ended(it.id))
         }
     };
-    unseal::<Body>(position, object)
-        .into_iter()
-        .flat_map(|(_, body)| body.entries)
-        .filter_map(milestone)
-        .collect()
+    // The other cluster may run another release, and every numbered format has these fields.
+    let body = sealed::open(position, object).ok().and_then(|(_, _, body)| ciborium::from_reader(body).ok());
+    body.into_iter().flat_map(|body: Body| body.entries).filter_map(milestone).collect()
 }
 
 #[derive(PartialEq)]

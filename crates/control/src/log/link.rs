@@ -2,6 +2,9 @@
 //!
 //! The objects form a hash chain: each holds the checksum of the one before it. An object from another store's
 //! log is therefore refused, even at its own position.
+//!
+//! A log may begin with objects of earlier formats. They count as empty, since the object that a migration has appended to them
+//! holds all that they add up to.
 
 use lockstep_protocol::{Beacon, LogEnd};
 use lockstep_store::{Bytes, Error};
@@ -9,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::path;
 use crate::ledger::Entry;
-use crate::sealed::{FORMAT, Unreadable, seal, unseal_strictly};
+use crate::sealed::{FORMAT, Unreadable, checksum_of, seal, unseal_strictly};
 
 const REMEDY: &str = "restore it from a backup, or start the cluster on a new store";
 
@@ -27,11 +30,17 @@ struct Body {
 pub(super) struct Link {
     pub checksum: u64,
     pub entries: Vec<Entry>,
+    pub is_of_earlier_format: bool,
+}
+
+/// Returns the object that follows this end of a log, for a command that appends while no coordinator runs.
+pub fn encode_after(end: LogEnd, entries: Vec<Entry>) -> Bytes {
+    Cursor { store_url: String::new(), position: end.length, previous: end.checksum }.encode(0, entries).1
 }
 
 /// An object that [`decode`] reads at this position, for tests of the encoding. It is part of no chain.
 pub fn encode(position: u64, entries: Vec<Entry>) -> Bytes {
-    Cursor { store_url: String::new(), position, previous: 0 }.encode(0, entries).1
+    encode_after(LogEnd { length: position, checksum: 0 }, entries)
 }
 
 /// The entries in the object at one position, or `None` if it cannot be read.
@@ -66,29 +75,30 @@ impl Cursor {
     pub fn encode(&self, nonce: u64, entries: Vec<Entry>) -> (Link, Bytes) {
         let body = Body { nonce, previous: self.previous, entries };
         let (checksum, bytes) = seal(self.position, &body);
-        (Link { checksum, entries: body.entries }, bytes.into())
+        (Link { checksum, entries: body.entries, is_of_earlier_format: false }, bytes.into())
     }
 
     pub fn verify(&self, bytes: &[u8]) -> Result<Link, Error> {
         let Cursor { store_url, position, .. } = self;
         let what = match unseal_strictly::<Body>(*position, bytes) {
             Ok((checksum, Body { previous, entries, .. })) if previous == self.previous => {
-                return Ok(Link { checksum, entries });
+                return Ok(Link { checksum, entries, is_of_earlier_format: false });
             }
             Ok(_) => format!(
                 "does not follow the entry before it, so one of the two is from another store, or has taken the \
                  place of an entry that was lost; {REMEDY}"
             ),
             Err(Unreadable::Damaged) => format!("is damaged, truncated or misplaced; {REMEDY}"),
-            Err(Unreadable::Unversioned) => format!(
-                "was written by an early version of Lockstep, whose log had no format number, and this \
-                 version reads only format {FORMAT}; finish its jobs with that version, and give this one a \
-                 new store"
-            ),
+            Err(Unreadable::Unversioned | Unreadable::OtherFormat(..FORMAT)) => {
+                return Ok(Link {
+                    checksum: checksum_of(bytes),
+                    entries: Vec::new(),
+                    is_of_earlier_format: true,
+                });
+            }
             Err(Unreadable::OtherFormat(format)) => format!(
-                "is in format {format}, and this version of Lockstep reads only format {FORMAT}; use the {} \
-                 version that wrote it, or give this one a new store",
-                if format > FORMAT { "newer" } else { "older" }
+                "is in format {format}, and this version of Lockstep reads only format {FORMAT}; use the newer \
+                 version that wrote it, or give this one a new store"
             ),
             Err(Unreadable::Unknown(what)) => format!(
                 "holds something that this version of Lockstep does not know ({what}); use the newer version \
@@ -141,6 +151,15 @@ pub(super) fn replaced(store_url: &str, position: u64) -> Error {
     fault(store_url, position, &format!("has been replaced since this coordinator saw it; {REMEDY}"))
 }
 
-fn fault(store_url: &str, position: u64, what: &str) -> Error {
+/// Returns the reason for refusing a store that an earlier release was the last to write.
+pub fn needs_migration(store_url: &str) -> String {
+    format!(
+        "the store {store_url} is from an earlier release of Lockstep, or its migration is unfinished; stop its cluster, \
+         and run `lockstep store migrate --store {store_url}`"
+    )
+}
+
+/// Returns the error for a log whose object at this position is as `what` says.
+pub fn fault(store_url: &str, position: u64, what: &str) -> Error {
     Error::Corrupt(format!("the cluster's log cannot be used: {store_url}/{} {what}", path(position)))
 }

@@ -6,7 +6,7 @@
 //!
 //! The store may still lose or damage an object. A coordinator scrubs the log before its first decision and
 //! regularly after that, and makes sure that it is not appending into a hole if it may have fallen behind, or if the entry
-//! cannot be taken back. Any fault that it finds ends the process.
+//! cannot be taken back. A fault that it finds twice in a row ends the process.
 //!
 //! Nothing is appended that cannot be read back. An entry counts only if the store still has the one before it, and has none
 //! after it that follows another.
@@ -21,11 +21,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lockstep_protocol::LogEnd;
-use lockstep_store::Error;
+use lockstep_store::{Bytes, Error};
 
 use self::integrity::Versions;
 use self::link::{Cursor, Link};
-pub use self::link::{decode, encode};
+pub use self::link::{decode, encode, encode_after, fault, needs_migration};
 pub(crate) use self::readable::check_readable;
 use crate::io::{Io, Operation, Outcome, Task};
 use crate::ledger::{Entry, JobEvent, Ledger};
@@ -69,6 +69,8 @@ pub(crate) struct Log {
     is_appending: bool,
     /// Whether the last read stopped short of the end.
     has_more: bool,
+    /// Whether the last object that has been read is of an earlier format.
+    is_unmigrated: bool,
     /// The number of accesses begun, and the real time at which the latest began.
     begun: (u64, Tick),
     /// The same for the latest that has finished. The ledger was then no older than that moment.
@@ -95,6 +97,7 @@ impl Log {
             access: None,
             is_appending: false,
             has_more: false,
+            is_unmigrated: false,
             begun: (0, io.clock().real),
             finished: None,
             wanted: Ticket(1),
@@ -124,7 +127,11 @@ impl Log {
             self.has_more = stretch.len() == LONGEST_STRETCH;
             for link in stretch {
                 self.checksums.push(link.checksum);
+                self.is_unmigrated = link.is_of_earlier_format;
                 self.ledger.extend(link.entries);
+            }
+            if self.is_unmigrated && !self.has_more {
+                return Err(Error::Corrupt(needs_migration(&self.store_url)));
             }
             self.may_be_behind &= !self.is_appending;
             self.is_appending = false;
@@ -195,13 +202,12 @@ impl Log {
             if first_check.await.is_err() {
                 outlast(&io, check_last).await?;
             }
-            let next = match first_look.await {
-                Err(_) => outlast(&io, find_next).await?,
-                Ok(next) => next,
-            };
             let mut after = at.clone();
             after.advance(&link);
-            next.map(|bytes| after.verify(&bytes)).transpose()?;
+            let verify = |next: Option<Bytes>| next.map(|bytes| after.verify(&bytes)).transpose();
+            if first_look.await.and_then(verify).is_err() {
+                outlast(&io, || async { verify(find_next().await?) }).await?;
+            }
             Ok(vec![link])
         });
     }
@@ -264,7 +270,18 @@ async fn outlast<T, F: Future<Output = Result<T, Error>>>(
         Error::Corrupt(_) => error,
         _ => Error::Unavailable(error.to_string()),
     };
-    io.persist(|| async { try_once().await.map_err(as_passing) }).await
+    reread(|| io.persist(|| async { try_once().await.map_err(as_passing) })).await
+}
+
+/// Believes a fault in the log only when two readings in a row find the same, since one reading can be wrong by itself.
+async fn reread<T, F: Future<Output = Result<T, Error>>>(read: impl Fn() -> F) -> Result<T, Error> {
+    let mut suspected = None;
+    loop {
+        match read().await {
+            Err(fault @ Error::Corrupt(_)) if suspected.as_ref() != Some(&fault) => suspected = Some(fault),
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Gives the reason for which a coordinator of this version would refuse the store's log, if there is one and
@@ -273,7 +290,8 @@ pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outco
     let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
     let task = Task::start(&io, |io| async move {
         read_all(&io, &url, drop).await?;
-        integrity::scrub(&io, &url, &[], &Versions::new()).await
+        let unseen = Versions::new();
+        reread(|| integrity::scrub(&io, &url, &[], &unseen)).await
     });
     match block_on(&io, task, perform) {
         Err(Error::Corrupt(reason)) => Some(reason),
@@ -318,15 +336,17 @@ pub(crate) async fn holds(io: &Io, store_url: &str, end: LogEnd) -> Result<bool,
 
 async fn read_all(io: &Io, store_url: &str, mut take: impl FnMut(Link)) -> Result<(), Error> {
     let (mut next, mut has_more) = (Cursor::after(store_url, &[]), false);
+    let mut is_unmigrated = false;
     loop {
-        let stretch = read(io, next.clone(), has_more).await?;
+        let stretch = reread(|| read(io, next.clone(), has_more)).await?;
         has_more = stretch.len() == LONGEST_STRETCH;
         for link in stretch {
             next.advance(&link);
+            is_unmigrated = link.is_of_earlier_format;
             take(link);
         }
         if !has_more {
-            return Ok(());
+            return if is_unmigrated { Err(Error::Corrupt(needs_migration(store_url))) } else { Ok(()) };
         }
     }
 }
@@ -355,12 +375,15 @@ async fn read(io: &Io, mut next: Cursor, expects_many: bool) -> Result<Stretch, 
 async fn append(io: &Io, at: &Cursor, entries: Vec<Entry>) -> Result<Link, Error> {
     let (store, path) = (io.store(&at.store_url), path(at.position));
     let (link, bytes) = at.encode(io.nonce(), entries);
-    let mut retries = io.retries();
+    let (mut retries, mut suspected) = (io.retries(), None);
     loop {
         let Err(error) = store.create(&path, bytes.clone()).await else { return Ok(link) };
         // No error says who holds the position: a put whose reply was lost collides with itself.
         match store.get(&path).await {
-            Ok(found) if found != bytes => return at.verify(&found),
+            Ok(found) if found != bytes => match at.verify(&found) {
+                Err(fault) if suspected.as_ref() != Some(&fault) => suspected = Some(fault),
+                verified => return verified,
+            },
             // In a folder an entry shows before it is synced. Only a collision vouches that it has been.
             Ok(_) if matches!(error, Error::AlreadyExists(_)) => return Ok(link),
             _ => retries.after(&error).await,

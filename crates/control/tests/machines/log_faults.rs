@@ -1,9 +1,10 @@
 //! A log that has lost an entry, or holds one that is damaged, foreign or of another version.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use ciborium::Value;
-use lockstep_control::io::StoreCall;
+use lockstep_control::io::{Answer, StoreCall};
 use lockstep_control::ledger::Entry;
 use lockstep_control::log;
 use lockstep_control::sealed::{FORMAT, seal, unseal};
@@ -211,10 +212,45 @@ fn a_store_of_another_version_is_refused_as_such() {
         entry.as_map_mut().unwrap()[0].1.as_map_mut().unwrap().push(("zone".into(), "north".into()));
         seal(0, &body).1
     };
-    let unversioned = |_: &[u8]| include_bytes!("../recorded/log-unversioned").to_vec();
     assert_all_refuse(replace_first(next_format), &format!("reads only format {FORMAT}; use the newer"));
     assert_all_refuse(replace_first(new_field), "unknown field `zone`");
-    assert_all_refuse(replace_first(unversioned), "an early version of Lockstep");
+}
+
+#[test]
+fn a_log_that_ends_in_an_earlier_format_is_refused_until_it_is_migrated() {
+    let earlier = Bytes::from_static(include_bytes!("../recorded/log-unversioned"));
+    let mut world = World::default();
+    world.storage.objects.insert(url(0), earlier.clone());
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    assert!(world.exits[&0].contains("run `lockstep store migrate"), "{:?}", world.exits);
+    assert_eq!(length(&world), 1);
+
+    let replace = |world: &mut World| drop(world.storage.objects.insert(url(0), earlier.clone()));
+    assert_all_refuse(replace, "the cluster's log cannot be used");
+}
+
+#[test]
+fn one_wrong_reading_of_an_entry_does_not_end_a_coordinator() {
+    thread_local!(static READS: Cell<(u32, u32)> = const { Cell::new((0, 0)) });
+    for wrong in 0.. {
+        READS.set((0, wrong));
+        let mut world = with_finished_job();
+        world.kill_coordinator(0);
+        world.storage.meddler = Some(|url, call| {
+            let (reads, wrong) = READS.get();
+            let is_read = *call == StoreCall::Get && url.starts_with("/store/log/");
+            READS.set((reads + u32::from(is_read), wrong));
+            (is_read && reads == wrong).then(|| Ok(Answer::Bytes("misread".into())))
+        });
+        world.add_coordinator();
+        world.run(3 * TIMEOUT);
+        assert_eq!(world.submit("next", spec("next", 1)), Reply::Submitted);
+        assert!(world.exits.is_empty(), "read {wrong}: {:?}", world.exits);
+        if READS.get().0 <= wrong {
+            return assert!(wrong > 20);
+        }
+    }
 }
 
 #[test]

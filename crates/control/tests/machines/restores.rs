@@ -1,9 +1,10 @@
 //! A store that is emptied, or put back to an earlier copy, while workers that knew it live on.
 
 use lockstep_control::io::StoreCall;
-use lockstep_control::log;
+use lockstep_control::ledger::Entry;
+use lockstep_control::{log, sealed};
 use lockstep_protocol::JobState::{Done, Failed, Paused, Queued, Running};
-use lockstep_protocol::{Finding, JobStatus, Reply, Request};
+use lockstep_protocol::{Finding, JobStatus, LogEnd, Reply, Request, StoreId};
 use lockstep_store::{Error, Object};
 
 use crate::world::*;
@@ -515,10 +516,15 @@ fn a_job_is_not_done_by_the_output_of_a_copy_that_has_read_another_input() {
     world.assert_job(Failed, 1, "holds a finished result");
 }
 
-/// Starts a cluster of two workers on a copy of the store's log, and gives its coordinator once they compute.
+/// Starts a cluster of two workers on an adopted copy of the store's log, and returns its coordinator.
 fn start_a_drill(world: &mut World) -> usize {
     let log = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store/log"));
     world.storage.objects.extend(log.map(|(url, it)| (url.replace("/store", "/backup"), it)));
+    let length = world.storage.under("/backup/log").len() as u64;
+    let url = |position| format!("/backup/{}", log::path(position));
+    let end = LogEnd { length, checksum: sealed::checksum_of(&world.storage.objects[&url(length - 1)]) };
+    let adopted = Entry::Adopted { store: StoreId(1), url: "/backup".into() };
+    world.storage.objects.insert(url(length), log::encode_after(end, vec![adopted]));
     let drill = world.add_coordinator_with(|config| config.store_url = "/backup".into());
     (0..2).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "/backup".into()));
     world.run(8 * TIMEOUT);
@@ -535,14 +541,11 @@ fn assert_done_after_the_drill(mut world: World, drill: usize) {
     world.finish();
     world.run(4 * TIMEOUT);
     let status = world.status();
-    let fails_on_output = status.state == Failed && status.reason.as_ref().unwrap().contains("/data/out");
-    assert!(!fails_on_output, "known bug: the live job has failed on its copy's files: {:?}", status.reason);
-    assert_eq!(status.state, Done);
+    assert_eq!(status.state, Done, "{:?}", status.reason);
 }
 
 #[test]
-#[should_panic(expected = "known bug: the live job has failed on its copy's files")]
-fn a_job_is_done_although_a_cluster_on_a_copy_has_finished_before_it_could_claim_its_output() {
+fn a_cluster_on_a_copy_leaves_alone_an_output_that_the_live_job_has_yet_to_claim() {
     let mut world = World::with_workers(0);
     world.storage.meddler =
         Some(|url, _| url.contains("/claim-").then(|| Err(Error::Unavailable("the claim is held".into()))));
@@ -550,17 +553,16 @@ fn a_job_is_done_although_a_cluster_on_a_copy_has_finished_before_it_could_claim
     (world.storage.meddler, world.stale_mounts) = (None, vec![0]);
     let drill = start_a_drill(&mut world);
     world.finish();
-    assert_eq!(world.storage.under("/data/out").len(), 3);
+    assert!(world.storage.under("/data").is_empty());
     world.stale_mounts.clear();
     assert_done_after_the_drill(world, drill);
 }
 
 #[test]
-#[should_panic(expected = "known bug: the live job has failed on its copy's files")]
-fn a_job_is_done_although_a_cluster_on_a_copy_is_in_the_middle_of_publishing() {
+fn a_cluster_on_a_copy_publishes_nothing_while_the_live_job_is_held_up_in_its_commit() {
     let mut world = World::running(2, spec("out", 2));
     let drill = start_a_drill(&mut world);
-    // Both commit while the output is empty, and the copy then publishes one part.
+    // If the copy ran the job, both would commit while the output is empty, and the copy would then publish one part.
     world.storage.meddler = Some(|url, call| {
         let is_copy = matches!(call, StoreCall::Publish { .. }) && url.contains("/out/");
         is_copy.then(|| Err(Error::Unavailable("the copy is held".into())))
@@ -572,7 +574,7 @@ fn a_job_is_done_although_a_cluster_on_a_copy_is_in_the_middle_of_publishing() {
         is_copy.then(|| Err(Error::Unavailable("the copy is held".into())))
     });
     world.run(2 * TIMEOUT);
-    assert_eq!(world.storage.under("/data/out"), ["part-00000.tsv"]);
+    assert!(world.storage.under("/data/out").is_empty());
     world.storage.meddler = None;
     world.stale_mounts.clear();
     assert_done_after_the_drill(world, drill);

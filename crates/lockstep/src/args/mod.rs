@@ -9,6 +9,7 @@ mod job;
 mod parameters;
 mod prepare;
 mod program;
+mod store;
 pub mod values;
 
 use std::fmt;
@@ -24,6 +25,7 @@ pub use job::*;
 pub use parameters::*;
 pub use prepare::*;
 pub use program::*;
+pub use store::*;
 
 /// Runs PageRank, shortest paths and components on graphs too large for one machine.
 #[derive(Parser)]
@@ -57,6 +59,11 @@ pub enum Command {
     Wait(WaitArgs),
     /// Stop a job and free its output folder
     Cancel(CancelArgs),
+    /// Let a job go on that `store adopt` has held
+    Resume(CancelArgs),
+    /// Update an older store, take a copy into use, or allow another URL for a store
+    #[command(subcommand)]
+    Store(StoreCommand),
     /// Print the token that lets one see a cluster and cancel its jobs over HTTP
     #[command(after_help = TOKEN_EXAMPLES)]
     Token(StoreArg),

@@ -11,6 +11,7 @@ pub mod job;
 mod prepare;
 pub mod run;
 pub mod serve;
+mod store;
 
 use std::process::ExitCode;
 
@@ -41,6 +42,8 @@ pub fn command() -> ExitCode {
         Command::Status(args) => job::status(args),
         Command::Wait(args) => job::wait(args),
         Command::Cancel(args) => job::cancel(args),
+        Command::Resume(args) => store::resume(args),
+        Command::Store(command) => store::store(command),
         Command::Token(store) => job::token(store),
         Command::Doctor(args) => doctor::doctor(args),
         Command::Generate(args) => graphs::generate(args),

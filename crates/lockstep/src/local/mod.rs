@@ -61,6 +61,9 @@ impl LocalCluster {
     where
         E: From<Alarm> + Send + 'static,
     {
+        if let Some(url) = &plan.store_url {
+            lockstep_node::admin::check_usable(&lockstep_store::Store::open(url)?)?;
+        }
         let raise = move |alarm: Alarm| drop(alarms.send(alarm.into()));
         let (mut signals, raise_signal) = (Signals::new([SIGINT, SIGTERM])?, raise.clone());
         lockstep_store::start_thread("signals", move || {

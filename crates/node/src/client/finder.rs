@@ -8,11 +8,11 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Operation, StoreCall};
-use lockstep_control::log;
 use lockstep_protocol::{Beacon, CoordinatorId, Request};
 use lockstep_store::{Error, Object, Store, start_thread};
 
 use crate::connection::Keyring;
+use crate::identity;
 use crate::operations::Operations;
 
 const MOST_READS_AT_ONCE: usize = 64;
@@ -79,7 +79,8 @@ impl Finder {
     pub fn is_confirmed_for(&self, request: &Request) -> bool {
         let is_refuted = self.leader.as_ref().is_some_and(|it| self.refuted.contains(&it.coordinator));
         self.standing == Standing::Confirmed
-            && !(is_refuted && matches!(request, Request::Submit(..) | Request::Cancel(_)))
+            && !(is_refuted
+                && matches!(request, Request::Submit(..) | Request::Cancel(_) | Request::Resume(_)))
     }
 
     /// Takes in the leader's word on the beat of its beacon here.
@@ -138,10 +139,8 @@ impl Finder {
 fn leader_and_secret(store: &Store, keyring: &Keyring) -> Result<Sighting, Error> {
     let began = Instant::now();
     let Some(leader) = newest_leader(store)? else {
-        return match store.head(&log::path(0)) {
-            Err(Error::NotFound(_)) => Ok(Sighting { leader: None, has_log: false, began }),
-            found => found.map(|_| Sighting { leader: None, has_log: true, began }),
-        };
+        identity::check(store)?;
+        return Ok(Sighting { leader: None, has_log: identity::has_log(store)?, began });
     };
     match keyring.load() {
         Ok(_) | Err(Error::NotFound(_)) => Ok(Sighting { leader: Some(leader), has_log: true, began }),

@@ -232,6 +232,11 @@ impl Client {
         self.call_about(job, Request::Cancel, Some(CHANGE_PATIENCE))
     }
 
+    /// Releases a job that an adopted store holds, and returns its status.
+    pub fn resume(&mut self, job: &JobId) -> Result<JobStatus, Error> {
+        self.call_about(job, Request::Resume, Some(CHANGE_PATIENCE))
+    }
+
     fn call_about(
         &mut self,
         job: &JobId,

@@ -13,6 +13,7 @@ use lockstep_store::{Result, Store, cluster};
 use parking_lot::Mutex;
 
 use crate::event_loop::spawn;
+use crate::identity;
 
 /// So that strangers cannot make this process flood the store.
 const PAUSE_AFTER_REREADING: Duration = Duration::from_secs(1);
@@ -52,7 +53,7 @@ impl Keyring {
         if !self.trusts_any_store {
             cluster::check_trusted(&self.store)?;
         }
-        Ok(secret)
+        identity::check(&self.store).map(|()| secret)
     }
 
     /// Never waits.

@@ -7,12 +7,12 @@ use std::os::unix::process::parent_id;
 use std::sync::mpsc;
 use std::time::Duration;
 
+use lockstep_control::Tick;
 use lockstep_control::coordinator::{Config, Coordinator, Event};
-use lockstep_control::{Tick, log};
-use lockstep_protocol::{Beacon, Build, Tls};
+use lockstep_protocol::{Build, Tls};
 use lockstep_security::Secret;
+use lockstep_store::Store;
 use lockstep_store::outputs::check_outside;
-use lockstep_store::{Owned, Store};
 
 use self::door::Door;
 use self::driver::CoordinatorDriver;
@@ -21,7 +21,7 @@ use crate::connection::port::Port;
 use crate::http::HttpPort;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store, set_up_store};
-use crate::{Error, event_loop, host};
+use crate::{Error, admin, event_loop, host, identity};
 
 /// A connection that says nothing for this long, or for the failure timeout if longer, is a vanished
 /// client's.
@@ -59,6 +59,7 @@ pub struct CoordinatorOptions {
 pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let store = Store::open(&options.store_url)?;
+    admin::check_usable(&store)?;
     // A store that is in use already is served wherever it lies.
     await_store(|| match Secret::read(&store) {
         Err(lockstep_store::Error::NotFound(_)) => {
@@ -69,11 +70,13 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let (secret, in_use) = set_up_store(&store, options.ignore_fstab)?;
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
+    let store_id = await_store(|| identity::establish(&in_use))?;
     let port = Port::open(&options.listen, options.advertise)?;
     port.raise_priority();
     let http_port = HttpPort::open(&options.http, &port.advertised)?;
     let config = Config {
         store_url: store.url().to_owned(),
+        store_id,
         address: port.advertised.clone(),
         url: http_port.url.clone(),
         build: options.build,
@@ -112,14 +115,5 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
 ///
 /// This comes before the secret is made, so a coordinator that finds a secret finds no such beacon.
 fn forget_emptied_cluster(store: &Store) -> lockstep_store::Result<()> {
-    match store.head(&log::path(0)) {
-        Err(lockstep_store::Error::NotFound(_)) => {}
-        found => return found.map(drop),
-    }
-    let is_beacon = |path: &str| Owned::Beacons.has_file(&path[Beacon::FOLDER.len() + 1..]);
-    store
-        .list(Beacon::FOLDER)?
-        .iter()
-        .filter(|it| is_beacon(&it.path))
-        .try_for_each(|it| store.delete(&it.path))
+    if identity::has_log(store)? { Ok(()) } else { admin::delete_beacons(store) }
 }

@@ -65,6 +65,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let store = Store::open(&options.store_url)?;
     await_store(|| crate::check_store_mounted(store.url(), options.ignore_fstab))?;
+    crate::admin::check_usable(&store)?;
     // The keyring makes this check too, but only once a coordinator has appeared.
     if store.is_local() && Secret::read(&store).is_ok() {
         await_store(|| cluster::check_trusted(&store))?;

@@ -70,6 +70,9 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
             ensure!(jobs.insert(index, job).is_none(), "one submission of {id} makes two jobs");
             world.see(Seen::Submitted);
         }
+        Entry::Migrated { .. } | Entry::Adopted { .. } | Entry::Resumed { .. } => {
+            return Err("no operator has migrated or adopted this store".into());
+        }
         Entry::Job { id, events, tally } => {
             let index = world.scenario.jobs.iter().position(|job| job.cluster == cluster && job.id == id);
             let job = index.and_then(|index| jobs.get_mut(&index)).ok_or("an entry names no job")?;

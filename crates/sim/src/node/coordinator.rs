@@ -46,6 +46,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         keeps_segments: world.scenario.keeps_segments,
         retention: RETENTION,
         ephemeral: None,
+        store_id: Default::default(),
         unix_time_at_zero: Default::default(),
     };
     let mut driver = Driver {

@@ -5,6 +5,7 @@
 //! we still lead. A running job's status is told even when the store is down, marked as in doubt.
 //! A caller that needs proof gets it without that mark only after the same confirmation.
 
+mod held;
 mod submission;
 
 use std::cmp::Reverse;
@@ -194,11 +195,17 @@ impl Caller {
             Request::Status(id)
             | Request::Watch(id)
             | Request::Cancel(id)
+            | Request::Resume(id)
             | Request::History(id)
             | Request::CheckOutput(id)
             | Request::CheckInput(id) => id,
         };
         let Some(record) = ledger.jobs.get(id) else { return Ruling::TellIfStillLeading(Reply::NoSuchJob) };
+        if record.is_held
+            && let Some(entry) = held::entry_for(&self.request, record, view.config.unix_seconds(io))
+        {
+            return Ruling::Log(entry);
+        }
         let is_open = record.stage != Stage::Ended;
         let is_stuck = || view.jobs.iter().any(|job| job.id() == id && job.is_stuck());
         let is_too_late = || match record.stage {
@@ -256,8 +263,10 @@ impl View<'_> {
     fn job(&self, record: &JobRecord) -> JobStatus {
         let open = self.jobs.iter().find(|job| *job.id() == record.id);
         let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
-        let build = record.start.as_ref().map(|start| start.build);
-        let reading = record.start.as_ref().map(|start| start.reading.clone()).unwrap_or_default();
+        let status = held::shown(record, status);
+        // A job that has ended before a migration has these in its status alone.
+        let build = record.start.as_ref().map(|start| start.build).or(status.build);
+        let reading = record.start.as_ref().map_or(&status.reading, |start| &start.reading).clone();
         describe(
             &record.spec,
             JobStatus { attempt: status.attempt.max(Attempt(1)), build, reading, ..status },

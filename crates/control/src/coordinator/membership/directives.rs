@@ -82,6 +82,7 @@ impl Membership {
             let assigned = assigned.or(assignment.as_ref().and(attempt_of(duty)));
             contact.told = Some(Told { at: now, duty, in_doubt, files: files.clone(), assigned });
             let directive = Directive {
+                store: self.store,
                 term,
                 log: self.log,
                 predecessors,

@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Build, CoordinatorId, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, LogEnd, Report, Term,
-    WorkerInfo,
+    Build, CoordinatorId, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, LogEnd, Report, StoreId,
+    Term, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -61,6 +61,7 @@ pub(crate) struct Membership {
     failure_timeout: Duration,
     /// This coordinator's.
     build: Build,
+    store: StoreId,
     /// The term in which this coordinator leads.
     term: Option<Term>,
     /// These three are a leader's, for its directives.
@@ -122,11 +123,12 @@ impl Contact {
 }
 
 impl Membership {
-    pub fn new(io: &Io, failure_timeout: Duration, build: Build) -> Membership {
+    pub fn new(io: &Io, failure_timeout: Duration, build: Build, store: StoreId) -> Membership {
         Membership {
             io: io.clone(),
             failure_timeout,
             build,
+            store,
             term: None,
             log: LogEnd::default(),
             predecessors: Vec::new(),

@@ -88,7 +88,7 @@ fn bash_completes_commands_programs_options_and_their_values() {
         $function lockstep "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"
         echo "${COMPREPLY[@]}""#;
     for (typed, offered) in [
-        ("s", "submit status"),
+        ("s", "submit status store"),
         ("run pa", "pagerank"),
         ("worker --sc", "--scratch --scratch-limit"),
         ("run wcc --output-format t", "tsv"),

@@ -237,8 +237,10 @@ fn a_running_job_is_done_although_a_cluster_on_a_copy_of_the_store_finishes_its_
                 rig.volume.put(&format!("copy/{folder}/{path}"), content).unwrap();
             }
         }
-        let drill =
-            Cluster::new(rig.cluster.site, &format!("{}/copy", rig.volume.url())).with_processes(2, "");
+        let drill = Cluster::new(rig.cluster.site, &format!("{}/copy", rig.volume.url()));
+        drill.lockstep("store adopt").succeeded();
+        let drill = drill.with_processes(2, "");
+        drill.lockstep(&format!("resume {}", job.id)).succeeded();
         drill.await_done(&job.id);
         let written = rig.volume.list("results/out").unwrap();
         rig.release_brake();

@@ -1,4 +1,4 @@
-//! A process that reads a copy of the store, such as a backup, does the live cluster no harm.
+//! A process that sees an old copy of the store at one of the store's own URLs does the live cluster no harm.
 
 use std::fs;
 
@@ -8,9 +8,12 @@ use crate::support::own_programs::{binary, spawn};
 use crate::support::scripts::shell;
 use crate::support::{Cluster, Signal, Site, eventually, graphs};
 
-/// Copies the store to `copy`, but for the files that come and go meanwhile.
+/// Copies the store to `copy`, but for the files that come and go meanwhile. The copy passes for the store, as one does that a
+/// missing mount has uncovered.
 fn back_up(site: &Site) {
     shell(site, "cp -a store copy || test -d copy/log").finish().succeeded();
+    let identity = fs::read_to_string(site.path("copy/identity")).unwrap();
+    site.write("copy/identity", identity.replace("/store\"", "/copy\""));
 }
 
 /// Starts a worker that reads the copy, and joins the live cluster.

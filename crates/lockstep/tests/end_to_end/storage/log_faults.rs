@@ -69,7 +69,7 @@ fn a_store_from_before_the_log_had_a_format_is_refused_as_such() {
         "store/log/000000000000",
         include_bytes!("../../../../control/tests/recorded/log-unversioned"),
     );
-    assert_commands_say(&Cluster::new(&site, "store"), "was written by an early version of Lockstep");
+    assert_commands_say(&Cluster::new(&site, "store"), "is from an earlier release of Lockstep");
 }
 
 #[test]

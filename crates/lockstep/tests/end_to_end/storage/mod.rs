@@ -11,6 +11,7 @@ mod commit;
 mod copies;
 mod damage;
 mod full_disks;
+mod identity;
 mod log_faults;
 mod mounts;
 mod outages;

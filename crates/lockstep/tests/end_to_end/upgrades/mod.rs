@@ -3,6 +3,7 @@
 //! `tests/releases/` holds what real builds of each release wrote. `scripts/record-release` adds one.
 
 mod prepared;
+mod stores;
 
 use std::path::Path;
 use std::process::Command;

@@ -1,0 +1,36 @@
+//! `store migrate`, `store adopt` and `store alias`, and `resume` for the jobs that an adopted store holds.
+
+use anyhow::Result;
+use lockstep_node::{Client, admin};
+
+use crate::args::{CancelArgs, StoreCommand};
+use crate::display;
+
+pub fn store(command: StoreCommand) -> Result<()> {
+    match command {
+        StoreCommand::Migrate(store) => match admin::migrate(&store.url)? {
+            None => display::note(format_args!("the store {} is up to date", store.url)),
+            Some(notes) => {
+                notes.iter().for_each(display::note);
+                display::note(format_args!("the store {} is migrated", store.url));
+            }
+        },
+        StoreCommand::Adopt(store) => {
+            for job in admin::adopt(&store.url)? {
+                display::note(format_args!("job {job} is held until `lockstep resume` or `lockstep cancel`"));
+            }
+            display::note(format_args!("the store {} is adopted, and has a new secret and token", store.url));
+        }
+        StoreCommand::Alias(store) => display::note(format_args!(
+            "the store may be used as {}",
+            admin::alias(&store.url)?.join(" and as ")
+        )),
+    }
+    Ok(())
+}
+
+pub fn resume(args: CancelArgs) -> Result<()> {
+    let status = Client::connect(&args.store.url)?.resume(&args.job)?;
+    display::note(format_args!("job {} is {}", status.job, display::state_and_reason(&status)));
+    Ok(())
+}

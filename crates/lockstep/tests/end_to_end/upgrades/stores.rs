@@ -1,0 +1,212 @@
+//! The store of every release is migrated with all of its jobs.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+
+use lockstep_protocol::{EventKind, JobState};
+use serde_json::Value;
+
+use super::{RELEASES, unpack};
+use crate::support::scripts::shell;
+use crate::support::{Cluster, Site, side_by_side};
+
+const ENDED_JOBS: [&str; 4] = ["done", "done-python", "failed", "cancelled"];
+
+/// A release's files, at the path that its log has for them. One test at a time can have them there.
+struct Recording {
+    release: &'static str,
+    root: String,
+    store: String,
+    _lock: File,
+}
+
+impl Recording {
+    fn of(release: &'static str) -> Recording {
+        let root = format!("/tmp/lockstep-release-{release}");
+        let lock = File::create(format!("{root}.lock")).unwrap();
+        lock.lock().unwrap();
+        let recording = Recording { release, store: format!("{root}/store"), root, _lock: lock };
+        recording.restore();
+        recording
+    }
+
+    fn restore(&self) {
+        fs::remove_dir_all(&self.root).ok();
+        fs::create_dir(&self.root).unwrap();
+        unpack(self.release, Path::new(&self.root));
+    }
+
+    /// Returns the size of each file, by its path. It leaves out the unfinished files of a writer that was killed.
+    fn files(&self, site: &Site) -> BTreeMap<String, u64> {
+        let files = site.store(&self.root).list("").unwrap().into_iter();
+        files.filter(|file| file.path != "store/identity").map(|file| (file.path, file.bytes)).collect()
+    }
+
+    fn verify(&self, site: &Site, job: &str, program: &str) {
+        let root = &self.root;
+        site.lockstep(&format!("verify {program} --input {root}/small.tsv --output {root}/{job}"))
+            .succeeded();
+    }
+}
+
+impl Drop for Recording {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&self.root).ok();
+    }
+}
+
+/// Asserts that `new` has all that `old` has.
+fn assert_contains(new: &Value, old: &Value, path: &str) {
+    match old {
+        Value::Object(fields) => {
+            fields.iter().for_each(|(name, old)| assert_contains(&new[name], old, &format!("{path}.{name}")))
+        }
+        Value::Array(items) => {
+            assert_eq!(new.as_array().map(Vec::len), Some(items.len()), "{path}");
+            items.iter().enumerate().for_each(|(index, old)| assert_contains(&new[index], old, path))
+        }
+        _ => assert_eq!(new, old, "{path}"),
+    }
+}
+
+#[test]
+fn a_store_of_any_release_keeps_its_ended_jobs_and_finishes_its_open_ones() {
+    side_by_side(RELEASES, |release| {
+        let recording = Recording::of(release);
+        let site = Site::new();
+        let cluster = Cluster::new(&site, &recording.store);
+        let before = recording.files(&site);
+        let run = format!("run wcc --input {}/small.tsv --output out", recording.root);
+        for command in ["coordinator", "worker", "status", "wait done", "store alias", &run] {
+            let refused = cluster.lockstep(command).exited_with(1, &["run `lockstep store migrate"]);
+            assert!(!refused.stderr.contains("resume"), "{}", refused.stderr);
+        }
+        assert_eq!(recording.files(&site), before);
+
+        let notes = ["job running runs again", "job committed runs again", "job queued stays queued"];
+        cluster.lockstep("store migrate").exited_with(0, &notes);
+        cluster.lockstep("store migrate").exited_with(0, &["is up to date"]);
+        let cluster = cluster.with_processes(3, "--threads 1");
+
+        for job in ENDED_JOBS {
+            let old = fs::read(format!("{}/{job}.json", recording.root)).unwrap();
+            let new = cluster.lockstep(&format!("status {job} --json")).json();
+            assert_contains(&new, &serde_json::from_slice(&old).unwrap(), job);
+        }
+        let supersteps: u64 = cluster.history("done").supersteps.iter().map(|span| span.count).sum();
+        assert_eq!(supersteps, cluster.await_done("done").superstep + 1);
+        assert!(cluster.history("failed").first_error.unwrap().message.contains("bad.tsv"));
+        let root = &recording.root;
+        let same = format!(
+            "submit pagerank --input {root}/small.tsv --workers 2 --iterations 7 --damping 0.8 --output-format tsv \
+             --job-id done --output {root}/done"
+        );
+        cluster.lockstep(&same).exited_with(0, &["no new job was started"]);
+
+        let programs =
+            [("committed", "sssp --source 1"), ("running", "checksum --iterations 20000"), ("queued", "wcc")];
+        for (job, program) in programs {
+            cluster.await_done(job);
+            recording.verify(&site, job, program);
+        }
+        assert!(cluster.status("committed").supersteps_redone > 0);
+        assert!(cluster.history("committed").events.iter().any(|event| event.kind == EventKind::Rollback));
+        // A library runs only if it was compiled for the present interface. Either way it is found, and holds nothing up.
+        let python = cluster.await_status("queued-python", |status| status.state.has_ended());
+        match python.state {
+            JobState::Done => recording.verify(&site, "queued-python", "wcc"),
+            _ => assert!(python.reason.as_ref().unwrap().contains("compiled for interface"), "{python:?}"),
+        }
+        let is_left = |path: &&String| path.starts_with("store/jobs/") || path.contains(".lockstep/");
+        let after = recording.files(&site);
+        let left =
+            before.keys().filter(is_left).find(|path| after.contains_key(*path) && !path.contains("/code/"));
+        assert_eq!(left, None);
+    });
+}
+
+#[test]
+fn a_migration_that_is_killed_at_any_step_is_finished_by_the_next() {
+    side_by_side(RELEASES, |release| {
+        let recording = Recording::of(release);
+        let site = Site::new();
+        site.write("interrupt.c", include_str!("interrupt.c"));
+        shell(&site, "cc -shared -fPIC -o interrupt.so interrupt.c").finish().succeeded();
+        let migrate = format!("store migrate --store {}", recording.store);
+        // Without beacons, the command does not spend seconds watching them.
+        let restore = || {
+            recording.restore();
+            fs::remove_dir_all(format!("{}/coordinators", recording.store)).unwrap();
+        };
+        restore();
+        site.lockstep(&migrate).succeeded();
+        let expected = recording.files(&site);
+
+        for step in 1.. {
+            restore();
+            let mut command = site.command(&migrate);
+            command.env("LD_PRELOAD", site.path("interrupt.so")).env("KILL_AT_SYNC", step.to_string());
+            if command.output().unwrap().status.success() {
+                assert!(step > 30, "only {step} steps were interrupted");
+                break;
+            }
+            if !Path::new(&recording.store).join("identity").exists() {
+                site.lockstep(&format!("coordinator --store {}", recording.store))
+                    .exited_with(1, &["migrate"]);
+            }
+            site.lockstep(&migrate).succeeded();
+            assert_eq!(recording.files(&site), expected, "after a kill at step {step}");
+        }
+    });
+}
+
+#[test]
+fn a_job_whose_marker_was_published_but_not_logged_is_done() {
+    side_by_side(RELEASES, |release| {
+        let recording = Recording::of(release);
+        let site = Site::new();
+        let cluster = Cluster::new(&site, &recording.store);
+        let part = format!("{}/committed/part-00000.parquet", recording.root);
+        let written = fs::metadata(&part).unwrap().modified().unwrap();
+        fs::write(format!("{}/committed/_SUCCESS", recording.root), "").unwrap();
+
+        cluster.lockstep("store migrate").exited_with(0, &["job committed is done"]);
+        cluster.with_processes(0, "").await_done("committed");
+        recording.verify(&site, "committed", "sssp --source 1");
+        assert_eq!(fs::metadata(&part).unwrap().modified().unwrap(), written);
+    });
+}
+
+#[test]
+fn a_copy_of_an_old_store_is_migrated_only_by_adoption_and_leaves_the_originals_outputs_alone() {
+    let recording = Recording::of("8565f6d");
+    let site = Site::new();
+    shell(&site, &format!("cp -a {} copy && rm -r copy/coordinators", recording.store)).finish().succeeded();
+    let (cluster, before) = (Cluster::new(&site, "copy"), recording.files(&site));
+
+    cluster.lockstep("store migrate").exited_with(1, &["belongs to the store", "lockstep store adopt"]);
+    cluster.lockstep("store adopt").exited_with(0, &["job running is held"]);
+    let cluster = cluster.with_processes(1, "--threads 1");
+    assert_eq!(["done", "running"].map(|job| cluster.status(job).state), [JobState::Done, JobState::Paused]);
+    cluster.lockstep("cancel committed").succeeded();
+    cluster.check(&format!("wcc --input {}/small.tsv", recording.root), "");
+    assert_eq!(recording.files(&site), before);
+}
+
+#[test]
+fn an_old_log_that_is_damaged_or_has_lost_an_entry_is_not_migrated() {
+    let recording = Recording::of("8565f6d");
+    let site = Site::new();
+    let last = site.store(&recording.store).list("log").unwrap().pop().unwrap().path;
+    let cases = [("log/000000000003", Some("x")), ("log/000000000003", None), (&*last, None)];
+    for (entry, content) in cases {
+        recording.restore();
+        let path = format!("{}/{entry}", recording.store);
+        content.map_or_else(|| fs::remove_file(&path), |content| fs::write(&path, content)).unwrap();
+        let (before, what) = (recording.files(&site), if content.is_some() { "damaged" } else { "missing" });
+        let migrate = format!("store migrate --store {}", recording.store);
+        site.lockstep(&migrate).exited_with(1, &[&format!("{entry} is {what}")]);
+        assert_eq!(recording.files(&site), before);
+    }
+}

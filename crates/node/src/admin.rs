@@ -1,0 +1,148 @@
+//! What an operator does to a store: `lockstep store migrate`, `adopt` and `alias`.
+//!
+//! Each writes the store's identity as its last step, and processes refuse the store until then. So each can be interrupted
+//! anywhere, and run again.
+
+use std::thread;
+use std::time::Duration;
+
+use lockstep_control::ledger::Entry;
+use lockstep_control::log;
+use lockstep_control::sealed::{self, FORMAT};
+use lockstep_migrate::Provenance;
+use lockstep_protocol::{Beacon, JobId, LogEnd};
+use lockstep_security::Secret;
+use lockstep_store::{Error, Object, Owned, Result, Store, cluster, real_url};
+
+use crate::identity::{self, StoreIdentity};
+use crate::operations::Operations;
+
+/// A coordinator writes its beacon twice in this time, at the default failure timeout.
+const BEACON_WATCH: Duration = Duration::from_millis(2500);
+
+/// Refuses a store that needs one of these commands. One that does not answer passes, since a process may be started during an outage.
+/// It is checked again when its secret is read.
+pub fn check_usable(store: &Store) -> Result<()> {
+    identity::find_fault(store).ok().flatten().map_or(Ok(()), |why| Err(Error::Refused(why)))
+}
+
+/// Converts the store of an earlier release, and returns a sentence for each job that was open. It returns `None` if the store
+/// is up to date.
+pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
+    let (store, identity) = open(store_url)?;
+    if let Some(why) = identity.as_ref().map(|it| it.misplacement(&store)).transpose()?.flatten() {
+        return Err(Error::Refused(why));
+    }
+    if identity.as_ref().is_some_and(|identity| identity.format == FORMAT) {
+        return Ok(None);
+    }
+    check_stopped(&store)?;
+    if !lockstep_migrate::is_due(&store)? {
+        let url = store.url();
+        return Err(Error::Refused(format!(
+            "the store {url} needs no migration, but has lost its identity, so it may be a copy; run \
+             `lockstep store adopt --store {url}`"
+        )));
+    }
+    let notes = lockstep_migrate::migrate(&store, Provenance::Original)?;
+    // A client would take the old leader's beacon for that of a cluster of another version.
+    delete_beacons(&store)?;
+    let identity = identity.map_or_else(|| StoreIdentity::new(&store), Ok)?;
+    StoreIdentity { format: FORMAT, ..identity }.write(&store)?;
+    Ok(Some(notes))
+}
+
+/// Makes a copy a store of its own, with a new id and secret. Returns the jobs that it now holds until they are resumed.
+pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
+    let (store, _) = open(store_url)?;
+    check_stopped(&store)?;
+    // The original's beacons may tell of entries that were logged after the copy was made.
+    delete_beacons(&store)?;
+    lockstep_migrate::migrate(&store, Provenance::Copy)?;
+    let perform = |batch| Operations::perform_all(&store, batch);
+    if let Some(fault) = log::find_fault(store.url(), perform) {
+        return Err(Error::Corrupt(fault));
+    }
+    let (mut ledger, identity) = (log::find_ledger(store.url(), perform)?, StoreIdentity::new(&store)?);
+    let entries = vec![Entry::Adopted { store: identity.id, url: identity.urls[0].clone() }];
+    let checksum = sealed::checksum_of(&store.get(&log::path(ledger.length - 1))?);
+    let end = LogEnd { length: ledger.length, checksum };
+    store.create(&log::path(end.length), log::encode_after(end, entries.clone()))?;
+    ledger.extend(entries);
+    Secret::replace(&store)?;
+    identity.write(&store)?;
+    Ok(ledger.jobs.into_values().filter(|job| job.is_held).map(|job| job.id).collect())
+}
+
+/// Lets the store be used by this URL too. Returns all of its URLs.
+pub fn alias(store_url: &str) -> Result<Vec<String>> {
+    let (store, identity) = open(store_url)?;
+    let mut identity = identity
+        .filter(|identity| identity.format == FORMAT)
+        .ok_or_else(|| Error::Refused(log::needs_migration(store.url())))?;
+    if !identity.lists(&store)? {
+        check_not_a_copy(&store, &identity)?;
+        identity.urls.push(real_url(store.url())?);
+        identity.write(&store)?;
+    }
+    Ok(identity.urls)
+}
+
+/// Opens a store that a cluster has used, and returns its identity if it has one.
+fn open(store_url: &str) -> Result<(Store, Option<StoreIdentity>)> {
+    let store = Store::open(store_url)?;
+    if !identity::has_log(&store)? {
+        return Err(Error::Refused(format!(
+            "no coordinator has used the store {}; check the URL",
+            store.url()
+        )));
+    }
+    let (store, identity) = (cluster::in_use(&store), StoreIdentity::read(&store)?);
+    match identity.as_ref().and_then(|identity| identity.why_too_new(&store)) {
+        Some(why) => Err(Error::Refused(why)),
+        None => Ok((store, identity)),
+    }
+}
+
+/// This spares the operator a mistake. Safety rests on the log, in which a coordinator that is missed here gets fenced.
+fn check_stopped(store: &Store) -> Result<()> {
+    let before = beacons(store)?;
+    thread::sleep(if before.is_empty() { Duration::ZERO } else { BEACON_WATCH });
+    if beacons(store)?.iter().all(|beacon| before.contains(beacon)) {
+        return Ok(());
+    }
+    Err(Error::Refused(format!("a coordinator is using the store {}; stop its cluster first", store.url())))
+}
+
+/// Refuses the store if this machine also sees it at a listed URL, and what is written here does not show there.
+fn check_not_a_copy(store: &Store, identity: &StoreIdentity) -> Result<()> {
+    let has_same_id =
+        |other: &Store| StoreIdentity::read(other).is_ok_and(|it| it.is_some_and(|it| it.id == identity.id));
+    let Some(original) = identity.urls.iter().filter_map(|url| Store::open(url).ok()).find(has_same_id)
+    else {
+        return Ok(());
+    };
+    // Coordinators skip a beacon that they cannot decode, and sweep it up if it is left behind.
+    let probe = format!("{}/{:016x}", Beacon::FOLDER, crate::host::random());
+    store.put(&probe, "probe".into())?;
+    let is_shared = beacons(&original).map(|found| found.iter().any(|it| it.path == probe));
+    store.delete(&probe)?;
+    match is_shared? {
+        true => Ok(()),
+        false => Err(Error::Refused(format!(
+            "{} is a copy of {}, since what is written to one does not show in the other; run `lockstep store adopt` on it",
+            store.url(),
+            original.url()
+        ))),
+    }
+}
+
+fn beacons(store: &Store) -> Result<Vec<Object>> {
+    let mut objects = store.list(Beacon::FOLDER)?;
+    objects.retain(|object| Owned::Beacons.has_file(&object.path[Beacon::FOLDER.len() + 1..]));
+    Ok(objects)
+}
+
+pub(crate) fn delete_beacons(store: &Store) -> Result<()> {
+    beacons(store)?.iter().try_for_each(|beacon| store.delete(&beacon.path))
+}

@@ -1,0 +1,128 @@
+//! The file that says which store this is, and by which URLs it may be used.
+//!
+//! A copy of a store has the original's secret, beacons and open jobs. So a process that is given a copy would join the live
+//! cluster, or write its jobs' outputs. Every process therefore refuses a store whose identity does not list the URL that it was given.
+//! The identity is a file of its own because workers and clients never read the log.
+
+use lockstep_control::log;
+use lockstep_control::sealed::FORMAT;
+use lockstep_protocol::StoreId;
+use lockstep_store::{Error, Result, Store, real_url};
+use serde::{Deserialize, Serialize};
+
+use crate::host;
+
+const PATH: &str = "identity";
+
+/// It is stored as JSON, and no release may rename its fields.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoreIdentity {
+    /// The format of the log and the histories. A migration raises it as its last step.
+    pub format: u32,
+    pub id: StoreId,
+    /// The real URL at which the store was founded, and then its aliases.
+    pub urls: Vec<String>,
+}
+
+impl StoreIdentity {
+    /// Draws a new id, for the URL by which the store has been opened.
+    pub fn new(store: &Store) -> Result<StoreIdentity> {
+        Ok(StoreIdentity { format: FORMAT, id: StoreId(host::random()), urls: vec![real_url(store.url())?] })
+    }
+
+    /// Returns `None` if the store has no identity. The file counts as damaged only on a second reading.
+    pub fn read(store: &Store) -> Result<Option<StoreIdentity>> {
+        for _ in 0..2 {
+            match store.get(PATH) {
+                Err(Error::NotFound(_)) => return Ok(None),
+                bytes => match serde_json::from_slice(&bytes?) {
+                    Ok(identity) => return Ok(Some(identity)),
+                    Err(_) => continue,
+                },
+            }
+        }
+        let url = store.url();
+        Err(Error::Corrupt(format!(
+            "{url}/{PATH} is damaged; stop the cluster, delete that file, and run `lockstep store adopt --store {url}`"
+        )))
+    }
+
+    pub fn write(&self, store: &Store) -> Result<()> {
+        store.put(PATH, self.encode().into())
+    }
+
+    pub fn lists(&self, store: &Store) -> Result<bool> {
+        Ok(self.urls.contains(&real_url(store.url())?))
+    }
+
+    /// Says why this identity keeps the store from being used by its present URL, if so.
+    pub fn misplacement(&self, store: &Store) -> Result<Option<String>> {
+        let (url, home) = (store.url(), self.urls.join(" and "));
+        Ok((!self.lists(store)?).then(|| {
+            format!(
+                "the store at {url} belongs at {home}, so it may be a copy of a store that is in use. If it is a copy, run \
+                 `lockstep store adopt --store {url}`. If it is the same store, moved or mounted elsewhere, run \
+                 `lockstep store alias --store {url}`"
+            )
+        }))
+    }
+
+    /// Says so if a later release has written the store.
+    pub fn why_too_new(&self, store: &Store) -> Option<String> {
+        (self.format > FORMAT).then(|| {
+            format!(
+                "the store {} is in format {}, and this version of Lockstep reads only format {FORMAT}; use the newer version \
+                 that wrote it",
+                store.url(),
+                self.format
+            )
+        })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        [serde_json::to_vec(self).expect("an identity is plain data"), b"\n".into()].concat()
+    }
+}
+
+/// Says why no process may use the store by this URL, if so. A store without a log has no cluster to harm yet.
+pub(crate) fn find_fault(store: &Store) -> Result<Option<String>> {
+    let identity = match StoreIdentity::read(store) {
+        Ok(None) if !has_log(store)? => return Ok(None),
+        // A coordinator may have founded the store between the two looks.
+        Ok(None) => StoreIdentity::read(store),
+        found => found,
+    };
+    match identity {
+        Err(Error::Corrupt(why)) => Ok(Some(why)),
+        identity => match identity?.filter(|identity| identity.format >= FORMAT) {
+            None => Ok(Some(log::needs_migration(store.url()))),
+            Some(identity) => Ok(identity.why_too_new(store).or(identity.misplacement(store)?)),
+        },
+    }
+}
+
+/// Refuses a store in which [`find_fault`] finds one.
+pub(crate) fn check(store: &Store) -> Result<()> {
+    find_fault(store)?.map_or(Ok(()), |why| Err(Error::Refused(why)))
+}
+
+/// Gives a new store its identity, and returns the id of any store that passes [`check`].
+pub(crate) fn establish(store: &Store) -> Result<StoreId> {
+    loop {
+        check(store)?;
+        if let Some(identity) = StoreIdentity::read(store)? {
+            return check(store).map(|()| identity.id);
+        }
+        match store.create(PATH, StoreIdentity::new(store)?.encode().into()) {
+            Ok(()) | Err(Error::AlreadyExists(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+pub(crate) fn has_log(store: &Store) -> Result<bool> {
+    match store.head(&log::path(0)) {
+        Err(Error::NotFound(_)) => Ok(false),
+        found => found.map(|_| true),
+    }
+}
