@@ -48,6 +48,14 @@ pub enum Action {
     Cancel(TransferId),
 }
 
+/// What a worker's limits leave for its files.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    pub disk_bytes: u64,
+    /// Memory holds only what the disk refuses.
+    pub memory_bytes: u64,
+}
+
 #[derive(Default)]
 pub struct Keeper {
     is_scanned: bool,

@@ -12,7 +12,7 @@ use lockstep_store::{Store, start_thread};
 use parking_lot::Mutex;
 
 use crate::disk::{Files, Location};
-use crate::keeper::{Action, Event, TransferId};
+use crate::keeper::{Action, Event, Room, TransferId};
 use crate::net::client::Client;
 use crate::net::server;
 use crate::transfer::Transfer;
@@ -103,8 +103,8 @@ impl Service {
         self.files.memory_bytes()
     }
 
-    /// Sets how much memory such files may take. Those that are kept already stay.
-    pub fn allow_memory(&self, bytes: u64) {
-        self.files.allow_memory(bytes);
+    /// Sets how much all files may take. Those that are kept already stay.
+    pub fn allow(&self, room: Room) {
+        self.files.allow(room);
     }
 }

@@ -114,8 +114,6 @@ pub struct Report {
     pub hears_you: bool,
     /// The worker has been given notice. It stays only while its job can use the time, and takes no new work.
     pub is_leaving: bool,
-    /// For how much longer a worker that is leaving can stay.
-    pub notice_left: Duration,
     /// The job for which the worker was started, if it is to serve no other.
     pub only_job: Option<JobId>,
     /// Machines in one zone may fail together, so a checkpoint's fragments are spread over the zones.

@@ -1,7 +1,7 @@
 //! The files that one worker keeps, by name.
 //!
 //! Every change to the set is told as a [keeper's event](Event), in the order in which it happened. Only [`Files::delete`]
-//! and the methods on memory may be called from an event loop, since all others can wait for the disk.
+//! and the methods on room may be called from an event loop, since all others can wait for the disk.
 
 mod directory;
 mod pages;
@@ -25,7 +25,7 @@ use self::directory::Directory;
 pub use self::directory::Location;
 pub(crate) use self::pages::{PAGE_BYTES, Trailer};
 use self::space::{Blob, BlobWriter, Space};
-use crate::keeper::Event;
+use crate::keeper::{Event, Room};
 
 /// A restarted worker waits this long for its predecessor's lock, since a killed process takes a moment to end.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -166,8 +166,9 @@ impl Files {
         self.space.memory_bytes.load(Relaxed)
     }
 
-    pub fn allow_memory(&self, bytes: u64) {
-        self.space.memory_limit_bytes.store(bytes, Relaxed);
+    pub fn allow(&self, room: Room) {
+        self.space.disk_limit_bytes.store(room.disk_bytes, Relaxed);
+        self.space.memory_limit_bytes.store(room.memory_bytes, Relaxed);
     }
 }
 

@@ -36,6 +36,7 @@ pub struct Space {
     /// The deadline of each call that is under way, by a number that only tells them apart.
     calls: Mutex<BTreeMap<u64, Instant>>,
     disk_bytes: AtomicU64,
+    pub disk_limit_bytes: AtomicU64,
     pub memory_bytes: AtomicU64,
     pub memory_limit_bytes: AtomicU64,
 }
@@ -56,7 +57,16 @@ enum Place {
 impl Space {
     pub fn new(location: Location) -> Arc<Space> {
         let (directory, calls, disk_bytes, memory_bytes, memory_limit_bytes) = Default::default();
-        Arc::new(Space { location, directory, calls, disk_bytes, memory_bytes, memory_limit_bytes })
+        let disk_limit_bytes = AtomicU64::new(u64::MAX);
+        Arc::new(Space {
+            location,
+            directory,
+            calls,
+            disk_bytes,
+            disk_limit_bytes,
+            memory_bytes,
+            memory_limit_bytes,
+        })
     }
 
     /// Runs a call to the disk that moves about so many bytes.
@@ -116,13 +126,16 @@ impl Blob {
     fn grow(&mut self, file: &File, bytes: u64) -> io::Result<()> {
         let (before, used_bytes) = (self.bytes, self.used().fetch_add(bytes, Relaxed) + bytes);
         self.bytes += bytes;
+        let disk_limit_bytes = self.space.disk_limit_bytes.load(Relaxed);
         let limit_bytes = match &self.place {
             Place::Memory(_) => self.space.memory_limit_bytes.load(Relaxed),
-            _ if before.div_ceil(QUOTA_STEP_BYTES) == self.bytes.div_ceil(QUOTA_STEP_BYTES) => u64::MAX,
+            _ if before.div_ceil(QUOTA_STEP_BYTES) == self.bytes.div_ceil(QUOTA_STEP_BYTES) => {
+                disk_limit_bytes
+            }
             _ => self
                 .space
                 .call(0, || fstatvfs(file))
-                .map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))?,
+                .map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize).min(disk_limit_bytes))?,
         };
         if used_bytes <= limit_bytes { Ok(()) } else { Err(io::Error::other("it has too little room")) }
     }

@@ -19,7 +19,7 @@ use super::contact::{Contact, Dialler};
 use super::lineage::{self, Lineage, Verdict};
 use super::{Action, Outbox};
 use crate::io::{Io, Task};
-use crate::periods::{beat_interval, heartbeat_interval, search_spread};
+use crate::periods::{beat_interval, heartbeat_interval, report_gap, search_spread};
 use crate::{ConnectionId, Tick};
 
 /// Holds until a coordinator says what the cluster's is.
@@ -59,7 +59,9 @@ pub(super) struct Coordinators {
     has_news: bool,
     /// The part of a report that all coordinators get alike.
     common: Report,
-    leaves_at: Tick,
+    /// Whether the kept files have changed since the leader's last report, and when that may next cause one.
+    has_file_news: bool,
+    next_file_report: Tick,
     last_complaint: Option<String>,
 }
 
@@ -97,7 +99,8 @@ impl Coordinators {
             beat_check: None,
             has_news: false,
             common,
-            leaves_at: Tick::default(),
+            has_file_news: false,
+            next_file_report: io.now(),
             last_complaint: None,
         }
     }
@@ -133,8 +136,13 @@ impl Coordinators {
         self.has_news = true;
     }
 
-    pub fn announce_leaving(&mut self, leaves_at: Tick) {
-        (self.common.is_leaving, self.leaves_at) = (true, leaves_at);
+    /// A large cluster has many fragments, so the news of several shares one report.
+    pub fn report_files(&mut self) {
+        self.has_file_news = true;
+    }
+
+    pub fn announce_leaving(&mut self) {
+        self.common.is_leaving = true;
         self.report_soon();
     }
 
@@ -342,6 +350,10 @@ impl Coordinators {
     ) {
         let interval = heartbeat_interval(self.failure_timeout, self.workers);
         let leader = following.and(self.leader).map(|leader| leader.coordinator);
+        if self.has_file_news && self.io.has_reached(self.next_file_report) {
+            (self.has_news, self.has_file_news) = (true, false);
+            self.next_file_report = self.io.now() + report_gap(self.workers);
+        }
         let has_news = std::mem::take(&mut self.has_news);
         for contact in self.contacts.values_mut() {
             let Some(connection) = contact.connection else { continue };
@@ -353,8 +365,7 @@ impl Coordinators {
                 let (work, files) = (work.flatten().map(Box::new), files.map(Box::new));
                 let hears_you =
                     contact.has_answered && self.io.now() - contact.heard_at < self.failure_timeout;
-                let notice_left = self.leaves_at - self.io.clock().real;
-                let report = Report { following, hears_you, notice_left, work, files, ..self.common.clone() };
+                let report = Report { following, hears_you, work, files, ..self.common.clone() };
                 outbox.push_back(Action::Send(connection, ToCoordinator::Report(report)));
             }
         }

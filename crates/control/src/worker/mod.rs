@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lockstep_checkpoint::keeper::{self, Keeper};
+use lockstep_checkpoint::keeper::{self, Keeper, Room};
 use lockstep_protocol::{
     Build, Directive, FromCoordinator, Incarnation, JobId, JobKey, Progress, Report, Resources,
     ToCoordinator, ToExecutor, Trouble, WorkerInfo,
@@ -192,13 +192,18 @@ impl Worker {
         self.post.as_ref().map(|post| post.work().progress)
     }
 
-    /// Returns how much memory may hold files that the disk refuses. `used_bytes` do so now, and count in the executor's peak.
-    pub fn memory_for_files(&self, used_bytes: u64) -> u64 {
-        let peaks = self.post.iter().chain(&self.parked).map(Post::peak_memory_bytes);
-        let (limit_bytes, others_bytes) =
-            (self.resources.memory_bytes, peaks.sum::<u64>().saturating_sub(used_bytes));
-        // The other half is left for the executor to grow into, as it does in a recovery.
-        limit_bytes.saturating_sub(others_bytes) / 2
+    /// Returns what the executors leave for kept files. Those now take `memory_bytes`, which count in the executors' peaks.
+    pub fn room_for_files(&self, memory_bytes: u64) -> Room {
+        let shares = || self.post.iter().chain(&self.parked).map(Post::share);
+        let peak_bytes = shares().map(|it| it.peak_memory_bytes).sum::<u64>().saturating_sub(memory_bytes);
+        Room {
+            disk_bytes: self
+                .resources
+                .scratch_bytes
+                .saturating_sub(shares().map(|it| it.scratch_bytes).sum()),
+            // The other half is left for the executor to grow into, as it does in a recovery.
+            memory_bytes: self.resources.memory_bytes.saturating_sub(peak_bytes) / 2,
+        }
     }
 
     fn obey(&mut self, directive: Directive) {
@@ -249,7 +254,7 @@ impl Worker {
         }
         self.outbox.extend(self.keeper.step(self.io.now().0).into_iter().map(Action::Files));
         if self.keeper.take_news() {
-            self.coordinators.report_soon();
+            self.coordinators.report_files();
         }
         if self.coordinators.has_leader() || self.coordinators.has_standby() {
             self.in_touch_at = self.io.now();
@@ -316,8 +321,8 @@ impl Machine for Worker {
                 let _span = post.as_ref().map(|post| post.span().entered());
                 tracing::info!("this worker has been given notice");
                 let now = self.io.clock().real;
-                let leaves_at = *self.leaves_at.get_or_insert(now + self.notice.saturating_sub(TIME_TO_EXIT));
-                self.coordinators.announce_leaving(leaves_at);
+                self.leaves_at.get_or_insert(now + self.notice.saturating_sub(TIME_TO_EXIT));
+                self.coordinators.announce_leaving();
             }
             (Event::Files(event), _) => self.keeper.handle(self.io.now().0, event),
             (Event::Closed(connection), _) => self.coordinators.closed(connection),

@@ -72,8 +72,8 @@ impl Post {
         self.executor.as_ref().map(|executor| executor.id)
     }
 
-    pub fn peak_memory_bytes(&self) -> u64 {
-        self.work.progress.own.peak_memory_bytes
+    pub fn share(&self) -> &Share {
+        &self.work.progress.own
     }
 
     pub fn work(&self) -> Work {

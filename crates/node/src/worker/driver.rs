@@ -142,7 +142,7 @@ impl Driver<Worker> for WorkerDriver {
                 None
             }
             Input::Event(event) => {
-                self.files.allow_memory(worker.memory_for_files(self.files.memory_bytes()));
+                self.files.allow(worker.room_for_files(self.files.memory_bytes()));
                 match event {
                     Event::Closed(id) => self.outlets.close(id),
                     Event::Progress(id, _) => self.update_credentials(id),
@@ -165,7 +165,9 @@ impl Driver<Worker> for WorkerDriver {
             Action::StartExecutor(id) => self.start_executor(id),
             Action::Instruct(id, message) => self.instruct(id, message),
             Action::KillExecutor(id) => drop(self.executors.remove(&id)),
-            Action::Files(action) => tracing::warn!("{action:?} is ordered, but this worker keeps no files"),
+            Action::Files(action) => {
+                self.files.perform(action, &self.keyring.known().expect("a coordinator has been met"))
+            }
             Action::Leave => return ControlFlow::Break(Ok(())),
         }
         ControlFlow::Continue(())

@@ -9,6 +9,7 @@ mod crashes;
 mod differences;
 mod handover;
 mod handshakes;
+mod losses;
 mod machines;
 mod moves;
 mod partitions;
