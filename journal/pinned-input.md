@@ -21,3 +21,23 @@ submission, and each process's for its store when it starts. A command refuses; 
 
 What is given up: a coordinator that starts while a store's disk is away, and has no line for it, begins a new store or serves an old copy there. The notes
 caught that on a machine that had served the store before. `RequiresMountsFor=` prevents it.
+
+## The submitter pins the input
+
+The client lists the input in an inspector, puts the listing in the job's folder, and sends its fingerprint, which `Submitted` records. Readers already
+compared each open file with the listing through its descriptor, so only the listing had to move. While it lists, the client holds the input's mounts open,
+and lists again if one has been replaced.
+
+| The submitter | What happens |
+|---|---|
+| Finds a bad input, twice | The job is logged and fails at once. A refusal would have broken scripts that submit and then wait, and a second submission of an earlier job |
+| Finds no files, or is denied | The coordinator lists, logs `InputPinned`, and only then acknowledges. The job is logged first, so a slow listing outlasts the client's reconnections and a change of leader |
+| Cannot write to the store, or has another build | The coordinator lists again, and must find the same fingerprint |
+
+## A failed check is one opinion
+
+The coordinator used to be the second opinion, and told a missing mount from a deleted file by the identities of the input's mounts. But it need not have the
+input at all. Now the second opinion is another member's, and `health/input_faults.rs` has the whole rule. The coordinator only shortens a pause, by noticing
+that a file is back. The cost is that nothing tells a deleted file from a missing disk, so such a job holds its workers for 15 minutes. Younger jobs may pass it.
+
+Only checksums and decoders count as damage. A malformed line fails the job at once, since it is nearly always in the file.

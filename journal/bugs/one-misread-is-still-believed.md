@@ -4,7 +4,6 @@
 
 **How it showed.** These were seen only in the tests. None gives a wrong answer.
 
-- A gzip input fails its checksum on one worker, and the job fails although the file is sound.
 - A member misreads every file of a checkpoint, and no worker can take its place. The job discards the checkpoint in its fourth attempt.
 - A coordinator misreads a log entry once, and exits. This part is fixed: it believes a fault in the log only when two readings in a row find the same.
 
@@ -12,7 +11,9 @@
 
 **Fix.** None has been tried. A second member could read the input or the checkpoint's file. With one worker, nothing tells a lasting misread from damage that the leader's cache hides.
 
-**Test.** `a_gzip_input_that_fails_its_checksum_for_one_reader_is_left_to_a_second_opinion` and `a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint` are expected to fail.
+**Test.** `a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint` is expected to fail.
 `a_coordinator_outlasts_one_misread_of_a_log_entry` passes.
+
+An input file [now gets a second reading](../pinned-input.md), as `a_gzip_input_that_fails_its_checksum_for_one_reader_is_left_to_a_second_opinion` shows.
 
 **Cost.** None.

@@ -26,6 +26,7 @@ pub mod sealed;
 mod time;
 pub mod worker;
 
+pub use fingerprint::of as fingerprint_of;
 pub use job::status::describe;
 pub use time::{GRACE, Tick};
 

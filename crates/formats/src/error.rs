@@ -1,15 +1,17 @@
 //! Failures, sorted by whether trying again can help.
 
+use lockstep_protocol::InputFault;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Final: the input is malformed, missing, empty, truncated, or has changed since it was listed.
+    /// Final: the input is malformed or empty.
     #[error("{0}")]
     BadInput(String),
-    /// This machine does not see a file as it was listed, or may not read it. Another machine may.
+    /// This machine cannot read a file as it was listed. Another machine may.
     #[error("{why}")]
-    Inaccessible { url: String, why: String },
+    Inaccessible { url: String, fault: InputFault, why: String },
     /// The storage that holds the input did not answer. Reading again may succeed.
     #[error("{0}")]
     Unavailable(String),
@@ -27,26 +29,33 @@ impl From<lockstep_generate::BadSpec> for Error {
 impl Error {
     /// As [`Error::from_store`], for a file that has been listed, perhaps on another machine.
     pub(crate) fn from_read(url: &str, error: lockstep_store::Error) -> Error {
-        use lockstep_store::Error::{Changed, NotFound, Refused};
-        let error = error.after_contact();
-        let is_local = matches!(error, NotFound(_) | Refused(_) | Changed(_));
-        match Error::from_store(url, error) {
-            Error::BadInput(why) if is_local => Error::Inaccessible { url: url.to_owned(), why },
-            error => error,
-        }
+        Error::from_store(url, error.after_contact())
     }
 
     /// What it means for the input at `url` that its storage failed with `error`.
     pub(crate) fn from_store(url: &str, error: lockstep_store::Error) -> Error {
-        use lockstep_store::Error::{Changed, NotFound, Unavailable};
+        use lockstep_store::Error::{Changed, NotFound, Refused, Unavailable};
         const ADVICE: &str = "leave the input alone while a job runs, and submit the job again";
-        match error {
-            Unavailable(why) => Error::Unavailable(why),
-            Changed(_) => Error::BadInput(format!("{url} has changed since the job listed it; {ADVICE}")),
-            NotFound(_) => Error::BadInput(format!(
-                "{url} has vanished since the job listed it; check that every worker can see it, {ADVICE}"
-            )),
-            _ => Error::BadInput(format!("cannot read {url}: {error}")),
-        }
+        let (fault, why) = match error {
+            Unavailable(why) => return Error::Unavailable(why),
+            Changed(how) => {
+                let version = how.rsplit_once("listed: ").map_or(String::new(), |(_, it)| format!(" ({it})"));
+                (InputFault::Changed, format!("{url} has changed since the job listed it{version}; {ADVICE}"))
+            }
+            NotFound(_) => (
+                InputFault::Missing,
+                format!(
+                    "{url} has vanished since the job listed it; mount its disk on every worker, or put it back"
+                ),
+            ),
+            Refused(_) => (InputFault::Denied, format!("cannot read {url}: {error}")),
+            _ => return Error::BadInput(format!("cannot read {url}: {error}")),
+        };
+        Error::Inaccessible { url: url.to_owned(), fault, why }
+    }
+
+    /// For bytes that fail a checksum or do not decode, which may be the fault of this machine's memory or cache.
+    pub(crate) fn damaged(url: &str, why: String) -> Error {
+        Error::Inaccessible { url: url.to_owned(), fault: InputFault::Damaged, why }
     }
 }

@@ -80,6 +80,8 @@ pub(crate) fn new_key(job: &OldJob) -> JobKey {
 /// Returns the entries that stand for the job, in the object at this position.
 pub(crate) fn entries(job: &OldJob, fate: &Fate, most_workers: u32, position: u64) -> Vec<Entry> {
     let submitted = Entry::Submitted {
+        // No earlier release pinned an input at its submission.
+        input: Default::default(),
         id: job.id.clone(),
         key: new_key(job),
         submission: job.submission,

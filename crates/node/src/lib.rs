@@ -12,7 +12,7 @@
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
 //! | `mounts`, `fstab`, `hung_calls` | What is mounted, refusing a path whose listed disk is missing, and giving up on a mount that does not answer |
-//! | `inspector` | The child process that looks at a job's input for a coordinator |
+//! | `input`, `inspector` | Listing a job's input, and the child process that decodes its files |
 //! | `own_program` | Starting children that run the same code as their parent |
 
 pub mod admin;
@@ -26,6 +26,7 @@ mod host;
 mod http;
 mod hung_calls;
 mod identity;
+mod input;
 mod inspector;
 mod mounts;
 mod notice;

@@ -112,12 +112,9 @@ impl Operations {
             Operation::Store { url, tokens, path, call } => {
                 call_store(&self.store(&url)?.with_tokens(tokens), &path, call)
             }
-            Operation::ListInput(input) => inspector::ask(Question::List(input)),
+            Operation::ListInput { input, ignore_fstab } => crate::input::list(&input, ignore_fstab),
             Operation::FindInput(input) => inspector::ask(Question::Find(input)),
             Operation::CheckInput(listing) => inspector::ask(Question::Check(listing.into())),
-            Operation::ProbeFolder { url, identity } => {
-                outputs::is_out_of_sight(&self.store(&url)?, &identity).map(Answer::Gone)
-            }
             Operation::ProbeAddress(address) => Ok(Answer::Gone(connection::is_gone(&address))),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(host::has_ended(&process))),
         }

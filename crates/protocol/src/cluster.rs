@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, FileOrders, Incarnation, JobHistory, JobId,
     JobKey, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit, Progress, Rank, StoreId, SubmissionKey,
-    Term,
+    SubmittedInput, Term,
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
@@ -238,7 +238,7 @@ pub struct Submitter {
 /// Every request may be repeated, to the same coordinator or another, without harm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    Submit(JobId, Box<JobSpec>, Submitter),
+    Submit(JobId, Box<JobSpec>, Submitter, SubmittedInput),
     Cluster,
     Status(JobId),
     /// Like `Status`, but answered after a tenth of a second, or as soon as the job has ended.

@@ -184,6 +184,13 @@ pub struct InputSpec {
     pub ids: Ids,
 }
 
+impl InputSpec {
+    /// Returns the URL of every table that the job reads, with the edges first.
+    pub fn urls(&self) -> impl Iterator<Item = &String> {
+        [&self.edges].into_iter().chain(self.urls_beside_edges())
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutputFormat {
     #[default]

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CheckpointId, Findings, PartitionId, Rank, SavedFile, Series, Summary, Timing};
+use crate::{
+    Attempt, CheckpointId, Findings, InputFault, PartitionId, Rank, SavedFile, Series, Summary, Timing,
+};
 
 /// All that an executor knows of its current attempt. It is sent at once when anything changes that
 /// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
@@ -350,8 +352,8 @@ pub enum Trouble {
     /// Storage or the system denies this member something that others may be allowed. Go on without it, and fail the job
     /// if they are denied too.
     Refused(String),
-    /// As `Refused`, for the input at this URL. Fail the job at once if the coordinator cannot read that either.
-    Unreadable { url: String, why: String },
+    /// This machine cannot read the input file at this URL as it was listed. Try elsewhere, or later.
+    Unreadable { url: String, fault: InputFault, why: String },
     /// The job's own messages have filled this member's scratch disk. Go on without it, and fail the job if they fill others too.
     Overflow(String),
     /// The job's list of input files is missing or corrupt in the store. List the input again, and roll back.

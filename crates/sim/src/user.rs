@@ -46,7 +46,7 @@ async fn submit(process: &Rc<Process>, client: &mut Client, job: usize) -> bool 
     };
     let (parent, _) = plan.spec.output.rsplit_once('/').expect("it is absolute");
     process.world.storage.tokens.borrow_mut().insert(format!("{parent}/{}", outputs::token(submitter.key.0)));
-    let request = Request::Submit(plan.id.clone(), plan.spec.clone().into(), submitter);
+    let request = Request::Submit(plan.id.clone(), plan.spec.clone().into(), submitter, Default::default());
     if !process.world.scenario.has_rival(job) && dice.one_in(4) {
         let (mut twin, request) = (Client::new(process, job), request.clone());
         process.spawn(async move { drop(twin.call(request).await) });

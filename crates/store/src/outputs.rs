@@ -3,11 +3,9 @@
 //! A finished output holds [`SUCCESS`]. One that a job has claimed has a claim in its [`claims_folder`].
 
 use std::iter::successors;
-use std::path::Path;
 
 use crate::backend::STAGING_SENTINEL;
-use crate::folder::output;
-use crate::{Error, Result, Store, calls, real_url, split_url};
+use crate::{Error, Result, Store, real_url, split_url};
 
 /// The empty file that is published last.
 pub const SUCCESS: &str = "_SUCCESS";
@@ -48,20 +46,6 @@ pub fn open(url: &str) -> Result<Store> {
     let is_staging =
         matches!(&names[..], [name, outer] if name.starts_with(STAGING_PREFIX) && is_claims_folder(outer));
     Store::open(url).map(|store| if is_staging { store.anchored(&[]) } else { store })
-}
-
-/// Gives the URL of the mount point under a folder, and what [`is_out_of_sight`] needs to know of it. A bucket has none,
-/// nor has the root file system.
-pub fn identify_mount(folder: &Store) -> Option<(String, String)> {
-    let _call = calls::begin_if_folder(&folder.url().into());
-    folder.is_local().then(|| output::identify_mount(Path::new(folder.url())))?
-}
-
-/// Whether the folder that had this identity may be elsewhere, as it is when its mount has vanished. If not, whatever
-/// is missing at its path has been deleted. Nothing takes a bucket's place.
-pub fn is_out_of_sight(folder: &Store, identity: &str) -> Result<bool> {
-    let _call = calls::begin_if_folder(&folder.url().into());
-    Ok(folder.is_local() && output::is_out_of_sight(Path::new(folder.url()), identity)?)
 }
 
 /// Runs `write`, which stages files under `folder`, unless the staging folder has been deleted. A bucket takes any

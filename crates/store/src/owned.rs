@@ -3,7 +3,7 @@
 //! Users keep their own files in a store's folders too, by accident or through a link. The cluster
 //! therefore never deletes one of these folders whole. It deletes the files whose names it would have
 //! chosen itself, and a new kind of file must be listed here or it stays for ever. The names of a job's
-//! files end in its random key, so that no user's file has one by chance.
+//! files end in its random key, or in `.lockstep` if its submitter writes them, so that no user's file has one by chance.
 
 /// A kind of folder in a cluster's store. Paths are relative to that folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,14 +47,14 @@ impl Owned {
         match self {
             Owned::Job { .. } => &[
                 "code/lockstep-%%",
-                "input-%.$",
-                "input-%-copy.$",
+                "input-%.lockstep",
+                "input-%-copy.lockstep",
                 "graph/#-#~.$",
                 "checkpoints/#-#/#~.$",
                 "checkpoints/#-#/#-#~.$",
             ],
             Owned::Checkup => &[
-                "input-%.%",
+                "input-%.lockstep",
                 "trials/#",
                 "trials/output/_SUCCESS",
                 "trials/.lockstep-token-%",
@@ -125,17 +125,13 @@ mod tests {
     #[test]
     fn only_the_names_that_a_job_would_choose_are_its_own() {
         let job = Owned::Job { key: 0xabc };
-        for name in [
-            "graph/2-11",
-            "graph/2-11.7",
-            "checkpoints/1-0/15",
-            "checkpoints/1-0/2-15.70",
-            "input-0123456789abcdef",
-            "input-0123456789abcdef-copy",
-        ] {
+        for name in ["graph/2-11", "graph/2-11.7", "checkpoints/1-0/15", "checkpoints/1-0/2-15.70"] {
             let (own, anothers) = (format!("{name}.0000000000000abc"), format!("{name}.0000000000000abd"));
             assert!(job.has_file(&own) && !job.has_folder(&own), "{own}");
             assert!(!job.has_file(name) && !job.has_file(&anothers), "{name}");
+        }
+        for name in ["input-0123456789abcdef", "input-0123456789abcdef-copy"] {
+            assert!(job.has_file(&format!("{name}.lockstep")) && !job.has_file(name), "{name}");
         }
         let others = [
             "graph",

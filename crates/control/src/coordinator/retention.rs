@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `jobs/ID`: code, graph, checkpoints | When the job ends |
 //! | `history/ID` | When the job *expires*, a retention after its end. It is then no longer listed |
-//! | *Strays*: `clients/NAME`, and the code of a job that was refused | Unused for a retention, and a day at least |
+//! | *Strays*: `clients/NAME`, and the code and listing of a job that was refused | Unused for a retention, and a day at least |
 //!
 //! Only the files that the cluster wrote go, as [`Owned`] names them, so a user's stay wherever they lie.
 //!
@@ -121,13 +121,16 @@ impl Retention {
         for (path, folder) in survey.folders {
             let (kind, name) = path.split_once('/').expect("a surveyed folder lies in another");
             let mut files = folder.objects.iter().map(|object| &object[path.len() + 1..]);
-            let is_code = |file: &str| file.starts_with("code/") && Owned::Job { key: 0 }.has_file(file);
+            let is_submitted = |file: &str| {
+                (file.starts_with("code/") || file.starts_with("input-"))
+                    && Owned::Job { key: 0 }.has_file(file)
+            };
             let due = match (kind, ledger.jobs.get(&JobId(name.to_owned()))) {
                 (JobId::FOLDER, Some(job)) => job.ended_at_position.map(|_| files_of(job)),
                 (JobId::HISTORY_FOLDER, Some(job)) => self.has_expired(job).then_some(Owned::History),
                 _ if folder.is_spared || ledger.open_records().any(|job| mentions(&job.spec, &path)) => None,
                 (CLIENTS_FOLDER, _) => is_named_by_a_client(name).then_some(Owned::Client),
-                (JobId::FOLDER, None) if files.clone().all(is_code) => {
+                (JobId::FOLDER, None) if files.clone().all(is_submitted) => {
                     strays.insert(path, folder);
                     continue;
                 }
@@ -146,8 +149,7 @@ fn files_of(job: &JobRecord) -> Owned {
 }
 
 fn urls(spec: &JobSpec) -> impl Iterator<Item = &String> {
-    let input = &spec.input;
-    [&input.edges, &spec.output].into_iter().chain(input.urls_beside_edges())
+    spec.input.urls().chain([&spec.output])
 }
 
 /// Goes by the folder's own random name, as a client may spell the store's URL in another way than we do.

@@ -3,11 +3,9 @@
 //! Several operations may be in flight, and they may take effect in any order. A driver answers each
 //! exactly once, however late.
 
-use lockstep_protocol::{InputSpec, PreparedGraph, Reading};
+use lockstep_protocol::{InputSpec, PinnedInput};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object, Owned};
 use serde::{Deserialize, Serialize};
-
-use crate::ledger::Landmark;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct OperationId(pub u64);
@@ -19,14 +17,12 @@ pub type Outcome = Result<Answer, Error>;
 pub enum Operation {
     /// One call to the store at `url`, which needs one of the [tokens](lockstep_store::Store::with_tokens) if there are any.
     Store { url: String, tokens: Vec<String>, path: String, call: StoreCall },
-    /// Lists a job's input files. Gives [`Answer::Input`].
-    ListInput(InputSpec),
+    /// Lists a job's input files. Gives [`Answer::Input`], or [`Answer::Denied`] if this machine does not have them.
+    ListInput { input: InputSpec, ignore_fstab: bool },
     /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
     FindInput(InputSpec),
     /// Refuses if a file in this encoded listing has changed. Gives [`Error::Corrupt`] if the listing is damaged.
     CheckInput(Bytes),
-    /// Gives [`Answer::Gone`], from [`lockstep_store::outputs::is_out_of_sight`].
-    ProbeFolder { url: String, identity: String },
     /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.
     ProbeAddress(String),
     /// Gives [`Answer::Gone`]: whether this process was on this host and has certainly ended.
@@ -86,18 +82,13 @@ pub enum Answer {
     Objects(Vec<Object>),
     Names(Vec<String>),
     Uploads(Vec<IncompleteUpload>),
-    /// The paths of `files` are whole URLs.
+    /// The encoded listing, and what it says. The caller fills in its path and its build.
     Input {
         listing: Bytes,
-        files: Vec<Object>,
-        estimated_edges: u64,
-        prepared: Option<PreparedGraph>,
-        reading: Box<Reading>,
-        /// The mount points under the files and the links to them, other than the root.
-        mounts: Vec<Landmark>,
+        pinned: PinnedInput,
     },
     Gone(bool),
-    /// This machine may not look at the input, which says nothing of a change.
+    /// This machine does not find the input or may not look at it, which says nothing of a change.
     Denied(String),
 }
 

@@ -14,11 +14,10 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobId, JobSpec};
+use lockstep_protocol::{JobId, JobSpec, PinnedInput};
 use lockstep_store::Error;
 
-use super::input::{self, Listed};
-use super::{Context, staffing};
+use super::{Context, input, staffing};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::WAVE_GAP;
@@ -37,30 +36,33 @@ const SHORTFALL_GRACE: Duration = WAVE_GAP;
 const CLAIM_TURN: Duration = Duration::from_secs(15);
 
 pub(super) enum Admission {
+    /// The coordinator has listed the input, and that is to be logged at once.
+    Pin(PinnedInput),
     Start(Start, Roster),
-    Wait { reason: String, keeps_its_turn: bool },
+    Wait {
+        reason: String,
+        keeps_its_turn: bool,
+    },
     Fail(String),
 }
 
-/// Claims the output and lists the input, side by side, as soon as the job is in the log.
+/// Claims the output and makes sure of the input's listing, side by side, as soon as the job is in the log.
 pub(super) struct Preparation {
     io: Io,
     since: Tick,
     claim: Task<Result<(), Error>>,
-    listing: Task<Result<Listed, Error>>,
+    listing: Task<Result<PinnedInput, Error>>,
 }
 
 impl Preparation {
     pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Preparation {
-        let store = config.store_url.clone();
         let claim = Claim::new(config, record);
-        let (key, timeout, folder, spec) =
-            (record.key, config.failure_timeout, record.folder(), record.spec.clone());
+        let (key, timeout) = (record.key, config.failure_timeout);
         Preparation {
             io: io.clone(),
             since: io.now(),
             claim: Task::start(io, |io| claim::acquire(io, output.clone(), key, claim, timeout)),
-            listing: Task::start(io, |io| input::list(io, store, folder, key, spec)),
+            listing: input::pin(io, config, record),
         }
     }
 
@@ -69,6 +71,9 @@ impl Preparation {
     }
 
     pub fn admit(&mut self, record: &JobRecord, context: &Context) -> Admission {
+        if let Some(Ok(pinned)) = self.listing.poll().filter(|_| record.awaits_pin()) {
+            return Admission::Pin(pinned.clone());
+        }
         let listed = match (self.claim.poll(), self.listing.poll()) {
             (Some(Err(error)), _) | (_, Some(Err(error))) => return Admission::Fail(error.to_string()),
             (Some(Ok(())), Some(Ok(listed))) => listed.clone(),
@@ -134,15 +139,15 @@ impl Preparation {
             (_, Some(ahead)) => wait(format!("waiting behind job {ahead}")),
             (Size::NotYet(reason), None) => wait(with_builds(reason)),
             (Size::Now { workers, min_workers }, None) => {
-                let partitions = listed.partitions(workers);
+                let partitions = input::partitions(&listed, &record.spec.input, workers);
+                let estimated_edges = input::estimated_edges(&listed, &record.spec.input);
                 let start = Start {
                     keeps_segments: context.config.keeps_segments,
-                    listing: listed.path,
-                    input: listed.fingerprint,
-                    input_mounts: listed.mounts,
+                    listing: listed.listing.expect("a pin has its listing"),
+                    input: listed.files,
                     prepared: listed.prepared,
                     reading: listed.reading,
-                    estimated_edges: listed.estimated_edges,
+                    estimated_edges,
                     partitions,
                     workers,
                     min_workers,

@@ -570,6 +570,10 @@ impl Job {
         }
         let start = || Preparation::start(&self.io, context.config, record, &self.output);
         match self.preparation.get_or_insert_with(start).admit(record, context) {
+            Admission::Pin(pinned) => {
+                context.ahead.get_or_insert_with(|| self.id.clone());
+                vec![JobEvent::InputPinned(Box::new(pinned))]
+            }
             Admission::Start(start, roster) => {
                 context.take_workers(&roster);
                 if self.is_checkup {
@@ -683,6 +687,11 @@ impl Job {
             }
         }
         match health {
+            Health::Waiting(reason) => {
+                self.meter.show_recovery(record, attempt, reason.clone());
+                self.meter.show_obstacle(Some(reason));
+                self.take_heirs(record, context);
+            }
             Health::Failing(reason) => {
                 context.ahead.get_or_insert_with(|| self.id.clone());
                 self.meter.show_recovery(record, attempt, reason);

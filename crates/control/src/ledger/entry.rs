@@ -5,11 +5,13 @@
 
 use std::sync::Arc;
 
+pub use lockstep_protocol::Fingerprint;
 use lockstep_protocol::{
     Attempt, Build, Checkpoint, CheckpointId, CoordinatorId, Exchange, Footprint, JobId, JobKey, JobSpec,
     JobState, JobStatus, Part, PreparedGraph, Rank, Reading, SavedFile, StoreId, SubmissionKey, Term,
     WorkerInfo,
 };
+use lockstep_protocol::{PinnedInput, SubmittedInput};
 use serde::{Deserialize, Serialize};
 
 use super::status::StoredStatus;
@@ -23,6 +25,7 @@ pub enum Entry {
         key: JobKey,
         submission: SubmissionKey,
         spec: Box<JobSpec>,
+        input: SubmittedInput,
         unix_seconds: f64,
         /// The most workers that the cluster has had at once, if that is more than the log has.
         cluster_workers: Option<u32>,
@@ -49,13 +52,6 @@ pub enum Entry {
     },
 }
 
-/// A folder above a job's input, by which its disk can be told from a bare mount point.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Landmark {
-    pub url: String,
-    pub identity: String,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Leadership {
     pub term: Term,
@@ -65,6 +61,8 @@ pub struct Leadership {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobEvent {
+    /// The coordinator has listed an input that the submitter could not see.
+    InputPinned(Box<PinnedInput>),
     /// The output is claimed, the input is listed, and the job has its workers.
     Started(Start),
     /// The next attempt, from the newest checkpoint. It fences all before it.
@@ -120,8 +118,6 @@ pub struct Start {
     pub listing: String,
     /// Of the files in that listing, which is itself deleted when the job ends.
     pub input: Fingerprint,
-    /// The mount points under those files and the links to them, other than the root.
-    pub input_mounts: Vec<Landmark>,
     /// If the input is one.
     pub prepared: Option<PreparedGraph>,
     /// Which columns the listing took for what.
@@ -167,14 +163,6 @@ pub struct Seat {
     pub since: Attempt,
     /// The input that it had read in that run before this attempt.
     pub input_bytes_before: u64,
-}
-
-/// Enough of a set of files to tell later whether it is still the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Fingerprint {
-    pub files: u64,
-    /// A hash of their names, sizes and versions.
-    pub digest: u64,
 }
 
 /// Paths in the job's staging folder.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, Checkpoint, CheckpointId, CheckpointName, CoordinatorId, Exchange, Incarnation, JobId, JobKey,
-    JobSpec, JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, Term, count_owners,
+    JobSpec, JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, SubmittedInput, Term, count_owners,
 };
 
 pub use self::ancestry::Ancestor;
@@ -45,6 +45,7 @@ pub struct JobRecord {
     pub key: JobKey,
     pub submission: SubmissionKey,
     pub spec: JobSpec,
+    pub input: SubmittedInput,
     /// How many jobs were submitted before this one.
     pub number: usize,
     pub stage: Stage,
@@ -209,10 +210,11 @@ impl Ledger {
                 self.predecessors.extend(before.map(|leader| (leader.coordinator, self.length)));
                 self.predecessors.drain(..self.predecessors.len().saturating_sub(PREDECESSORS_KEPT));
             }
-            Entry::Submitted { id, key, submission, spec, unix_seconds, cluster_workers } => {
+            Entry::Submitted { id, key, submission, spec, input, unix_seconds, cluster_workers } => {
                 self.most_workers = self.most_workers.max(cluster_workers.unwrap_or(0));
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.jobs.len());
                 record.submitted_at_position = self.length;
+                record.input = input;
                 record.tally.status.submitted_unix_seconds = unix_seconds;
                 assert!(self.jobs.insert(id.clone(), record).is_none(), "job {id} was submitted twice");
                 self.open_jobs.push(id);
@@ -268,6 +270,7 @@ impl JobRecord {
             key,
             submission,
             spec,
+            input: SubmittedInput::default(),
             number,
             stage: Stage::Active,
             is_held: false,
@@ -289,6 +292,13 @@ impl JobRecord {
             published: None,
             tally: Tally { status, ..Tally::default() },
         }
+    }
+
+    /// Whether the coordinator has yet to decide which files the job reads.
+    pub fn awaits_pin(&self) -> bool {
+        matches!(self.input, SubmittedInput::Unseen { .. })
+            && self.stage == Stage::Active
+            && self.spec.checkup.is_none()
     }
 
     pub fn folder(&self) -> String {
@@ -352,6 +362,7 @@ impl JobRecord {
     fn apply(&mut self, event: JobEvent, author: CoordinatorId) {
         match event {
             JobEvent::ClusterGrew(_) => {}
+            JobEvent::InputPinned(pinned) => self.input = SubmittedInput::Pinned(pinned),
             JobEvent::Started(start) => self.start = Some(start),
             JobEvent::Attempt { roster, reason, resume_from } => {
                 self.begin_attempt(roster, reason, None, resume_from, author)

@@ -49,6 +49,7 @@ mod tests {
             id: id.clone(),
             key,
             submission,
+            input: Default::default(),
             spec,
             unix_seconds: 0.0,
             cluster_workers: None,

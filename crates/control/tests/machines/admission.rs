@@ -105,7 +105,8 @@ fn a_missing_input_fails_the_job_and_frees_its_output() {
     let mut world = World::with_workers(1);
     let mut bad = spec("out", 1);
     bad.input.edges = "/missing".into();
-    world.submit("job", bad);
+    world.send_submission("job", bad);
+    world.run(SECOND);
     world.assert_job(Failed, 1, "no such input");
     assert!(world.storage.under("/data").is_empty());
 }
@@ -143,7 +144,7 @@ fn a_job_is_queued_with_a_reason_from_its_first_entry_on() {
 #[test]
 fn a_wide_job_shows_that_it_is_half_loaded_without_waiting_for_routine_reports() {
     let mut world = World::with_workers(500);
-    world.ask(Request::Submit(id("job"), spec("out", 500).into(), SUBMISSION));
+    world.ask(Request::Submit(id("job"), spec("out", 500).into(), SUBMISSION, Default::default()));
     for fraction in [0.0, 0.25, 0.5, 0.75] {
         for executor in world.executors.values_mut() {
             (executor.progress.phase, executor.progress.loaded_fraction) = (Phase::Loading, fraction);
@@ -217,7 +218,7 @@ fn a_checkup_can_try_the_workers_of_a_paused_job() {
 fn a_jobs_age_includes_the_time_that_the_log_took_to_accept_it() {
     let mut world = World::with_workers(0);
     world.hanging_prefix = Some("log");
-    world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION));
+    world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION, Default::default()));
     world.run(2 * TIMEOUT);
     world.answer_late();
     world.run(SECOND);

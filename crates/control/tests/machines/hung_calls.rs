@@ -9,7 +9,7 @@ use crate::world::*;
 fn a_job_names_the_output_that_does_not_answer_its_coordinator() {
     let mut world = World::with_workers(2);
     world.hanging_prefix = Some(".out.");
-    world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+    world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION, Default::default()));
     world.run(15 * SECOND);
     world.assert_job(Queued, 1, "/data does not answer");
     world.answer_late();

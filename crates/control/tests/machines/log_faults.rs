@@ -359,7 +359,8 @@ fn a_leader_that_is_replaced_while_awake_does_not_write_where_its_successors_ent
     world.add_coordinator_with(|config| config.address = "0".into());
     world.kill_coordinator(1);
     world.storage.objects.remove(&url(hole)).expect("the successor's bid");
-    let request = world.send(0, Request::Submit(id("next"), spec("next", 1).into(), SUBMISSION));
+    let request =
+        world.send(0, Request::Submit(id("next"), spec("next", 1).into(), SUBMISSION, Default::default()));
     assert_eq!(world.reply(request), None);
     assert!(world.exits[&0].contains(&format!("{} is missing", url(hole))), "{:?}", world.exits);
     assert!(!world.storage.objects.contains_key(&url(hole)));
@@ -398,7 +399,8 @@ fn a_leader_outlasts_a_proxy_that_finds_nothing_in_its_bucket() {
         StoreCall::List => Some(Err(Error::Refused("no route".into()))),
         _ => Some(Err(Error::NotFound(url.into()))),
     });
-    let request = world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION));
+    let request =
+        world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION, Default::default()));
     world.run(3 * TIMEOUT);
     assert_eq!(world.exits.get(&0), None);
     world.storage.meddler = None;

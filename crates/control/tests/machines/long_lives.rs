@@ -1,7 +1,7 @@
 //! A store that has seen many clusters, or many jobs.
 
 use lockstep_control::log;
-use lockstep_protocol::{Beacon, JobSpec, JobState, Reply, Request};
+use lockstep_protocol::{Beacon, JobState, Reply, Request};
 
 use crate::world::*;
 
@@ -10,9 +10,10 @@ fn after_jobs(count: usize) -> World {
     let mut world = World::running(1, spec("out", 1));
     for number in 0..count {
         let name = format!("failed-{number}");
-        let mut doomed: JobSpec = spec(&name, 1);
-        doomed.input.edges = "/missing".into();
-        assert_eq!(world.submit(&name, doomed), Reply::Submitted);
+        let input = lockstep_protocol::SubmittedInput::Bad("no such input".into());
+        let submission = Request::Submit(id(&name), spec(&name, 1).into(), SUBMISSION, input);
+        assert_eq!(world.ask(submission), Reply::Submitted);
+        world.run(MOMENT);
     }
     world
 }

@@ -7,6 +7,7 @@ mod culprits;
 mod handover;
 mod history;
 mod hung_calls;
+mod input;
 mod last_copies;
 mod leadership;
 mod log_faults;

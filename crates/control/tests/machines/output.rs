@@ -163,7 +163,7 @@ fn a_leader_frozen_at_any_operation_cannot_touch_the_folder_once_a_later_job_has
         let mut world = World::with_workers(2);
         world.add_coordinator();
         world.freeze_after = Some(operations);
-        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION, Default::default()));
         world.run(MOMENT);
         world.finish();
         if !world.coordinators[0].is_frozen {
@@ -218,7 +218,10 @@ fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_la
             world.add_coordinator();
             add_orphan(&mut world, "orphan", "out/part-00007.tsv");
             world.freeze_after = Some(operations);
-            world.send(0, Request::Submit(id("job"), spec("out", workers).into(), SUBMISSION));
+            world.send(
+                0,
+                Request::Submit(id("job"), spec("out", workers).into(), SUBMISSION, Default::default()),
+            );
             world.run(MOMENT);
             if !world.coordinators[0].is_frozen {
                 assert!(world.storage.uploads.is_empty(), "the job started without aborting the orphan");
@@ -264,7 +267,10 @@ fn of_two_clusters_that_race_for_a_folder_exactly_one_gets_it() {
     let mut world = World::with_workers(2);
     let other = add_other_cluster(&mut world);
     let submissions = [0, other].map(|coordinator| {
-        world.send(coordinator, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION))
+        world.send(
+            coordinator,
+            Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION, Default::default()),
+        )
     });
     world.run(TIMEOUT);
     assert_eq!(submissions.map(|it| world.reply(it)), [const { Some(Reply::Submitted) }; 2]);
@@ -323,7 +329,7 @@ fn a_stale_claim_is_broken_even_if_its_clusters_store_is_down_at_first() {
     world.storage.objects.extend(with_claim.into_iter().filter(|(path, _)| path.contains("/claim-")));
     let other = add_other_cluster(&mut world);
     world.storage.down_url = Some("/store");
-    world.send(other, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+    world.send(other, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION, Default::default()));
     world.run(60 * SECOND);
     world.storage.down_url = None;
     world.run(2 * SECOND);
@@ -336,7 +342,7 @@ fn a_claim_is_taken_to_stand_if_its_clusters_store_never_answers() {
     world.kill_coordinator(0);
     let other = add_other_cluster(&mut world);
     world.hanging_prefix = Some("/store");
-    world.send(other, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+    world.send(other, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION, Default::default()));
     world.run(80 * SECOND);
     world.assert_job(Failed, 1, "If its cluster is gone for good");
 }
@@ -393,7 +399,10 @@ fn of_two_clusters_that_race_for_a_folder_and_one_inside_it_at_most_one_gets_its
         let mut world = World::with_workers(2);
         let other = add_other_cluster(&mut world);
         for (coordinator, output) in [0, other].into_iter().zip(outputs) {
-            world.send(coordinator, Request::Submit(id("job"), spec(output, 2).into(), SUBMISSION));
+            world.send(
+                coordinator,
+                Request::Submit(id("job"), spec(output, 2).into(), SUBMISSION, Default::default()),
+            );
         }
         world.run(TIMEOUT);
         assert!(world.executors.len() <= 2, "both jobs run");
@@ -1776,7 +1785,7 @@ fn no_claim_gets_into_the_bare_mount_point_whenever_its_disk_is_remounted() {
     for remounts in blinks(60) {
         let mut world = World::with_workers(2);
         world.storage.remounts = remounts.clone().into();
-        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION, Default::default()));
         world.run(2 * SECOND);
         world.assert_job(Running, 1, "");
         assert_eq!(world.storage.strays, [""; 0], "a new job, after {} operations", remounts.len());
@@ -1850,7 +1859,7 @@ fn the_coordinator_leaves_the_token_of_a_client_that_cannot_before_it_answers_an
     let mut world = World::with_workers(0);
     let submit = |world: &mut World, name: &str| {
         let submitter = Submitter { has_left_token: false, ..SUBMISSION };
-        world.send(0, Request::Submit(id(name), spec(name, 1).into(), submitter))
+        world.send(0, Request::Submit(id(name), spec(name, 1).into(), submitter, Default::default()))
     };
     world.storage.objects.insert("/data/taken/notes".into(), "".into());
     let refused = submit(&mut world, "taken");
@@ -1913,7 +1922,7 @@ fn a_new_job_outlasts_a_disk_that_turns_read_only_for_a_moment_but_not_for_good(
         for (seconds, state, reason) in [(5, Running, ""), (15, Failed, "Read-only file system")] {
             let mut world = World::with_workers(2);
             world.storage.meddler = Some(meddler);
-            world.submit("job", spec("out", 2));
+            world.send_submission("job", spec("out", 2));
             world.run(seconds * SECOND);
             world.storage.meddler = None;
             world.run(5 * SECOND);
@@ -1949,7 +1958,7 @@ fn a_job_that_is_submitted_while_its_mount_is_dead_or_hangs_is_not_done_in_the_b
     for hanging_prefix in [None, Some("/data")] {
         let mut world = World::with_workers(2);
         (world.storage.is_mount_dead, world.hanging_prefix) = (true, hanging_prefix);
-        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION, Default::default()));
         world.run(3 * SECOND);
         (world.storage.is_mount_dead, world.storage.is_unmounted) = (false, true);
         world.answer_late();

@@ -81,7 +81,8 @@ fn a_leader_confirms_nothing_once_its_store_has_gone_back() {
         let backup = if is_emptied { Default::default() } else { world.storage.objects.clone() };
         world.submit("job", spec("out", 1));
         world.storage.objects = backup;
-        let request = world.send(0, Request::Submit(id("next"), spec("next", 1).into(), SUBMISSION));
+        let request = world
+            .send(0, Request::Submit(id("next"), spec("next", 1).into(), SUBMISSION, Default::default()));
         world.run(SECOND);
         assert_eq!(world.reply(request), None);
         assert!(world.exits[&0].contains("is missing"), "{:?}", world.exits);
@@ -92,7 +93,7 @@ fn a_leader_confirms_nothing_once_its_store_has_gone_back() {
 fn a_submission_leaves_no_entry_in_a_store_that_was_emptied_under_its_leader() {
     let mut world = World::with_workers(1);
     world.storage.objects.clear();
-    world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION));
+    world.send(0, Request::Submit(id("job"), spec("out", 1).into(), SUBMISSION, Default::default()));
     world.run(SECOND);
     assert!(world.exits.contains_key(&0) && world.storage.under("/store/log").is_empty());
 }
@@ -226,8 +227,7 @@ fn restored_after_the_end(was_running: bool) -> World {
 /// No coordinator runs.
 fn restored_during_the_publication(was_running: bool) -> World {
     let mut world = World::with_workers(0);
-    world.submit("job", spec("out", 2));
-    let queued = world.storage.objects.clone();
+    let queued = backup_before_the_pin(&mut world);
     (0..2).for_each(|_| world.add_worker());
     world.run(2 * SECOND);
     let backup = if was_running { world.storage.objects.clone() } else { queued };
@@ -299,7 +299,10 @@ fn a_lost_commit_is_not_taken_up_beside_a_strangers_file_or_for_another_input() 
         meddle(&mut world);
         let before = world.storage.under("/data/out");
         let status = resume_to_the_end(&mut world);
-        assert!(status.state == Failed && status.reason.unwrap().contains("is not empty"));
+        assert!(
+            status.state == Failed && status.reason.as_ref().unwrap().contains("is not empty"),
+            "{status:?}"
+        );
         assert_eq!(world.storage.under("/data/out"), before);
     }
 }
@@ -494,11 +497,10 @@ fn a_job_is_not_done_by_the_output_of_a_copy_whose_part_has_been_replaced() {
 #[test]
 fn a_job_is_not_done_by_the_output_of_a_copy_that_has_read_another_input() {
     let mut world = World::with_workers(0);
-    world.submit("job", spec("out", 2));
-    world.run(SECOND);
+    let backup = backup_before_the_pin(&mut world);
     let file = Object { path: "edges".into(), bytes: 1, version: "drill".into(), modified_unix_seconds: 0 };
     world.storage.input_files.push(file);
-    let store = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store/log"));
+    let store = backup.into_iter().filter(|(url, _)| url.starts_with("/store/log"));
     world.storage.objects.extend(store.map(|(url, it)| (url.replace("/store", "/backup"), it)));
     let drill = world.add_coordinator_with(|config| config.store_url = "/backup".into());
     (0..2).for_each(|_| _ = world.add_worker_with(|config| config.store_url = "/backup".into()));
@@ -578,4 +580,15 @@ fn a_cluster_on_a_copy_publishes_nothing_while_the_live_job_is_held_up_in_its_co
     world.storage.meddler = None;
     world.stale_mounts.clear();
     assert_done_after_the_drill(world, drill);
+}
+
+/// Submits a job, and returns all objects as they are before its input is pinned. Only such a copy can read other files.
+fn backup_before_the_pin(world: &mut World) -> std::collections::BTreeMap<String, lockstep_store::Bytes> {
+    world.storage.meddler =
+        Some(|url, _| url.contains("/input-").then(|| Err(Error::Unavailable("held".into()))));
+    world.send_submission("job", spec("out", 2));
+    let backup = world.storage.objects.clone();
+    world.storage.meddler = None;
+    world.run(SECOND);
+    backup
 }

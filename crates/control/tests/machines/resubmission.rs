@@ -24,6 +24,7 @@ fn a_new_leader_tells_a_repeated_request_from_a_later_submission() {
         id("job"),
         spec("out", 1).into(),
         Submitter { key: SubmissionKey(2), ..SUBMISSION },
+        Default::default(),
     ));
     assert!(matches!(&later, Reply::SubmittedBefore(status) if status.state == Running), "{later:?}");
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
-use lockstep_control::ledger::Landmark;
 use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, PreparedGraph};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 use xxhash_rust::xxh3::xxh3_64;
@@ -99,21 +98,19 @@ impl Storage {
                 Err(Error::Unavailable("the store is down".into()))
             }
             Operation::Store { url, path, call, .. } => self.call(&url, &path, call),
-            Operation::ListInput(input)
+            Operation::ListInput { input, .. }
                 if input.edges == "/missing" || std::mem::take(&mut self.hides_input_once) =>
             {
                 Err(Error::Refused("no such input".into()))
             }
-            Operation::ListInput(input) => Ok(Answer::Input {
+            Operation::ListInput { input, .. } => Ok(Answer::Input {
                 listing: Bytes::new(),
-                files: self.input_files.clone(),
-                estimated_edges: 1000,
-                prepared: (input.edges == "/forged").then(forged_graph),
-                reading: Box::default(),
-                mounts: Vec::from_iter(
-                    (input.edges == "/disk/edges")
-                        .then(|| Landmark { url: "/disk".into(), identity: "disk".into() }),
-                ),
+                pinned: lockstep_protocol::PinnedInput {
+                    files: lockstep_control::fingerprint_of(&self.input_files),
+                    estimated_edges: 1000,
+                    prepared: (input.edges == "/forged").then(forged_graph),
+                    ..Default::default()
+                },
             }),
             Operation::FindInput(_) => Ok(Answer::Objects(self.input_files.clone())),
             Operation::CheckInput(_) if self.denies_input => Ok(Answer::Denied("denied".into())),
@@ -121,10 +118,6 @@ impl Storage {
                 Err(Error::Refused("the input changed".into()))
             }
             Operation::CheckInput(_) => Ok(Answer::Done),
-            Operation::ProbeFolder { url, .. } if url == "/disk" => {
-                Ok(Answer::Gone(self.under(&url).is_empty()))
-            }
-            Operation::ProbeFolder { .. } => Ok(Answer::Gone(self.is_unmounted)),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(self.dead_pids.contains(&process.pid))),
             Operation::ProbeAddress(_) => unreachable!("the world answers that"),
         }

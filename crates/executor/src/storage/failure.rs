@@ -48,8 +48,8 @@ pub fn damaged(what: impl ToString) -> Error {
 pub fn of_input(error: lockstep_formats::Error) -> Error {
     match error {
         lockstep_formats::Error::BadInput(why) => Error::fatal(abridged(why)),
-        lockstep_formats::Error::Inaccessible { url, why } => {
-            Error::Trouble(Trouble::Unreadable { url, why })
+        lockstep_formats::Error::Inaccessible { url, fault, why } => {
+            Error::Trouble(Trouble::Unreadable { url, fault, why: abridged(why) })
         }
         lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
         lockstep_formats::Error::NoRoom { why, needed_bytes, .. } => {

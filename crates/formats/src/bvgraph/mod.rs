@@ -141,7 +141,10 @@ fn holds_another_format(file: &InputFile) -> Result<bool> {
 }
 
 fn damaged(url: &str, detail: impl std::fmt::Display) -> Error {
-    Error::BadInput(format!(
-        "{url} is truncated or damaged, or the graph's files do not belong together ({detail}); copy them again"
-    ))
+    Error::damaged(
+        url,
+        format!(
+            "{url} is truncated or damaged, or the graph's files do not belong together ({detail}); copy them again"
+        ),
+    )
 }

@@ -26,7 +26,7 @@ const BUCKET_GRAIN_BYTES: u64 = 2 << 20;
 pub(crate) const GLANCE_BYTES: u64 = 8 << 10;
 
 /// A file on a disk that is missing is looked for again so many times, at this interval. A remount that is over by then
-/// would be too short for the coordinator to see, and so would count against the job.
+/// costs the job no attempt.
 const MORE_LOOKS: usize = 50;
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -99,9 +99,10 @@ impl InputFile {
 
 pub(crate) fn damaged(url: &str, encoding: Encoding, detail: impl Display) -> Error {
     let encoding = encoding.name();
-    Error::BadInput(format!(
-        "{url} is truncated, damaged or not a {encoding} file ({detail}); copy or write it again"
-    ))
+    Error::damaged(
+        url,
+        format!("{url} is truncated, damaged or not a {encoding} file ({detail}); copy or write it again"),
+    )
 }
 
 #[cfg(test)]

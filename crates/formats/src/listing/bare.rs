@@ -1,7 +1,7 @@
 //! The files that an input has now, whether or not a job would accept them.
 
 use lockstep_generate::{Base, Recipe};
-use lockstep_protocol::InputSpec;
+use lockstep_protocol::{InputFault, InputSpec};
 use lockstep_store::Object;
 
 use super::find::FileSet;
@@ -37,7 +37,7 @@ fn of_edges(url: &str) -> Result<Vec<FileSet>> {
     match BvGraph::sets_among(&set) {
         Ok(Some(sets)) => return Ok(sets),
         // Files that no longer make a graph in that format are compared as they are.
-        Ok(None) | Err(Error::BadInput(_)) => {}
+        Ok(None) | Err(Error::BadInput(_) | Error::Inaccessible { fault: InputFault::Damaged, .. }) => {}
         Err(error) => return Err(error),
     }
     // Spark deletes the old parts before it writes the new ones. Such an input has changed, and is not gone.

@@ -37,7 +37,9 @@ impl Look {
         if matches!(listing.edges, Edges::Files(_)) {
             // The program is not known here. If the weights are at fault, only a program that reads them fails.
             (look.edges, look.first_edge) = match first_rows(listing, input, Content::Edges, Weights::Any) {
-                Err(Error::BadInput(_)) => first_rows(listing, input, Content::Edges, Weights::Ignored)?,
+                Err(Error::BadInput(_) | Error::Inaccessible { .. }) => {
+                    first_rows(listing, input, Content::Edges, Weights::Ignored)?
+                }
                 outcome => outcome?,
             };
         }

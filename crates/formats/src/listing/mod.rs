@@ -1,4 +1,4 @@
-//! The input as it was when the job began, and its division into splits.
+//! The input as it was when the job was submitted, and its division into splits.
 
 mod bare;
 mod checks;
@@ -10,7 +10,7 @@ mod stamp;
 use std::collections::BTreeMap;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading, VertexTable};
+use lockstep_protocol::{Ids, InputFault, InputSpec, PreparedGraph, Reading, VertexTable};
 use lockstep_store::Object;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -176,7 +176,7 @@ impl Listing {
         for listed in self.all_sets() {
             let files = match FileSet::find(&listed.url) {
                 // Something that cannot be listed has turned up, such as a link whose target has been deleted.
-                Err(Error::BadInput(_)) => listed.look_again()?,
+                Err(Error::BadInput(_) | Error::Inaccessible { .. }) => listed.look_again()?,
                 found => found?.files,
             };
             for now in files {
@@ -309,9 +309,13 @@ fn find_beside(edges: &Edges, url: &str, role: Role, input: &InputSpec) -> Resul
 fn existing(set: FileSet) -> Result<FileSet> {
     let url = &set.url;
     if set.files.is_empty() {
-        return Err(Error::BadInput(format!(
-            "no files found at {url}; check the path, and note that names starting with _ or . are skipped"
-        )));
+        return Err(Error::Inaccessible {
+            url: url.clone(),
+            fault: InputFault::Missing,
+            why: format!(
+                "no files found at {url}; check the path, and note that names starting with _ or . are skipped"
+            ),
+        });
     }
     for file in &set.files {
         let encoding = Encoding::from_name(&file.path);

@@ -17,7 +17,7 @@ mod edges;
 mod partitions;
 mod write;
 
-use lockstep_protocol::{PartitionId, PreparedGraph};
+use lockstep_protocol::{InputFault, PartitionId, PreparedGraph};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Object, Store};
 use serde::{Deserialize, Serialize};
@@ -189,14 +189,13 @@ fn label(graph_id: &str, name: &str) -> String {
 
 fn failure(url: &str, error: lockstep_store::Error) -> Error {
     let why = format!("the prepared graph {url} is damaged or has changed: {error}; {ADVICE}");
+    let inaccessible = |fault| Error::Inaccessible { url: url.to_owned(), fault, why };
     match error {
-        lockstep_store::Error::Unavailable(_) | lockstep_store::Error::Refused(_) => {
-            Error::from_read(url, error)
-        }
-        lockstep_store::Error::NotFound(_) | lockstep_store::Error::Changed(_) => {
-            Error::Inaccessible { url: url.to_owned(), why }
-        }
-        _ => Error::BadInput(why),
+        lockstep_store::Error::Unavailable(_)
+        | lockstep_store::Error::Refused(_)
+        | lockstep_store::Error::NotFound(_) => Error::from_read(url, error),
+        lockstep_store::Error::Changed(_) => inaccessible(InputFault::Changed),
+        _ => inaccessible(InputFault::Damaged),
     }
 }
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use dsi_bitstream::dispatch::Codes;
-use lockstep_formats::{Error, Listing, Reader, Result, Weights};
+use lockstep_formats::{Listing, Reader, Result, Weights};
 use lockstep_protocol::InputSpec;
 use lockstep_testkit::{crawl_edges, write_bvgraph};
 use webgraph::graphs::bvgraph::CompFlags;
@@ -184,7 +184,7 @@ fn damaged_offsets_never_change_the_graph() {
         crawl.put("offsets", damaged);
         match crawl.read(9) {
             Ok(graph) => assert!(graph == crawl.expected, "at {at}"),
-            Err(error) => assert!(matches!(error, Error::BadInput(_)), "{error}"),
+            Err(error) => assert!(crate::support::blames_content(&error), "{error}"),
         }
     }
 }
@@ -206,7 +206,7 @@ fn a_damaged_graph_is_refused_unless_it_is_a_valid_one_of_the_same_size() {
                     );
                     assert!(graph == crawl.read(1).unwrap(), "at {at}");
                 }
-                Err(error) => assert!(matches!(error, Error::BadInput(_)), "{error}"),
+                Err(error) => assert!(crate::support::blames_content(&error), "{error}"),
             }
             damaged[at..at + 32].fill(if at % 2 == 0 { 0 } else { 0xff });
             crawl.put("graph", damaged);

@@ -105,7 +105,6 @@ fn a_change_in_the_middle_of_a_read_is_not_mistaken_for_damage() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: one reader's word is final")]
 fn a_gzip_input_that_fails_its_checksum_for_one_reader_is_left_to_a_second_opinion() {
     let mut content = gzip(&encode(OutputFormat::Tsv, &sample_edges(50_000)));
     // A reader cannot tell a bit that has flipped on its own machine from one that has in the file.
@@ -115,9 +114,9 @@ fn a_gzip_input_that_fails_its_checksum_for_one_reader_is_left_to_a_second_opini
     let input = folder.write("edges.gz", content);
     let listing = Listing::list(&input).unwrap();
     let outcome = read_splits(&Reader::new(&listing, &input, Weights::Any).unwrap(), &listing.splits(1));
-    let is_final = matches!(outcome, Err(lockstep_formats::Error::BadInput(_)));
+    let fault = lockstep_protocol::InputFault::Damaged;
+    assert!(matches!(outcome, Err(lockstep_formats::Error::Inaccessible { fault: it, .. }) if it == fault));
     assert_bad_input(outcome, &["damaged"]);
-    assert!(!is_final, "known bug: one reader's word is final");
 }
 
 #[test]

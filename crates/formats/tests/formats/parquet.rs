@@ -3,7 +3,7 @@
 use std::fs;
 use std::ops::ControlFlow;
 
-use lockstep_formats::{Batch, Error, Listing, Reader, Weights};
+use lockstep_formats::{Batch, Listing, Reader, Weights};
 use lockstep_protocol::{Ids, InputSpec};
 
 use crate::support::{Edge, Folder, assert_bad_input, edges, read, read_splits, with_columns};
@@ -209,7 +209,7 @@ pq.write_table(table[:40], 'delta', compression='none', data_page_version='2.0',
                 damaged[place] ^= flipped;
                 match read(&folder.write("damaged.parquet", damaged), Weights::Any, 3) {
                     Ok(graph) => assert_eq!(graph.edges.len(), 40, "{name}, byte {place} ^ {flipped}"),
-                    Err(error) => assert!(matches!(error, Error::BadInput(_)), "{error:?}"),
+                    Err(error) => assert!(crate::support::blames_content(&error), "{error:?}"),
                 }
             }
         }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use lockstep_formats::{Error, Weights};
+use lockstep_formats::Weights;
 use lockstep_protocol::InputSpec;
 use parquet::basic::Encoding;
 use parquet::data_type::{DataType, DoubleType, FloatType, Int64Type};
@@ -205,7 +205,7 @@ write('strings-dictionary', strings, None, None, compression='none')",
                         assert_eq!(found.len(), 70, "{name}, byte {place} ^ {flipped}");
                         other_values.extend((found != expected).then_some((place, flipped)));
                     }
-                    Err(Error::BadInput(_)) => refusals += 1,
+                    Err(error) if crate::support::blames_content(&error) => refusals += 1,
                     Err(error) => panic!("{name}, byte {place} ^ {flipped}: {error:?}"),
                 }
             }

@@ -121,6 +121,14 @@ pub fn with_columns(input: InputSpec, names: &[&str]) -> InputSpec {
     InputSpec { columns: names.iter().map(|&name| name.to_owned()).collect(), ..input }
 }
 
+/// Whether the error blames the file's content, and not the way to the file.
+pub fn blames_content(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::BadInput(_) | Error::Inaccessible { fault: lockstep_protocol::InputFault::Damaged, .. }
+    )
+}
+
 #[track_caller]
 pub fn assert_bad_input<T>(outcome: Result<T>, phrases: &[&str]) {
     match outcome {

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
-use lockstep_protocol::{JobId, Tls};
+use lockstep_node::Submission;
+use lockstep_protocol::{JobId, JobSpec, Tls};
 
 use super::values;
 
@@ -23,6 +24,14 @@ pub struct FstabArg {
     // uncover an old input, or later hide an output. See journal/pinned-input.md.
     #[arg(long = "ignore-fstab")]
     pub is_ignored: bool,
+}
+
+impl FstabArg {
+    /// Returns a submission whose input this command lists.
+    pub fn submission(&self, id: Option<JobId>, spec: JobSpec) -> Submission {
+        let inspector = Some(crate::own_build::of_command());
+        Submission { ignore_fstab: self.is_ignored, inspector, ..Submission::new(id, spec) }
+    }
 }
 
 #[derive(Args)]

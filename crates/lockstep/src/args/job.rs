@@ -185,6 +185,6 @@ impl<P: Choice> JobArgs<P> {
             checkup: None,
             prepare: None,
         };
-        Ok(Submission { id: self.id.clone(), spec, code, ignore_fstab: self.fstab.is_ignored })
+        Ok(Submission { code, ..self.fstab.submission(self.id.clone(), spec) })
     }
 }

@@ -4,6 +4,7 @@
 
 mod finder;
 mod log_check;
+mod pin;
 mod places;
 mod token;
 
@@ -13,8 +14,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{
-    Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId, JobSpec,
-    JobState, JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
+    Beacon, Build, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId,
+    JobSpec, JobState, JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
 use lockstep_store::{Bytes, Store, cluster, code};
@@ -22,6 +23,7 @@ use lockstep_store::{Bytes, Store, cluster, code};
 use self::finder::Finder;
 use self::log_check::LogCheck;
 pub use self::log_check::workers_of_open_job;
+use self::pin::Pin;
 use self::token::Token;
 use crate::event_loop::spawn;
 use crate::fstab::Fstab;
@@ -57,12 +59,15 @@ pub struct Submission {
     pub code: Option<Bytes>,
     /// Whether to accept paths on a disk that `/etc/fstab` lists and this machine lacks.
     pub ignore_fstab: bool,
+    /// This program's build, if it has the command `inspect`, with which the client lists the input. Otherwise the
+    /// coordinator lists it.
+    pub inspector: Option<Build>,
 }
 
 impl Submission {
     /// Returns a submission of a built-in program.
     pub fn new(id: Option<JobId>, spec: JobSpec) -> Submission {
-        Submission { id, spec, code: None, ignore_fstab: false }
+        Submission { id, spec, code: None, ignore_fstab: false, inspector: None }
     }
 
     /// Draws an id for a job that its user has not named.
@@ -105,7 +110,7 @@ impl Client {
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
-        let Submission { id, mut spec, code, ignore_fstab } = submission;
+        let Submission { id, mut spec, code, ignore_fstab, inspector } = submission;
         let id = id.unwrap_or_else(Submission::new_id);
         id.check().map_err(Error::Refused)?;
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
@@ -116,20 +121,32 @@ impl Client {
             }
             places::resolve_output(store_url, &spec)
         })?;
-        let submitter = Submitter { key: SubmissionKey(host::random()), has_left_token: false };
-        let (request, mut token) = (Request::Submit(id.clone(), Box::new(spec), submitter), None);
+        let key = SubmissionKey(host::random());
+        let pin = match inspector {
+            Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {
+                Pin::take((&id, key), &spec.input, build, ignore_fstab)
+            })?,
+            None => Pin::left_to_the_coordinator(ignore_fstab),
+        };
+        let submitter = Submitter { key, has_left_token: false };
+        let (request, mut token) =
+            (Request::Submit(id.clone(), Box::new(spec), submitter, Default::default()), None);
         let prepare = |store: &Store, request: &mut Request| {
             code.iter().try_for_each(|code| upload_code(store, &id, code))?;
-            let Request::Submit(_, spec, submitter) = request else { unreachable!("it was made above") };
+            let Request::Submit(_, spec, submitter, input) = request else {
+                unreachable!("it was made above")
+            };
             let what = format!("the file system of the output {}", spec.output);
             token = outlast_outage(&what, || Token::leave(&spec.output, submitter.key))?;
             submitter.has_left_token = token.is_some();
+            *input = pin.store(store);
             Ok(())
         };
         let reply = self.call_after(prepare, request, Some(CHANGE_PATIENCE));
-        // After an error the job may yet be in the log, and need its token.
-        if let (Ok(Reply::Refused(_) | Reply::SubmittedBefore(_)), Some(token)) = (&reply, token) {
-            token.remove();
+        // After an error the job may yet be in the log, and need its token and its listing.
+        if let Ok(Reply::Refused(_) | Reply::SubmittedBefore(_)) = reply {
+            token.into_iter().for_each(Token::remove);
+            pin.discard(self.finder.store(), &id);
         }
         match reply {
             Ok(Reply::Refused(reason)) => Err(Error::Refused(reason)),
@@ -451,7 +468,7 @@ fn outlast_outage<T>(what: &str, call: impl Fn() -> lockstep_store::Result<T>) -
 
 /// A user's binary is built apart from its cluster, which could not even read the request of another version.
 fn check_version(request: &Request, leader: &Beacon) -> Result<(), Error> {
-    let Request::Submit(_, spec, _) = request else { return Ok(()) };
+    let Request::Submit(_, spec, ..) = request else { return Ok(()) };
     if leader.version != VERSION && spec.program.code.is_some_and(|code| code.kind == CodeKind::Executable) {
         return Err(Error::Refused(format!(
             "this program speaks protocol {VERSION}, and the cluster {}; build it with the cluster's version \

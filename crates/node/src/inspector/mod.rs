@@ -1,27 +1,23 @@
 //! Looks at a job's input in a child process, the *inspector*.
 //!
-//! Invariant: a coordinator runs no decoder of users' files itself. Whatever a file makes a decoder do, be it a stack
+//! Invariant: a client or coordinator runs no decoder of users' files itself. Whatever a file makes a decoder do, be it a stack
 //! overflow, a huge allocation or an endless loop, ends only the inspector, and becomes an error for that one job.
 
 mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Outcome};
-use lockstep_control::ledger::Landmark;
 use lockstep_formats::{Listing, find_files, input_bytes_read, with_strict_versions};
-use lockstep_protocol::{InputSpec, PreparedGraph, Reading, abridged, channel};
-use lockstep_store::{Error, Object, Store, outputs};
+use lockstep_protocol::{InputFault, InputSpec, PinnedInput, abridged, channel};
+use lockstep_store::{Error, Object};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 use self::watch::{Fault, Limits};
-use crate::mounts::links_on_the_way;
 use crate::own_program;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -59,11 +55,7 @@ enum Report {
 enum Finding {
     Listed {
         listing: Vec<u8>,
-        files: Vec<Object>,
-        estimated_edges: u64,
-        prepared: Option<PreparedGraph>,
-        reading: Box<Reading>,
-        mounts: Vec<Landmark>,
+        pinned: PinnedInput,
     },
     Found(Vec<Object>),
     Unchanged,
@@ -92,13 +84,11 @@ pub(crate) fn ask(question: Question) -> Outcome {
         OUTAGES.lock().push(Outage { question: encoded, began: began.unwrap_or(now), last_tried: now });
     }
     match (finding, &question) {
-        (Ok(Finding::Listed { listing, files, estimated_edges, prepared, reading, mounts }), _) => {
-            Ok(Answer::Input { listing: listing.into(), files, estimated_edges, prepared, reading, mounts })
-        }
+        (Ok(Finding::Listed { listing, pinned }), _) => Ok(Answer::Input { listing: listing.into(), pinned }),
         (Ok(Finding::Found(files)), _) => Ok(Answer::Objects(files)),
         (Ok(Finding::Unchanged), _) => Ok(Answer::Done),
         (Ok(Finding::Corrupt(why)), _) => Err(Error::Corrupt(why)),
-        (Ok(Finding::Denied(why)), Question::Check(_)) => Ok(Answer::Denied(why)),
+        (Ok(Finding::Denied(why)), Question::List(_) | Question::Check(_)) => Ok(Answer::Denied(why)),
         (Ok(Finding::Bad(why) | Finding::Denied(why)), _) => Err(Error::Refused(why)),
         (Ok(Finding::Unavailable(why)), _) => Err(Error::Unavailable(why)),
         // This is told from a refusal, which may come of a missing mount and is worth a second listing.
@@ -135,74 +125,34 @@ pub fn inspect() -> io::Result<()> {
         outcome = answer(&question);
     }
     tell(Report::Done(outcome.unwrap_or_else(|error| match error {
-        lockstep_formats::Error::Inaccessible { why, .. } => Finding::Denied(abridged(why)),
-        lockstep_formats::Error::BadInput(why) | lockstep_formats::Error::NoRoom { why, .. } => {
-            Finding::Bad(abridged(why))
-        }
+        lockstep_formats::Error::Inaccessible {
+            fault: InputFault::Missing | InputFault::Denied,
+            why,
+            ..
+        } => Finding::Denied(abridged(why)),
+        lockstep_formats::Error::BadInput(why)
+        | lockstep_formats::Error::Inaccessible { why, .. }
+        | lockstep_formats::Error::NoRoom { why, .. } => Finding::Bad(abridged(why)),
         lockstep_formats::Error::Unavailable(why) => Finding::Unavailable(abridged(why)),
     })))
-}
-
-/// Gives the mounts on which these files lie, and those of the links that lead to them.
-fn mounts_under(files: &[Object]) -> Vec<Landmark> {
-    let files = files.iter().map(|file| Path::new(&file.path)).filter(|file| file.is_absolute());
-    // A folder stands for all of its files that are no links.
-    let paths =
-        BTreeSet::from_iter(files.filter_map(|it| if it.is_symlink() { Some(it) } else { it.parent() }));
-    let mut folders = BTreeSet::new();
-    for path in paths {
-        let real = path.canonicalize().ok();
-        let real = real.map(|it| if it.is_dir() { it } else { it.with_file_name("") });
-        folders.extend(links_on_the_way(path).into_iter().map(|link| link.with_file_name("")).chain(real));
-    }
-    let folders = folders.iter().filter_map(|folder| Store::open(folder.to_str()?).ok());
-    let mounts = BTreeMap::from_iter(folders.filter_map(|folder| outputs::identify_mount(&folder)));
-    mounts.into_iter().map(|(url, identity)| Landmark { url, identity }).collect()
 }
 
 fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     match question {
         Question::List(input) => Listing::list(input).map(|listing| Finding::Listed {
             listing: listing.to_bytes(),
-            files: with_strict_versions(listing.files()),
-            estimated_edges: listing.estimated_edges(),
-            prepared: listing.prepared_graph(),
-            reading: listing.reading().into(),
-            mounts: mounts_under(&listing.files()),
+            pinned: PinnedInput {
+                files: lockstep_control::fingerprint_of(&with_strict_versions(listing.files())),
+                estimated_edges: listing.estimated_edges(),
+                prepared: listing.prepared_graph(),
+                reading: listing.reading().into(),
+                ..PinnedInput::default()
+            },
         }),
         Question::Find(input) => find_files(input).map(with_strict_versions).map(Finding::Found),
         Question::Check(bytes) => match Listing::from_bytes(bytes) {
             Ok(listing) => listing.check_unchanged().map(|()| Finding::Unchanged),
             Err(error) => Ok(Finding::Corrupt(error.to_string())),
         },
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::symlink;
-
-    use super::*;
-
-    #[test]
-    fn the_mounts_of_an_input_are_those_of_its_real_files_and_of_the_links_to_them() {
-        let site = tempfile::tempdir().unwrap();
-        let points = |path: &Path| {
-            let file = Object {
-                path: path.to_str().unwrap().into(),
-                bytes: 0,
-                version: String::new(),
-                modified_unix_seconds: 0,
-            };
-            Vec::from_iter(mounts_under(&[file]).into_iter().map(|it| it.url))
-        };
-        symlink("/proc/version", site.path().join("file")).unwrap();
-        symlink("/proc/self", site.path().join("folder")).unwrap();
-        symlink(format!("/proc/self/root{}", site.path().display()), site.path().join("detour")).unwrap();
-        std::fs::write(site.path().join("plain"), "1 2").unwrap();
-        assert!(!points(&site.path().join("plain")).contains(&"/proc".into()));
-        for name in ["file", "folder/status", "detour/plain"] {
-            assert!(points(&site.path().join(name)).contains(&"/proc".into()), "{name}");
-        }
     }
 }

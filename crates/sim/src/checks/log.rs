@@ -118,6 +118,9 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
         ensure!(other.is_none(), "an attempt has a worker that serves only {other:?}");
     }
     match event {
+        JobEvent::InputPinned(_) => {
+            ensure!(job.start.is_none(), "a job that has started pins its input");
+        }
         JobEvent::ClusterGrew(_) => {
             ensure!(job.start.is_none(), "a job that has started logs the cluster's size");
         }

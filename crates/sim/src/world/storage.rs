@@ -236,8 +236,8 @@ impl Request {
 
     fn ailment(&self) -> Option<Ailment> {
         let url = match &self.operation {
-            Operation::Store { url, .. } | Operation::ProbeFolder { url, .. } => url,
-            Operation::ListInput(_) | Operation::FindInput(_) | Operation::CheckInput(_) => {
+            Operation::Store { url, .. } => url,
+            Operation::ListInput { .. } | Operation::FindInput(_) | Operation::CheckInput(_) => {
                 crate::scenario::INPUTS
             }
             Operation::ProbeAddress(_) | Operation::ProbeProcess(_) => return None,
@@ -269,16 +269,12 @@ impl Request {
                 self.apply_call(url, &format!("{url}/{path}"), call).await
             }
             // An input is one object. Its listing is its path and the time at which it last changed.
-            Operation::ListInput(input) => {
+            Operation::ListInput { input, .. } => {
                 let job = world.scenario.jobs.iter().find(|job| job.spec.input == *input);
                 let prepared = job.expect("each input is some job's").prepared;
                 Ok(Answer::Input {
                     listing: self.listing(&input.edges),
-                    files: Vec::new(),
-                    estimated_edges: 0,
-                    prepared,
-                    reading: Box::default(),
-                    mounts: Vec::new(),
+                    pinned: lockstep_protocol::PinnedInput { prepared, ..Default::default() },
                 })
             }
             Operation::FindInput(_) => Ok(Answer::Objects(Vec::new())),
@@ -287,7 +283,6 @@ impl Request {
                 let changed = || Error::Refused(format!("{path} has changed since it was listed"));
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
             }
-            Operation::ProbeFolder { .. } => Ok(Answer::Gone(false)),
             Operation::ProbeAddress(address) => {
                 let (coordinators, workers) = (&world.network.coordinators, &world.network.workers);
                 Ok(Answer::Gone(

@@ -135,8 +135,12 @@ impl Backend for Folder {
         let file = open_without_waiting(&path).map_err(failed)?;
         let outcome = append_range(&file, range, into);
         // Looking afterwards also catches a change in the middle of the read.
-        if version(&file.metadata().map_err(failed)?) != object.version {
-            return Err(Error::changed(&path.to_string_lossy()));
+        let found = version(&file.metadata().map_err(failed)?);
+        if found != object.version {
+            return Err(Error::Changed(format!(
+                "{}: its size and time are now {found}",
+                Error::changed(&path.to_string_lossy())
+            )));
         }
         outcome.map_err(failed)
     }

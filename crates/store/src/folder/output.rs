@@ -4,11 +4,10 @@
 //! a stranger could make one first and then swap the files in it. Anywhere else, whoever can make the name could
 //! as well replace the finished output.
 
-use std::fs::{self, DirBuilder, DirEntry, File, Metadata, Permissions};
+use std::fs::{self, DirBuilder, Metadata, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, accessat, statx};
 
@@ -67,72 +66,12 @@ pub(crate) fn make_staging(staging: &Path, output: &Path) -> Result<()> {
     if is_foreign && lies_in_public(claims)? { Err(planted(staging)) } else { Ok(()) }
 }
 
-/// Gives the mount point under a folder, unless that is the root, with its identity.
-pub(crate) fn identify_mount(folder: &Path) -> Option<(String, String)> {
-    let mut outers = folder.ancestors().take_while(|it| it.parent().is_some());
-    let (point, root) = outers.find_map(|it| Some((it, mounted_at(it)?)))?;
-    Some((point.to_str()?.to_owned(), identity(&root)))
-}
-
-/// A mount that vanishes takes all of its folders with it. So if one that [`identify_mount`] has named is still there, those
-/// inside it have been deleted, unless they have only been moved aside. Or they were made while a mount was away, which
-/// now covers them and is the disk that was meant. An empty mount may be a mere stand-in.
-pub(crate) fn is_out_of_sight(folder: &Path, identities: &str) -> Result<bool> {
-    let known = Vec::from_iter(folder.ancestors().zip(identities.split('/')));
-    for (depth, &(directory, expected)) in known.iter().enumerate() {
-        let found = match look(directory) {
-            Ok(None) => continue,
-            Ok(Some(found)) => found,
-            Err(Error::Refused(_)) if known.last().is_some_and(is_bare_point) => return Ok(true),
-            Err(error) => return Err(error),
-        };
-        let target = if found.is_symlink() { fs::metadata(directory).ok() } else { Some(found.clone()) };
-        if target.is_some_and(|it| identity(&it) == expected) {
-            let (missing, outers) = known.split_at(depth);
-            let is_missing = |it: Metadata| missing.iter().any(|(_, expected)| identity(&it) == *expected);
-            let mut entries = outers.iter().flat_map(|(outer, _)| fs::read_dir(outer)).flatten().flatten();
-            let is_moved = |it: DirEntry| {
-                it.file_type().is_ok_and(|it| it.is_dir()) && it.metadata().is_ok_and(is_missing)
-            };
-            return Ok(depth > 0 && entries.any(is_moved));
-        }
-        let is_in_use = || fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some());
-        if found.is_symlink() || (is_mount_point(directory) && !is_in_use()) {
-            break;
-        }
-    }
-    Ok(true)
-}
-
-/// Whether a mount that had this identity has left a plain directory, which can be seen even if it may not be entered.
-fn is_bare_point(&(point, expected): &(&Path, &str)) -> bool {
-    point.parent().is_some()
-        && fs::metadata(point).is_ok_and(|it| identity(&it) != expected)
-        && !is_mount_point(point)
-}
-
-/// Leaves out the device, whose number differs between machines and between mounts.
-fn identity(metadata: &Metadata) -> String {
-    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    format!("{}@{}", metadata.ino(), born.unwrap_or_default().as_nanos())
-}
-
 fn is_mount_point(directory: &Path) -> bool {
-    mounted_at(directory).is_some()
-}
-
-/// Describes the root of what is mounted here. A mount may go between two looks by name, so the directory is opened once.
-fn mounted_at(directory: &Path) -> Option<Metadata> {
-    let opened = directories::open_in(CWD, directory).ok()?;
-    let found = opened.metadata().ok()?;
-    is_root_of_mount(directory, &opened, &found).then_some(found)
-}
-
-fn is_root_of_mount(directory: &Path, opened: &File, found: &Metadata) -> bool {
+    let Ok(opened) = directories::open_in(CWD, directory) else { return false };
     let parent = directory.parent().and_then(|it| fs::metadata(it).ok());
     // A bind mount has its parent's device.
-    parent.is_some_and(|it| it.dev() != found.dev())
-        || statx(opened, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
+    parent.zip(opened.metadata().ok()).is_some_and(|(parent, found)| parent.dev() != found.dev())
+        || statx(&opened, "", AtFlags::EMPTY_PATH, StatxFlags::empty())
             .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
@@ -188,35 +127,6 @@ fn look(path: &Path) -> Result<Option<Metadata>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_mount_under_a_folder_is_known_by_its_point() {
-        let (point, identity) = identify_mount(Path::new("/proc/self/task")).unwrap();
-        assert_eq!(point, "/proc");
-        assert_eq!(is_out_of_sight(Path::new(&point), &identity), Ok(false));
-        assert_eq!(is_out_of_sight(tempfile::tempdir().unwrap().path(), &identity), Ok(true));
-        assert_eq!(identify_mount(Path::new("/")), None);
-    }
-
-    #[test]
-    fn a_mount_that_comes_and_goes_never_has_the_identity_of_its_bare_point() {
-        let site = tempfile::tempdir().unwrap();
-        let [point, bare, next] = ["point", "bare", "next"].map(|name| site.path().join(name));
-        fs::create_dir(&bare).unwrap();
-        let of_bare = identity(&fs::metadata(&bare).unwrap());
-        std::thread::scope(|scope| {
-            // A link that is turned back and forth stands for the mount, which a test may not make.
-            let remounts = scope.spawn(|| {
-                for target in [Path::new("/proc"), &bare].into_iter().cycle().take(20_000) {
-                    std::os::unix::fs::symlink(target, &next).unwrap();
-                    fs::rename(&next, &point).unwrap();
-                }
-            });
-            while !remounts.is_finished() {
-                assert!(identify_mount(&point).is_none_or(|(_, identity)| identity != of_bare));
-            }
-        });
-    }
 
     #[test]
     fn an_output_that_is_a_file_a_link_a_mount_point_or_holds_a_folder_is_refused() {

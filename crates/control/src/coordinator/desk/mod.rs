@@ -171,21 +171,30 @@ impl Caller {
     fn rule(&mut self, io: &Io, view: &View, log: &Log) -> Ruling {
         let ledger = log.ledger();
         let id = match &self.request {
-            Request::Submit(id, spec, submitter) => {
+            Request::Submit(id, spec, submitter, input) => {
                 return match ledger.jobs.get(id) {
+                    Some(record)
+                        if record.submission == submitter.key && submission::awaits_pin(view, record) =>
+                    {
+                        Ruling::Wait
+                    }
                     Some(record) => Ruling::Tell(submission::rule_again(view, record, spec, submitter.key)),
                     None => submission::rule(
                         io,
                         view,
                         ledger,
-                        (id, spec, *submitter),
+                        (id, spec, *submitter, input),
                         self.since,
                         &mut self.vetting,
                     ),
                 };
             }
             Request::Beat(_) => unreachable!("the coordinator answers for its beacon"),
-            Request::Obstacle => return Ruling::Tell(Reply::Obstacle(log.obstacle())),
+            Request::Obstacle => {
+                let unpinned = || view.job(ledger.open_records().find(|it| it.awaits_pin())?).reason;
+                let listing = || unpinned().map(|why| format!("listing the input of a new job: {why}"));
+                return Ruling::Tell(Reply::Obstacle(log.obstacle().or_else(listing)));
+            }
             Request::Cluster => {
                 return Ruling::Tell(Reply::Cluster {
                     status: view.cluster(ledger),

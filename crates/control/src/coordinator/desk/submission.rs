@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobId, JobKey, JobSpec, Reply, SubmissionKey, Submitter, check_worker_counts};
+use lockstep_protocol::{
+    JobId, JobKey, JobSpec, Reply, SubmissionKey, SubmittedInput, Submitter, check_worker_counts,
+};
 use lockstep_store::Error;
 
 use super::{Ruling, View};
@@ -18,6 +20,13 @@ const VETTING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The look at a new job's output.
 pub(super) type Vetting = Task<Result<(), Error>>;
+
+/// Whether a job that is in the log is not yet acknowledged, since the coordinator is listing its input. An outage of a
+/// bucket holds no submitter up, because no other files can appear in the bucket's place.
+pub(super) fn awaits_pin(view: &View, record: &JobRecord) -> bool {
+    let is_held_up = || view.jobs.iter().any(|job| *job.id() == record.id && job.is_held_up_here());
+    record.awaits_pin() && !(record.spec.input.urls().all(|url| url.contains("://")) && is_held_up())
+}
 
 /// For an id that is in the log already.
 pub(super) fn rule_again(
@@ -41,7 +50,12 @@ pub(super) fn rule(
     io: &Io,
     &View { config, membership, .. }: &View,
     ledger: &Ledger,
-    (id, spec, Submitter { key: submission, has_left_token }): (&JobId, &JobSpec, Submitter),
+    (id, spec, Submitter { key: submission, has_left_token }, input): (
+        &JobId,
+        &JobSpec,
+        Submitter,
+        &SubmittedInput,
+    ),
     since: Tick,
     vetting: &mut Option<Vetting>,
 ) -> Ruling {
@@ -65,6 +79,7 @@ pub(super) fn rule(
                 key: JobKey(io.nonce()),
                 submission,
                 spec: Box::new(spec.clone()),
+                input: input.clone(),
                 unix_seconds: config.unix_seconds(io),
                 cluster_workers: membership.unlogged_size(ledger),
             };

@@ -3,7 +3,7 @@
 //! One failure shows in many ways at slightly different times: a killed worker closes its connection, and
 //! its peers find it unreachable. So a verdict waits until the evidence is in, and blames a link only when
 //! nothing else explains it. Invariant: every symptom leads to a verdict within a failure timeout, or once the input
-//! has been listed again, its mount waited for, or a file in the store looked for or read again, and no cause is retried for ever unless the job advances in between.
+//! has been listed again, a pause for it has ended, or a file in the store looked for or read again, and no cause is retried for ever unless the job advances in between.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use super::backoff::Backoff;
 use super::culprits::{Culprits, Kind, LEAST_REFUSAL_SECONDS, Ruling};
 use super::evidence::Evidence;
 use super::handover::Handover;
+use super::input_faults::InputFaults;
 use super::links::BrokenLinks;
 use super::misreads::Misreads;
 use super::newcomers::Newcomers;
@@ -54,10 +55,10 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
-    /// This and the next six are since the frontier last moved.
+    /// This and the next six are since the job last advanced.
     troubled_attempts: u32,
     has_failed_to_rebuild: bool,
-    has_excused_input: bool,
+    input_faults: InputFaults,
     breakdowns: Culprits,
     crashes: Culprits,
     overflows: Culprits,
@@ -66,10 +67,6 @@ pub(super) struct Diagnosis {
     refusals: Culprits,
     /// The seconds for which the job had computed when a member was last refused.
     computed_at_refusal: f64,
-    /// A worker's complaint about an input file in this attempt, and the coordinator's own try of that file.
-    second_opinion: Option<(String, input::Trial)>,
-    /// It runs beside that try, and gives whether the file may have vanished with the store's mount.
-    shared_outage: Option<Task<bool>>,
     /// It runs once a member of this attempt has found the list of input files damaged.
     relisting: Option<Task<Result<bool, Error>>>,
     /// It runs once a member of this attempt has missed a file in the store.
@@ -82,10 +79,11 @@ pub(super) struct Diagnosis {
 
 impl Diagnosis {
     pub fn begin_attempt(&mut self) {
-        (self.failing_since, self.losses, self.verdict, self.second_opinion) = Default::default();
-        (self.shared_outage, self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
+        (self.failing_since, self.losses, self.verdict) = Default::default();
+        (self.relisting, self.search, self.lacks_checkpoint_files) = Default::default();
         self.newcomers.begin_attempt();
         self.misreads.begin_attempt();
+        self.input_faults.begin_attempt();
     }
 
     pub fn examine(
@@ -100,20 +98,15 @@ impl Diagnosis {
         let computed = meter.tally().status.seconds.compute;
         self.note_progress(record, attempt, computed);
         self.newcomers.observe(attempt);
+        self.input_faults.observe(io.now(), attempt, context.config.failure_timeout);
         let misreaders = self.misreads.examine(io, &context.config.store_url, attempt);
         let search = self.search_for_missing_files(io, attempt, context, meter);
         // The input may be needed only because a member is mistaken about the saved graph.
-        if search.as_ref().is_ok_and(Vec::is_empty) {
-            if let Some((rank, Trouble::Fatal(reason))) =
+        if search.as_ref().is_ok_and(Vec::is_empty)
+            && let Some((rank, Trouble::Fatal(reason))) =
                 attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
-            {
-                return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
-            }
-            if let Some(reason) =
-                self.confirm_unreadable_input(io, &context.config.store_url, record, attempt)
-            {
-                return Health::Hopeless(reason);
-            }
+        {
+            return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
         }
         if let Some(verdict) = &self.verdict {
             return verdict.clone();
@@ -136,20 +129,6 @@ impl Diagnosis {
                 Some(Ok(false)) => {}
             }
         }
-        // Another attempt would miss the same files.
-        if let Some((complaint, trial)) = &mut self.second_opinion
-            && trial.has_missed_mount()
-            && trial.verdict.poll().is_none()
-        {
-            meter.obstruct(trial.verdict.obstacle());
-            return Health::Failing(complaint.clone());
-        }
-        // If the input has changed, no member is to be evicted for having seen that.
-        if let Some((complaint, trial)) = &mut self.second_opinion
-            && trial.change.poll().is_none()
-        {
-            return Health::Failing(complaint.clone());
-        }
         let mut mistaken = match search {
             Ok(mistaken) => mistaken,
             Err(health) => return health,
@@ -169,6 +148,7 @@ impl Diagnosis {
         if !mistaken.is_empty() {
             // What the members have met in the input on that account tells against none of them, nor against the job.
             (evidence.refusals, evidence.breakdowns, evidence.failed_rebuilds) = Default::default();
+            evidence.has_input_fault = false;
         }
         evidence.unfit.extend(mistaken);
         evidence.anyone_in_doubt |= silences.has_suspects();
@@ -189,6 +169,13 @@ impl Diagnosis {
         let may_evict = links_persist || suspects_newcomers;
         if !io.has_reached(self.verdict_due(io.now(), &evidence, may_evict, attempt, timeout)) {
             return Health::Failing(reason);
+        }
+        if evidence.has_input_fault {
+            let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
+            match self.input_faults.judge(io, &prospects) {
+                Ok(remedy) => remedy.apply(bars, attempt, io.now(), timeout),
+                Err(health) => return health,
+            }
         }
         let crowding = |is_certain| Some(Crowding { members: attempt.owner_seats().len(), is_certain });
         let unfit =
@@ -215,15 +202,6 @@ impl Diagnosis {
             self.links.count(&evidence.links, attempt);
         }
 
-        // An input that members miss in an outage of the coordinator's storage tells against none of them. That holds every
-        // time if the store or the input's mount is away, since no attempt begins before it is back, and otherwise the first time.
-        let is_shared_outage = self.shared_outage.as_mut().and_then(Task::poll) == Some(&true)
-            || self.second_opinion.as_ref().is_some_and(|(_, trial)| trial.has_missed_mount());
-        let is_outage =
-            self.second_opinion.as_ref().is_some_and(|(_, trial)| trial.verdict.obstacle().is_some());
-        if is_shared_outage || (is_outage && !std::mem::replace(&mut self.has_excused_input, true)) {
-            evidence.refusals.clear();
-        }
         if !evidence.refusals.is_empty() {
             self.computed_at_refusal = computed;
         }
@@ -252,12 +230,6 @@ impl Diagnosis {
                 Ruling::Swap(pairs) => {
                     bars.swaps.extend(pairs.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)))
                 }
-                // A remount may have been over before the coordinator looked, so the input gets one more try.
-                Ruling::Fail(_)
-                    if kind == Kind::Refusal && self.second_opinion.is_some() && !self.has_excused_input =>
-                {
-                    (*culprits, self.has_excused_input) = (Culprits::default(), true);
-                }
                 Ruling::Fail(attempts) => {
                     let reason = explain_failure(kind, &troubled[0], attempts, attempt);
                     return self.verdict.insert(Health::Hopeless(reason)).clone();
@@ -278,28 +250,6 @@ impl Diagnosis {
     /// For an attempt that has no symptom.
     pub fn end_attempt(&mut self, reason: String) {
         self.verdict = Some(Health::Over(reason));
-    }
-
-    /// Gives a member's complaint about an input file, once the coordinator has found that it cannot read that either.
-    /// Or it gives the change that the coordinator has found in the input.
-    fn confirm_unreadable_input(
-        &mut self,
-        io: &Io,
-        store_url: &str,
-        record: &JobRecord,
-        attempt: &LiveAttempt,
-    ) -> Option<String> {
-        let try_file = |(rank, trouble): (_, &Trouble)| {
-            let Trouble::Unreadable { url, why } = trouble else { return None };
-            let look = |io| input::shares_an_outage(io, store_url.to_owned(), url.clone());
-            self.shared_outage = Some(Task::start(io, look));
-            let trial = input::Trial::start(io, store_url, record, url);
-            Some((format!("{why} (on worker {})", attempt.name(rank)), trial))
-        };
-        self.second_opinion = self.second_opinion.take().or_else(|| attempt.troubles().find_map(try_file));
-        let (complaint, trial) = self.second_opinion.as_mut()?;
-        let is_unreadable = trial.verdict.poll() == Some(&true);
-        is_unreadable.then(|| complaint.clone()).or_else(|| trial.change.poll()?.clone())
     }
 
     /// A member's view of the store may be out of date, so the coordinator looks for the files that members miss. This gives
@@ -375,7 +325,7 @@ impl Diagnosis {
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
             (self.troubled_attempts, self.breakdowns, self.crashes, self.links) = Default::default();
-            (self.has_failed_to_rebuild, self.has_excused_input) = (false, false);
+            self.has_failed_to_rebuild = false;
             self.misreads.note_progress();
             // A late report from an attempt that is over clears none of its members.
             self.overflows.begin_again(if self.verdict.is_none() { attempt.owner_seats() } else { &[] });
@@ -403,7 +353,11 @@ impl Diagnosis {
             timeout / 5
         } else if is_aftershock {
             (self.losses.1 - since + wave_gap).min(timeout)
-        } else if evidence.only_links || !evidence.refusals.is_empty() || !evidence.crashes.is_empty() {
+        } else if evidence.only_links
+            || evidence.has_input_fault
+            || !evidence.refusals.is_empty()
+            || !evidence.crashes.is_empty()
+        {
             LONG_SETTLE
         } else {
             SETTLE

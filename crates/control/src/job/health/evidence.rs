@@ -1,6 +1,6 @@
 //! What is wrong with an attempt at one moment: its members' troubles, and their standing with the coordinator.
 
-use lockstep_protocol::{Phase, Rank, Trouble};
+use lockstep_protocol::{InputFault, Phase, Rank, Trouble};
 
 use super::Eviction;
 use super::handover::Handover;
@@ -22,6 +22,7 @@ pub(super) struct Evidence {
     pub crashes: Vec<Eviction>,
     pub refusals: Vec<Eviction>,
     pub overflows: Vec<Eviction>,
+    pub has_input_fault: bool,
     pub links: Vec<Complaint>,
     /// Whether there are broken links and nothing else to explain them.
     pub only_links: bool,
@@ -111,9 +112,13 @@ impl Evidence {
                 self.crashes.push((rank, format!("broke down: {why}")));
                 format!("broke down: {why}")
             }
-            Trouble::Refused(why) | Trouble::Unreadable { why, .. } => {
+            Trouble::Refused(why) | Trouble::Unreadable { fault: InputFault::Denied, why, .. } => {
                 self.refusals.push((rank, format!("was refused: {why}")));
                 format!("was refused: {why}")
+            }
+            Trouble::Unreadable { why, .. } => {
+                self.has_input_fault = true;
+                format!("cannot read the input: {why}")
             }
             Trouble::Overflow(why) => {
                 let what = format!("has too little scratch space: {why}");

@@ -9,6 +9,7 @@
 //! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
 //! | Calls a sound file of the checkpoint corrupt | `misreads` | By the `diagnosis` | Yes |
+//! | Finds an input file missing, changed or damaged | `input_faults` | By the `diagnosis` | If the job can spare it |
 //! | Cannot reach the store | `store_silence` | By the `diagnosis` | Yes |
 //! | Cannot reach its peers | `links` | By the `diagnosis` | If that persists |
 //! | Has just come, and cannot reach the others | `newcomers` | By the `diagnosis` | If the job can spare it |
@@ -28,6 +29,7 @@ mod culprits;
 mod diagnosis;
 mod evidence;
 mod handover;
+mod input_faults;
 mod links;
 mod loss;
 mod misreads;
@@ -71,6 +73,8 @@ pub(super) enum Health {
     Sound,
     /// Something is wrong, and the evidence is still coming in.
     Failing(String),
+    /// The attempt is over, and the job pauses before the next. Younger jobs need not wait for it.
+    Waiting(String),
     /// The attempt must be replaced.
     Over(String),
     /// The job must fail.

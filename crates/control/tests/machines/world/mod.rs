@@ -190,7 +190,7 @@ impl World {
     }
 
     pub fn send(&mut self, coordinator: usize, mut request: Request) -> ConnectionId {
-        if let Request::Submit(id, spec, submitter) = &mut request {
+        if let Request::Submit(id, spec, submitter, _) = &mut request {
             submitter.key.0 ^= xxh3_64(format!("{id} {}", spec.output).as_bytes());
             if let Some((parent, _)) = split_url(&spec.output).filter(|_| submitter.has_left_token) {
                 self.storage.tokens.insert(format!("{parent}/{}", outputs::token(submitter.key.0)));
@@ -299,7 +299,7 @@ impl World {
             {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
             }
-            Operation::ListInput(_) | Operation::CheckInput(_) if self.stale_mounts.contains(&index) => {
+            Operation::ListInput { .. } | Operation::CheckInput(_) if self.stale_mounts.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
             }
             Operation::Store { url, call: StoreCall::Put { .. }, .. }

@@ -71,9 +71,18 @@ impl World {
     }
 
     pub fn submit(&mut self, name: &str, spec: JobSpec) -> Reply {
-        let reply = self.ask(Request::Submit(id(name), spec.into(), SUBMISSION));
+        let reply = self.ask(Request::Submit(id(name), spec.into(), SUBMISSION, Default::default()));
         self.run(MOMENT);
         reply
+    }
+
+    /// Like [`World::submit`], but does not expect the acknowledgement, which waits until the input is pinned.
+    pub fn send_submission(&mut self, name: &str, spec: JobSpec) {
+        self.send(
+            self.coordinators.len() - 1,
+            Request::Submit(id(name), spec.into(), SUBMISSION, Default::default()),
+        );
+        self.run(MOMENT);
     }
 
     pub fn status_of(&mut self, name: &str) -> JobStatus {

@@ -46,10 +46,8 @@ pub(super) fn check(
     }
     shared.lock().report.job = Some(id.clone());
     let submission = Submission {
-        id: Some(id.clone()),
-        spec: spec(args, &id, time_left()),
-        code: None,
         ignore_fstab: args.fstab.is_ignored,
+        ..Submission::new(Some(id.clone()), spec(args, &id, time_left()))
     };
     client.submit(submission).inspect_err(|error| {
         if matches!(error, lockstep_node::Error::Refused(_)) {

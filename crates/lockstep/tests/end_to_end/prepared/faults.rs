@@ -106,7 +106,10 @@ fn a_job_that_settles_on_a_renumbered_prepared_graph_loses_a_worker() {
 }
 
 #[test]
-fn a_prepared_graph_that_is_deleted_or_replaced_under_a_job_fails_it() {
+fn a_prepared_graph_that_is_replaced_under_a_job_fails_it_and_one_that_is_away_pauses_it() {
+    let move_file = |folder: &lockstep_store::Store, from: &str, to: &str| {
+        folder.publish(from, to).and_then(|()| folder.delete(from)).unwrap()
+    };
     let cases = [(Folder, false, true), (Bucket, true, true), (Folder, true, false)];
     side_by_side(cases, |(storage, is_replaced, loses_a_worker)| {
         let mut rig = NetworkRig::start(storage, 3);
@@ -117,13 +120,23 @@ fn a_prepared_graph_that_is_deleted_or_replaced_under_a_job_fails_it() {
         for file in twin.list("").unwrap() {
             match is_replaced {
                 true => folder.put(&file.path, twin.get(&file.path).unwrap()).unwrap(),
-                false => folder.delete(&file.path).unwrap(),
+                false => move_file(&folder, &file.path, &format!("_away/{}", file.path)),
             }
         }
         if loses_a_worker {
             rig.kill("w1", Target::Both);
         }
         rig.network().set_gate_open(true);
+        if !is_replaced {
+            job.until(|it| {
+                it.state == JobState::Paused && it.reason.as_ref().unwrap().contains("has vanished")
+            });
+            for file in twin.list("").unwrap() {
+                move_file(&folder, &format!("_away/{}", file.path), &file.path);
+            }
+            job.finish();
+            return;
+        }
         let record = job.record();
         let (state, reason) = record.report.map(|it| (it.state, it.reason.unwrap_or_default())).unwrap();
         assert!(state == JobState::Failed && reason.contains("has changed"), "{state:?}: {reason}");

@@ -4,7 +4,7 @@ use lockstep_protocol::JobState;
 use lockstep_testkit::nested_parquet;
 use rustix::process::kill_process;
 
-use crate::support::storage_rig::{FOLDER, INPUT, in_each_case};
+use crate::support::storage_rig::{FOLDER, in_each_case};
 use crate::support::{Cluster, Process, Signal, Site, graphs};
 
 /// Gives the reason.
@@ -40,13 +40,11 @@ fn a_crash_in_listing_an_input_fails_only_that_job_and_a_kill_fails_none() {
     in_each_case([Signal::ABORT, Signal::KILL].map(|signal| (FOLDER, signal)), |rig, signal| {
         rig.start("", 1);
         rig.release_brake();
-        rig.coordinator_tap.hold_reads(INPUT);
-        let job = rig.submit("");
-        rig.coordinator_tap.await_struck(INPUT);
-        kill_process(rig.cluster.site.processes_running("inspect")[0].pid, signal).unwrap();
-        rig.coordinator_tap.heal();
+        let job = rig.submit_held(|_| {
+            kill_process(rig.cluster.site.processes_running("inspect")[0].pid, signal).unwrap()
+        });
         if signal == Signal::ABORT {
-            rig.assert_ends_without_output(&job, JobState::Failed, &[INPUT, "crashed"]);
+            rig.assert_ends_without_output(&job, JobState::Failed, &["volume/input", "crashed"]);
             let next = rig.submit_as("next", "out", "");
             rig.finish(&next);
         } else {

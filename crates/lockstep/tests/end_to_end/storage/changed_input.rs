@@ -117,18 +117,32 @@ fn an_input_that_changes_after_loading_fails_the_job() {
 }
 
 #[test]
-fn a_rebuild_from_an_input_that_has_changed_or_gone_fails_the_job_at_once() {
-    in_each_case(on_each_storage(["changed", "vanished"]), |rig, fate| {
+fn a_rebuild_from_an_input_that_has_changed_fails_the_job() {
+    in_each([FOLDER, BUCKET], |rig| {
         let (job, _) = start_and_freeze(rig);
         damage(rig, "graph", Damage::Truncated);
-        if fate == "changed" {
-            change_one_edge(rig)
-        } else {
-            rig.volume.delete(INPUT).unwrap()
-        }
+        change_one_edge(rig);
         let before = lose(rig, &job, Loss::OwnerAndHolder);
-        rig.assert_ends_without_output(&job, JobState::Failed, &[INPUT, fate]);
+        rig.assert_ends_without_output(&job, JobState::Failed, &[INPUT, "changed"]);
         let statuses = job.statuses.statuses();
         assert!(!statuses.iter().any(|it| it.attempt > before.attempt && it.state == JobState::Running));
+    });
+}
+
+#[test]
+fn a_rebuild_from_an_input_that_has_gone_pauses_the_job_until_it_is_back() {
+    in_each([FOLDER, BUCKET], |rig| {
+        let (job, _) = start_and_freeze(rig);
+        damage(rig, "graph", Damage::Truncated);
+        rig.volume.publish(INPUT, "aside").and_then(|()| rig.volume.delete(INPUT)).unwrap();
+        let before = lose(rig, &job, Loss::OwnerAndHolder);
+        job.statuses
+            .until(|it| it.state == JobState::Paused && it.reason.as_ref().unwrap().contains("vanished"));
+        let statuses = job.statuses.statuses();
+        assert!(!statuses.iter().any(|it| it.attempt > before.attempt && it.state == JobState::Running));
+        rig.volume.publish("aside", INPUT).unwrap();
+        rig.worker_tap.reset();
+        rig.release_brake();
+        rig.finish(&job);
     });
 }

@@ -145,3 +145,46 @@ fn a_job_writes_nothing_if_only_its_submitter_has_the_outputs_disk_unless_that_m
     cluster.await_done("ro");
     assert_eq!(site.names_in("disk"), ["out"]);
 }
+
+#[test]
+fn a_job_whose_disk_goes_while_it_is_queued_never_answers_for_the_old_copy_and_outlasts_an_empty_point() {
+    for uncovered in ["old", "bare"] {
+        let site = Site::new();
+        site.write("old/edges.tsv", "1\t2\n");
+        site.write("disk/edges.tsv", "1\t2\n2\t3\n7\t8\n");
+        mount(&site, "disk");
+        let mut cluster = Cluster::new(&site, "store");
+        let first_leader = cluster.spawn("coordinator");
+        let job = cluster.submit("wcc --input mount/edges.tsv --output out --workers 1");
+        drop(first_leader);
+        mount(&site, uncovered);
+        cluster.add_coordinator("");
+        cluster.add_worker("only", "--threads 1");
+        if uncovered == "old" {
+            cluster.lockstep(&format!("wait {job}")).exited_with(1, &["has changed since the job listed it"]);
+        } else {
+            cluster.await_status(&job, |status| status.state == JobState::Paused);
+            mount(&site, "disk");
+            assert_eq!(cluster.await_done(&job).vertices, 5);
+        }
+    }
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn an_input_is_the_submitters_unless_only_the_cluster_has_one() {
+    let site = Site::new();
+    site.write("disk/edges.tsv", "1\t2\n");
+    let cluster = Cluster::start(&site, 1);
+    let submit_after = |setup: &str, job: &str| {
+        let script = format!(
+            "mount -t tmpfs tmpfs disk && {setup} && \
+             exec $0 submit wcc --store store --input disk/edges.tsv --output {job} --job-id {job}"
+        );
+        with_fstab(&site, "other auto noauto", &script).finish()
+    };
+    submit_after("echo 3 4 > disk/edges.tsv", "own-disk").succeeded();
+    cluster.lockstep("wait own-disk").exited_with(1, &["has changed since the job listed it"]);
+    submit_after("true", "no-files").exited_with(0, &["cannot list the input, so the coordinator will"]);
+    assert_eq!(cluster.await_done("no-files").vertices, 2);
+}

@@ -272,17 +272,15 @@ fn a_process_that_starts_on_a_mount_which_hangs_says_so_and_goes_on_once_it_answ
 }
 
 #[test]
-fn a_job_says_soon_that_its_input_does_not_answer_the_coordinator() {
+fn a_submitter_says_soon_that_its_input_does_not_answer() {
     in_each([FOLDER], |rig| {
         rig.start("", 1);
         rig.release_brake();
-        rig.coordinator_tap.hold_reads(INPUT);
-        let job = rig.submit("--workers 1");
-        // A held call keeps looking at its rules, whereas one to a dead mount stands still.
-        rig.coordinator_tap.await_struck(INPUT);
-        signal(rig.cluster.site.processes_running("inspect")[0].pid, Signal::STOP);
-        job.until_reason(JobState::Queued, "lists the input has had no answer for 10 s");
-        rig.coordinator_tap.heal();
+        let job = rig.submit_held(|submitter| {
+            // A held call keeps looking at its rules, whereas one to a dead mount stands still.
+            signal(rig.cluster.site.processes_running("inspect")[0].pid, Signal::STOP);
+            submitter.await_log("lists the input has had no answer for 10 s");
+        });
         rig.finish(&job);
     });
 }

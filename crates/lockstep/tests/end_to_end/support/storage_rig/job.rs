@@ -7,7 +7,7 @@ use rustix::process::{getpgid, kill_process};
 
 use super::{CHECKPOINTS, GRAPH, INPUT, OUTPUT, STAGING, StorageRig};
 use crate::support::watcher::SUCCESS;
-use crate::support::{OutputWatcher, Signal, StatusRecorder, Storage, eventually};
+use crate::support::{OutputWatcher, Process, Signal, StatusRecorder, Storage, eventually};
 
 pub struct Job {
     pub id: String,
@@ -58,6 +58,22 @@ impl StorageRig<'_> {
         let output =
             OutputWatcher::start(self.cluster.site, &format!("{}/results/{output}", self.volume.url()));
         let id = self.cluster.submit(&format!("{question} --job-id {id} {options}"));
+        Job { statuses: StatusRecorder::start(&self.cluster, &id), id, output, question }
+    }
+
+    /// Submits the job through a tap that holds the first read of its input, and calls `meanwhile` with the submitter.
+    #[track_caller]
+    pub fn submit_held(&self, meanwhile: impl FnOnce(&Process)) -> Job {
+        let (question, tap, id) = (self.question("out"), super::Tap::new(self.storage), "job".to_owned());
+        let output = OutputWatcher::start(self.cluster.site, &format!("{}/results/out", self.volume.url()));
+        // The submitter follows the links in a URL itself, but only its inspector touches the files in a folder.
+        let question = question.replace(INPUT, INPUT.rsplit_once('/').unwrap().0);
+        tap.hold_reads(INPUT);
+        let submitter = self.spawn(&format!("submit {question} --job-id {id}"), &tap);
+        tap.await_struck(INPUT);
+        meanwhile(&submitter);
+        tap.heal();
+        submitter.finish().succeeded();
         Job { statuses: StatusRecorder::start(&self.cluster, &id), id, output, question }
     }
 

@@ -1,0 +1,207 @@
+//! What to do when members find an input file missing, changed or damaged.
+//!
+//! A failed check is a fact about one *site*: a machine, or a worker if the cluster has only one machine. So the job goes on
+//! elsewhere if it can, and otherwise pauses and tries again. It fails when two sites, or the only machine, see the same
+//! other version or the same damaged file, or when the file stays out of reach for [`LONGEST_OUTAGE`].
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lockstep_protocol::{InputFault, Rank, Trouble, WorkerInfo};
+use lockstep_store::split_url;
+
+use super::{Eviction, Health, Verdict};
+use crate::Tick;
+use crate::io::{Io, Task};
+use crate::job::LiveAttempt;
+use crate::job::staffing::{Bars, Prospects};
+
+const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
+
+/// A pause lasts one failure timeout at first, and doubles up to this many.
+const LONGEST_PAUSE_TIMEOUTS: u32 = 12;
+
+/// During a pause, the coordinator looks this often whether a missing file is back.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct InputFaults {
+    /// The complaints of earlier attempts, since the job last got past its input.
+    earlier: Vec<Complaint>,
+    outage_began: Option<Tick>,
+    pauses: u32,
+    /// This attempt's pause. It gives whether a file that the coordinator missed too has come back.
+    pause: Option<Task<bool>>,
+}
+
+#[derive(Clone, PartialEq)]
+struct Complaint {
+    worker: WorkerInfo,
+    url: String,
+    fault: InputFault,
+    why: String,
+}
+
+/// What the next attempt does differently.
+#[derive(Default)]
+pub(super) struct Remedy {
+    verdict: Verdict,
+    swaps: Vec<[Rank; 2]>,
+    /// The workers that were evicted for what has proved to be no fault of theirs.
+    pardoned: Vec<WorkerInfo>,
+}
+
+impl Remedy {
+    pub fn apply(&self, bars: &mut Bars, attempt: &LiveAttempt, now: Tick, failure_timeout: Duration) {
+        self.pardoned.iter().for_each(|worker| bars.lift(worker.incarnation, &worker.machine));
+        bars.swaps.extend(self.swaps.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)));
+        self.verdict.impose(bars, attempt, now, failure_timeout);
+    }
+}
+
+impl InputFaults {
+    pub fn begin_attempt(&mut self) {
+        self.pause = None;
+    }
+
+    /// Forgets all faults once an attempt has lasted, and computes.
+    pub fn observe(&mut self, now: Tick, attempt: &LiveAttempt, failure_timeout: Duration) {
+        let has_lasted = self.outage_began.is_some() && now >= attempt.known_since() + failure_timeout;
+        if has_lasted && attempt.all_compute() && attempt.troubles().next().is_none() {
+            *self = InputFaults::default();
+        }
+    }
+
+    /// Judges an attempt whose evidence is in. The error is the attempt's health if it is not to be replaced now.
+    pub fn judge(&mut self, io: &Io, prospects: &Prospects) -> Result<Remedy, Health> {
+        let new = complaints(prospects.attempt);
+        let Some(first) = new.first() else { return Ok(Remedy::default()) };
+        let (all, sites) = ([&self.earlier[..], &new].concat(), Sites::of(prospects));
+        let elsewhere = sites.avoid(&all, prospects);
+        let is_last_word = sites.are_workers && elsewhere.is_none();
+        if let Some(proven) = new.iter().find(|it| self.is_proven(it, &all, &sites, is_last_word)) {
+            return Err(Health::Hopeless(proven.reason()));
+        }
+        let began = *self.outage_began.get_or_insert(io.now());
+        if self.pause.is_none() && io.now() >= began + LONGEST_OUTAGE {
+            let minutes = LONGEST_OUTAGE.as_secs() / 60;
+            return Err(Health::Hopeless(format!(
+                "{}; the job has waited {minutes} minutes",
+                first.reason()
+            )));
+        }
+        let pause = self.pause.get_or_insert_with(|| {
+            let timeouts = 2u32.saturating_pow(self.pauses).min(LONGEST_PAUSE_TIMEOUTS);
+            let length = prospects.context.config.failure_timeout * timeouts;
+            let missing = (first.fault == InputFault::Missing).then(|| first.url.clone());
+            // The only machine's second reading is all that a damaged file still lacks.
+            let can_go_on = elsewhere.is_some() || (sites.are_workers && missing.is_none());
+            Task::start(io, |io| pause(io, missing, can_go_on, length))
+        });
+        let &has_returned = pause.poll().ok_or_else(|| Health::Waiting(first.reason()))?;
+        self.earlier = all;
+        if let Some(remedy) = elsewhere.filter(|_| !has_returned) {
+            return Ok(remedy);
+        }
+        self.pauses += u32::from(!has_returned);
+        let missed = self.earlier.extract_if(.., |it| it.fault == InputFault::Missing);
+        Ok(Remedy { pardoned: missed.map(|it| it.worker).collect(), ..Remedy::default() })
+    }
+
+    /// Whether the fault is the file's. With `is_last_word`, the cluster has one machine and no other worker to ask.
+    fn is_proven(&self, complaint: &Complaint, all: &[Complaint], sites: &Sites, is_last_word: bool) -> bool {
+        let is_alike = |it: &&Complaint| (&it.url, it.fault) == (&complaint.url, complaint.fault);
+        let is_elsewhere = |it: &Complaint| sites.of_worker(&it.worker) != sites.of_worker(&complaint.worker);
+        let mut alike = all.iter().filter(is_alike);
+        match complaint.fault {
+            // One site that has seen two other versions has seen the file being written.
+            InputFault::Changed => {
+                is_last_word || alike.any(|it| is_elsewhere(it) == (it.why == complaint.why))
+            }
+            InputFault::Damaged => {
+                alike.any(is_elsewhere) || (is_last_word && self.earlier.iter().any(|it| is_alike(&it)))
+            }
+            InputFault::Missing | InputFault::Denied => false,
+        }
+    }
+}
+
+impl Complaint {
+    fn reason(&self) -> String {
+        format!("{} (on worker {})", self.why, self.worker.name)
+    }
+}
+
+/// A denial is judged like any other refusal by storage, so it is not among these.
+fn complaints(attempt: &LiveAttempt) -> Vec<Complaint> {
+    let complaint = |(rank, trouble): (Rank, &Trouble)| match trouble.clone() {
+        Trouble::Unreadable { url, fault, why } if fault != InputFault::Denied => {
+            Some(Complaint { worker: attempt.worker(rank).clone(), url, fault, why })
+        }
+        _ => None,
+    };
+    attempt.troubles().filter_map(complaint).collect()
+}
+
+struct Sites {
+    are_workers: bool,
+}
+
+impl Sites {
+    fn of(Prospects { record, attempt, context, .. }: &Prospects) -> Sites {
+        let workers =
+            context.membership.joined_for(record).chain(attempt.seats().iter().map(|it| &it.worker));
+        Sites { are_workers: BTreeSet::from_iter(workers.map(|it| &it.machine)).len() == 1 }
+    }
+
+    fn of_worker<'a>(&self, worker: &'a WorkerInfo) -> &'a str {
+        if self.are_workers { &worker.name } else { &worker.machine }
+    }
+
+    /// Returns how the next attempt can have the files read at a site that has not complained, if it can.
+    fn avoid(&self, complaints: &[Complaint], prospects: &Prospects) -> Option<Remedy> {
+        let attempt = prospects.attempt;
+        let at_site_of = |worker: &WorkerInfo| {
+            complaints.iter().rfind(|it| self.of_worker(&it.worker) == self.of_worker(worker))
+        };
+        let owners = || attempt.ranks().filter(|&rank| !attempt.is_donor(rank));
+        let struck = owners().filter_map(|rank| Some((rank, at_site_of(attempt.worker(rank))?)));
+        if prospects.can_do_without(|worker| at_site_of(worker).is_some()) {
+            let eviction =
+                |(rank, it): (Rank, &Complaint)| (rank, format!("cannot read the input: {}", it.why));
+            let evictions: Vec<Eviction> = struck.map(eviction).collect();
+            let verdict = Verdict { evictions, bars_machines: !self.are_workers, ..Verdict::default() };
+            return Some(Remedy { verdict, ..Remedy::default() });
+        }
+        // Splits are dealt by rank, so a member that changes ranks with a reader gives the second opinion.
+        let readers = attempt.troubles().filter(|(_, it)| {
+            matches!(it, Trouble::Unreadable { fault: InputFault::Changed | InputFault::Damaged, .. })
+        });
+        let others = owners().filter(|&rank| at_site_of(attempt.worker(rank)).is_none());
+        let swaps = Vec::from_iter(readers.zip(others).map(|((reader, _), other)| [reader, other]));
+        (!swaps.is_empty()).then_some(Remedy { swaps, ..Remedy::default() })
+    }
+}
+
+/// Waits for at most `length`, and returns whether a missing file has come back meanwhile. If the coordinator misses the
+/// file too, the outage is probably everybody's, so the job waits even if it `can_go_on` elsewhere.
+async fn pause(io: Io, missing_url: Option<String>, can_go_on: bool, length: Duration) -> bool {
+    let watch = async {
+        let mut was_missing = false;
+        if let Some((folder, name)) = missing_url.as_deref().and_then(split_url) {
+            let store = io.store(&folder);
+            // The URL of a prepared graph names its folder.
+            while store.head(&name).await.is_err()
+                && !store.sample_names(&name, 1).await.is_ok_and(|names| !names.is_empty())
+            {
+                was_missing = true;
+                io.sleep(PROBE_INTERVAL).await;
+            }
+        }
+        if !was_missing && !can_go_on {
+            io.sleep(length).await;
+        }
+        was_missing
+    };
+    io.within(length, watch).await.unwrap_or(false)
+}
