@@ -22,6 +22,7 @@ mod placement;
 mod segment;
 mod service;
 mod transfer;
+mod watched_writer;
 
 pub use census::Census;
 pub use disk::Location;

@@ -18,6 +18,7 @@ use crate::coding::Striping;
 use crate::disk::{FileReader, Files, KeptFile};
 use crate::fetch::Fetcher;
 use crate::net::client::Client;
+use crate::watched_writer::WatchedWriter;
 
 /// A segment is sent to so many targets at once. More would take more of the link from the supersteps.
 const SENDERS: usize = 2;
@@ -113,18 +114,17 @@ impl Transfer {
 
     pub fn upload(&self, order: &Upload) -> Result<u64, TransferFailure> {
         let segment = self.obtain(order.segment, &order.sources, &Pace::new(None))?;
-        let refused = |error: lockstep_store::Error| TransferFailure::Store(error.to_string());
-        let (pace, mut writer) =
-            (Pace::new(order.permit.bytes_per_second), self.store.writer(&order.path).map_err(refused)?);
-        let mut refusal = None;
-        let copied = self.files.open(segment).read(0..u64::MAX, |bytes| {
-            self.client.check()?;
-            refusal = pace.transfer(bytes.len() as u64, || writer.write(bytes)).err();
-            refusal.as_ref().map_or(Ok(()), |_| Err(io::ErrorKind::Other.into()))
-        });
-        refusal.map_or(Ok(()), Err).map_err(refused)?;
-        copied.map_err(unavailable)?;
-        writer.finish().map_err(refused)
+        let (bytes, pace) = (segment.trailer.content_bytes, Pace::new(order.permit.bytes_per_second));
+        let mut writer = WatchedWriter::create(&self.store, &order.path).map_err(TransferFailure::Store)?;
+        let mut reader = self.files.open(segment);
+        for start in (0..bytes).step_by(PIECE_BYTES as usize) {
+            let mut piece = Vec::new();
+            let read = reader.read(start..start + PIECE_BYTES, |it| io::Write::write_all(&mut piece, it));
+            read.and_then(|()| self.client.check()).map_err(unavailable)?;
+            pace.transfer(piece.len() as u64, || writer.write(piece)).map_err(TransferFailure::Store)?;
+        }
+        self.client.check().map_err(unavailable)?;
+        writer.finish(bytes).map_err(TransferFailure::Store)
     }
 
     /// Returns the whole segment. If the worker lacks it, it is fetched, verified, and kept from then on.

@@ -149,7 +149,7 @@ impl Network {
         self.state.lock().mishaps.len()
     }
 
-    /// Closes the connections that two processes have now, and says how many there were.
+    /// Closes the links or control connections that two processes have now, and says how many there were.
     pub fn disconnect(&self, one: &str, other: &str) -> usize {
         self.connections(one, other).iter().map(|ends| close(ends)).count()
     }
@@ -222,7 +222,9 @@ impl Network {
         };
         let (there, back) = ((from.clone(), to.clone()), (to, from));
         let ends = Arc::new(ends);
-        self.change(|state| state.connections.push((there.clone(), Arc::downgrade(&ends))));
+        if is_link || to_coordinator {
+            self.change(|state| state.connections.push((there.clone(), Arc::downgrade(&ends))));
+        }
         let ([caller, callee], is_struck) = (&*ends, &AtomicBool::new(false));
         let end_with = |outcome: io::Result<()>, route, receiver: &Stream| {
             self.await_passage(route, receiver);
@@ -304,7 +306,7 @@ impl Network {
             if gated && !is_handshake {
                 self.await_repetition(route, bytes);
             }
-            let is_due = |(doomed, _): &mut (Route, Mishap)| doomed == route && bytes >= BULK_BYTES;
+            let is_due = |(doomed, _): &mut (Route, Mishap)| gated && doomed == route && bytes >= BULK_BYTES;
             let mishap = self.state.lock().mishaps.pop_front_if(is_due);
             if let Some((_, mishap)) = mishap {
                 is_struck.store(true, Ordering::Relaxed);
