@@ -17,14 +17,14 @@ pub trait MakeRoom: Send + Sync {
 
 pub(super) struct Folder {
     path: PathBuf,
-    /// Errors call what is written by this name.
-    contents: &'static str,
+    /// An error's message starts with this, and goes on with the path.
+    complaint: &'static str,
     when_full: Mutex<Option<Arc<dyn MakeRoom>>>,
 }
 
 impl Folder {
-    pub fn new(path: PathBuf, contents: &'static str) -> Folder {
-        Folder { path, contents, when_full: Mutex::default() }
+    pub fn new(path: PathBuf, complaint: &'static str) -> Folder {
+        Folder { path, complaint, when_full: Mutex::default() }
     }
 
     pub fn path(&self) -> &Path {
@@ -64,7 +64,7 @@ impl Folder {
 
     /// A refusal does not pass as a full disk may, so it fails the job if the other machines have it too.
     pub fn unfit(&self, error: io::Error) -> Error {
-        let what = format!("cannot spill {} to {}: {error}", self.contents, self.path.display());
+        let what = format!("{} {}: {error}", self.complaint, self.path.display());
         Error::Trouble(match error.kind() {
             ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::FileTooLarge => {
                 Trouble::Refused(format!("{what}; give it another --scratch"))

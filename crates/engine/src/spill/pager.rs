@@ -107,7 +107,7 @@ impl Pager {
     /// Returns a pager without limits, which uses its scratch `folder` only once it has an [allowance](Self::allow).
     pub fn new(folder: PathBuf) -> Arc<Pager> {
         Arc::new(Pager {
-            folder: Folder::new(folder, "the graph's pages"),
+            folder: Folder::new(folder, "cannot spill the graph's pages to"),
             allowance_bytes: u64::MAX.into(),
             held_bytes: 0.into(),
             scratch_bytes: 0.into(),

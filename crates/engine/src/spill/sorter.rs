@@ -35,7 +35,7 @@ pub struct Spill {
 impl Spill {
     pub fn new(folder: PathBuf) -> Spill {
         Spill {
-            folder: Folder::new(folder, "messages"),
+            folder: Folder::new(folder, "cannot spill messages to"),
             allowance_bytes: 0.into(),
             held_bytes: 0.into(),
             spilled_bytes: 0.into(),
