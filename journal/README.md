@@ -49,6 +49,7 @@ Earlier runs are kept, of [one machine](runs-on-one-machine.md) and of [separate
 - [program-trait](program-trait.md): Combiners and aggregators are types with an identity, and every worker runs the master step for itself.
 - [seeds](seeds.md): Seeds, targets and initial values are tables that are joined with the vertices, by number or by string.
 - [searches](searches.md): A search stops where its output ends, and each source of a table is a round of one job.
+- [arrays](arrays.md): Long records are copied on write, and compiled arrays lie on the stack unless they may get a second name.
 - [convergence](convergence.md): PageRank makes as many updates as its damping can need, and fails if they do not reach the tolerance.
 - [built-in-programs](built-in-programs.md): `lcc` keeps its lists in messages, which can spill, and each kind of PageRank is a type of its own.
 - [executor-process](executor-process.md): Each job runs in a child process, which is handed its peers' sockets.

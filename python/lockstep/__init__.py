@@ -14,13 +14,14 @@ from .definition import Program, program
 from .errors import Error, JobError, UnavailableError, UsageError
 from .folds import Broadcast, Fold, Max, Min, Sum
 from .job import Options
-from .layout import VertexId
+from .layout import Array, VertexId
 from .result import PreparedGraph, Result
 from .source import CompileError
 from .vertex import Edge, Master, Messages, Vertex
 
 bfs = _client.default.bfs
 cdlp = _client.default.cdlp
+harmonic = _client.default.harmonic
 lcc = _client.default.lcc
 pagerank = _client.default.pagerank
 prepare = _client.default.prepare
@@ -30,6 +31,7 @@ sssp = _client.default.sssp
 wcc = _client.default.wcc
 
 __all__ = [
+    "Array",
     "Broadcast",
     "Client",
     "CompileError",
@@ -55,6 +57,7 @@ __all__ = [
     "bfs",
     "cdlp",
     "connect",
+    "harmonic",
     "lcc",
     "local",
     "pagerank",

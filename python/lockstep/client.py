@@ -124,6 +124,15 @@ class Client:
         """Gives each vertex's local clustering coefficient: the share of pairs of neighbours with a link."""
         return self._run(["lcc"], edges, options)
 
+    def harmonic(
+        self, edges: Data, *, registers: int = 64, seed: int = 0, **options: Unpack[Options]
+    ) -> Result:
+        """Estimates the sum of 1/hops from every other vertex to each, by HyperBall.
+
+        The relative error is about `1 / sqrt(registers)`, which is a power of two from 16 to 1024.
+        """
+        return self._run(["harmonic", *option_words({"registers": registers, "seed": seed})], edges, options)
+
     def run(self, program: Program | Location, edges: Data, /, **parameters: Any) -> Result:
         """Runs your own program: a function under `@lockstep.program()`, or a file that has one.
 

@@ -95,6 +95,14 @@ class Program:
     def name(self) -> str:
         return self.function.__name__
 
+    @property
+    def seed(self) -> Parameter | None:
+        """The parameter from which its random numbers start. Without one they start from 0."""
+        seed = next((it for it in self.parameters if it.name == "seed"), None)
+        if seed and (seed.word is not INT or seed.default is None):
+            raise CompileError(Place.of(self.function), "the `seed` of a program's random numbers is an int")
+        return seed
+
     def compile(self, library: str | os.PathLike[str]) -> None:
         """Writes the shared library that workers load, or raises `CompileError`."""
         from .compile.library import write_library  # Importing numba takes a third of a second.
@@ -160,6 +168,7 @@ def program(
 
     Args:
         combiner: `sum`, `min`, `max` or a `Fold`, by which messages to one vertex may be merged on their way.
+            The first three go through an `Array` item by item.
         undirected: Whether every edge leads both ways.
         along_edge: What a message to all neighbours becomes on an edge, given the message and the weight.
         non_negative_weights: Whether a negative weight fails the job, naming its file and line.

@@ -1,4 +1,4 @@
-"""The types of values, messages and aggregators: a number, or a `NamedTuple` of numbers.
+"""The types of values, messages and aggregators: a number, an array, or a `NamedTuple` of those.
 
 Each number is kept in a word of 8 bytes. An integer that does not fit its word is an error, and never wraps.
 """
@@ -9,8 +9,9 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
+from itertools import accumulate
 from numbers import Integral, Real
-from typing import Annotated, Any, TypeAlias, get_type_hints
+from typing import Annotated, Any, TypeAlias, get_args, get_origin, get_type_hints
 
 import numpy
 
@@ -20,7 +21,7 @@ VertexId: TypeAlias = Annotated[int, "vertex id"]
 A plain `int` is always kept from -2**63 to 2**63 - 1.
 """
 
-MAX_WORDS = 8
+MAX_WORDS = 4096
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,15 @@ class Word:
     native: str
     least: float
     most: float
+
+    @property
+    def item(self) -> "Word":
+        """A number is treated as an array without any axis."""
+        return self
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return ()
 
     def kept_as(self) -> "Word":
         """The word whose range and native type this one has. For an id, that depends on the graph."""
@@ -73,21 +83,70 @@ def ids_of_graph(*, signed: bool) -> Iterator[None]:
         _id_word.reset(token)
 
 
+@dataclass(frozen=True)
+class ArrayOf:
+    """The type of an `Array`, which is kept in a word for each item, row by row."""
+
+    item: Word
+    shape: tuple[int, ...]
+
+    @property
+    def name(self) -> str:
+        return f"Array[{self.item.name}, {', '.join(map(str, self.shape))}]"
+
+    def convert(self, given: Any) -> Any:
+        """Gives a new array. A single number stands for all of its items."""
+        items = numpy.asarray(given, dtype=object)
+        if items.shape not in ((), self.shape):
+            raise ValueError(f"expected {self.name}, found the shape {items.shape}")
+        numbers = [self.item.convert(it) for it in numpy.broadcast_to(items, self.shape).flat]
+        kind = {FLOAT: numpy.float64, UNSIGNED_ID: numpy.uint64, ID: object}.get(
+            self.item.kept_as(), numpy.int64
+        )
+        return numpy.array(numbers, dtype=kind).reshape(self.shape)
+
+
+class Array:
+    """`Array[float, 16]` is the type of a NumPy array of 16 floats, and `Array[int, 4, 4]` is a matrix.
+
+    The items are `float`, `int` or `VertexId`. As a value, an array is written as a list, row by row.
+    """
+
+    def __class_getitem__(cls, given: Any) -> Any:
+        item, *shape = given if isinstance(given, tuple) else (given,)
+        if (
+            WORDS.get(item, BOOL) is BOOL
+            or not 1 <= len(shape) <= 2
+            or not all(type(it) is int and it > 0 for it in shape)
+        ):
+            raise TypeError("an array has floats, ints or ids, and one or two sizes, as in Array[float, 16]")
+        return Annotated[numpy.ndarray, ArrayOf(WORDS[item], tuple(shape))]
+
+
+def field_for(hint: Any) -> Word | ArrayOf | None:
+    note = get_args(hint)[1] if get_origin(hint) is Annotated else None
+    return note if isinstance(note, ArrayOf) else WORDS.get(hint)
+
+
 class Layout:
     """The words of one type."""
 
     def __init__(self, hint: Any) -> None:
         self.record: Any = hint if hasattr(hint, "_fields") else None
         hints = get_type_hints(hint, include_extras=True) if self.record else {"value": hint}
-        if not hints or not all(field in WORDS for field in hints.values()):
-            raise TypeError(f"{hint!r} is not float, int, VertexId, bool or a NamedTuple of those")
-        if len(hints) > MAX_WORDS:
-            raise TypeError(f"{hint.__name__} has {len(hints)} fields, and a record has at most {MAX_WORDS}")
         self.names = list(hints)
-        self.words = [WORDS[field] for field in hints.values()]
+        self.kinds = [kind for field in hints.values() if (kind := field_for(field))]
+        if not hints or len(self.kinds) < len(hints):
+            raise TypeError(f"{hint!r} is not float, int, VertexId, bool, an Array or a NamedTuple of those")
+        *self.offsets, self.size = accumulate((math.prod(kind.shape) for kind in self.kinds), initial=0)
+        if self.size > MAX_WORDS:
+            raise TypeError(f"{hint.__name__} has {self.size} numbers, and may have at most {MAX_WORDS}")
+        self.has_arrays = any(kind.shape for kind in self.kinds)
 
-    def build(self, numbers: Iterable[Any]) -> Any:
-        fields = [word.convert(number) for word, number in zip(self.words, numbers, strict=True)]
+    def build(self, fields: Iterable[Any]) -> Any:
+        return self.join([kind.convert(field) for kind, field in zip(self.kinds, fields, strict=True)])
+
+    def join(self, fields: list[Any]) -> Any:
         return self.record(*fields) if self.record else fields[0]
 
     def fields(self, datum: Any) -> tuple[Any, ...]:
@@ -95,23 +154,34 @@ class Layout:
             raise TypeError(f"expected {self.record.__name__}, found {type(datum).__name__}")
         return tuple(datum) if self.record else (datum,)
 
+    def numbers(self, datum: Any) -> list[tuple[Word, Any]]:
+        """Gives each number with its word, in the order in which they are kept."""
+        return [
+            (kind.item, number)
+            for kind, field in zip(self.kinds, self.fields(datum), strict=True)
+            for number in (field.ravel().tolist() if kind.shape else [field])
+        ]
+
     def convert(self, datum: Any) -> Any:
-        """What `datum` becomes when it is kept as this type."""
+        """What `datum` becomes when it is kept as this type. It shares no array with `datum`."""
         return self.build(self.fields(datum))
 
     def with_ids(self, datum: Any, name: Callable[[int], Any]) -> Any:
         """Gives `datum` with what `name` makes of each id in it."""
-        fields = [
-            name(it) if word is ID else it for word, it in zip(self.words, self.fields(datum), strict=True)
-        ]
-        return self.record(*fields) if self.record else fields[0]
+        name_all = numpy.vectorize(name, otypes=[object])
+        return self.join(
+            [
+                it if kind.item is not ID else name_all(it) if kind.shape else name(it)
+                for kind, it in zip(self.kinds, self.fields(datum), strict=True)
+            ]
+        )
 
     def zero(self) -> Any:
-        return self.build(word.python() for word in self.words)
+        return self.build(kind.item.python() for kind in self.kinds)
 
     def order(self, datum: Any) -> list[tuple[Any, ...]]:
         """The key by which messages are sorted: as Python sorts, with -0.0 before 0.0 and NaN last."""
-        return [(1,) if math.isnan(it) else (0, it, math.copysign(1, it)) for it in self.fields(datum)]
+        return [(1,) if math.isnan(it) else (0, it, math.copysign(1, it)) for _, it in self.numbers(datum)]
 
     def bits(self, datum: Any) -> list[int]:
-        return [word.bits(number) for word, number in zip(self.words, self.fields(datum), strict=True)]
+        return [word.bits(number) for word, number in self.numbers(datum)]

@@ -6,6 +6,7 @@ rounding that follows from it.
 """
 
 import math
+import operator
 from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -14,7 +15,8 @@ from .arguments import column_names, flag
 from .errors import UsageError
 from .folds import Broadcast, Fold, greatest, least
 from .inputs import EDGES, INITIAL, ROLES, VERTICES, Role, Table
-from .layout import FLOAT, ID, ids_of_graph
+from .layout import FLOAT, ID, Layout, ids_of_graph
+from .randomness import EMPTY_RANGE, random_words
 from .source import Place
 from .vertex import SECOND_PASS, Edge
 
@@ -108,7 +110,7 @@ class Job:
             self.edges[target].append(Edge(source, weight))
 
     def run(self, parameters: dict[str, Any]) -> dict[Any, Any]:
-        parameters = parameters | self.vertices_in(parameters)
+        self.parameters = parameters = parameters | self.vertices_in(parameters)
         self.check(parameters)
         with ids_of_graph(signed=self.has_signed_ids()):
             values = self.run_supersteps(parameters)
@@ -175,6 +177,11 @@ class Job:
             raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
 
 
+def own_copy(of: Layout, datum: Any) -> Any:
+    """A function may change the arrays that it is handed, which must change nothing else."""
+    return of.convert(datum) if of.has_arrays else datum
+
+
 class PlainMessages:
     """`Messages` for the length of one call. It allows what a compiled program allows, and no more."""
 
@@ -197,10 +204,11 @@ class PlainMessages:
 class PlainVertex:
     """A `Vertex` for the length of one call."""
 
-    __slots__ = ("_job", "edges", "id", "out_degree", "superstep", "vertex_count")
+    __slots__ = ("_job", "_words", "edges", "id", "out_degree", "superstep", "vertex_count")
 
     def __init__(self, job: Job, vertex: int) -> None:
         self._job, self.id, self.superstep = job, vertex, job.superstep
+        self._words: Iterator[int] | None = None
         self.edges = tuple(job.edges[vertex])
         self.out_degree, self.vertex_count = len(self.edges), len(job.values)
 
@@ -209,7 +217,7 @@ class PlainVertex:
 
     @property
     def value(self) -> Any:
-        return self._job.values[self.id]
+        return own_copy(self._job.program.value, self._job.values[self.id])
 
     @value.setter
     def value(self, value: Any) -> None:
@@ -218,11 +226,26 @@ class PlainVertex:
     @property
     def initial(self) -> Any:
         number = self._job.initial.get(self.id) if self.superstep == 0 else None
-        return None if number is None else self._job.program.value.words[0].convert(number)
+        return None if number is None else self._job.program.value.kinds[0].item.convert(number)
 
     @property
     def response(self) -> Any:
-        return self._job.responses.get(self.id)
+        response = self._job.responses.get(self.id)
+        return None if response is None else own_copy(self._job.program.value, response)
+
+    def random(self) -> float:
+        return (self._next_word() >> 11) / 2**53
+
+    def randrange(self, stop: int) -> int:
+        if not 0 < (stop := operator.index(stop)) < 2**64:
+            raise ValueError(EMPTY_RANGE)
+        return self._next_word() * stop >> 64
+
+    def _next_word(self) -> int:
+        if self._words is None:
+            seed = self._job.parameters["seed"] if self._job.program.seed else 0
+            self._words = random_words(seed, self.id, self.superstep)
+        return next(self._words)
 
     def request(self, of: int) -> None:
         self._job.requests[self.id] = ID.convert(of)
@@ -234,7 +257,12 @@ class PlainVertex:
             # A compiled program fails for a NaN here, whatever the edges would make of it.
             program.combiner.merge(program.combiner.identity, message)
         for target, weight in self.edges:
-            self.send(target, program.along_edge(message, weight) if program.along_edge else message)
+            self.send(
+                target,
+                program.along_edge(own_copy(program.message, message), weight)
+                if program.along_edge
+                else message,
+            )
 
     def send(self, to: int, message: Any) -> None:
         program = self._job.program
@@ -251,7 +279,7 @@ class PlainVertex:
         aggregates[aggregator] = aggregator.merge(aggregates.get(aggregator, aggregator.identity), item)
 
     def aggregated(self, aggregator: Fold[Any]) -> Any:
-        return self._job.aggregated.get(aggregator, aggregator.identity)
+        return own_copy(aggregator.layout, self._job.aggregated.get(aggregator, aggregator.identity))
 
     def vote_to_halt(self) -> None:
         self._job.awake.discard(self.id)
@@ -262,7 +290,7 @@ class PlainMaster:
         self._job, self.superstep, self.vertex_count = job, job.superstep, len(job.values)
 
     def aggregated(self, aggregator: Fold[Any]) -> Any:
-        return self._job.aggregated.get(aggregator, aggregator.identity)
+        return own_copy(aggregator.layout, self._job.aggregated.get(aggregator, aggregator.identity))
 
     def broadcast(self, aggregator: Fold[Any], item: Any) -> None:
         self._job.aggregated[aggregator] = aggregator.layout.convert(item)

@@ -30,7 +30,7 @@ class Vertex(Protocol[Value, Sent]):
     """`Vertex[float, int]` has a value of type `float`, and sends and receives messages of type `int`."""
 
     value: Value
-    """The vertex's state, and in the end its result. It starts as zero."""
+    """The vertex's state, and in the end its result. It starts as zero. Reading it copies any array."""
 
     @property
     def id(self) -> VertexId: ...
@@ -61,6 +61,16 @@ class Vertex(Protocol[Value, Sent]):
     @property
     def response(self) -> Value | None:
         """What this vertex requested in the superstep before. It is no message, and wakes nobody."""
+
+    def random(self) -> float:
+        """Gives the call's next random number, which is at least 0 and less than 1.
+
+        The numbers depend only on the vertex, the superstep, and the program's parameter `seed` if it has
+        one. So any workers and any recovery give the same.
+        """
+
+    def randrange(self, stop: int) -> int:
+        """Gives the call's next random number as an integer that is at least 0 and less than `stop`."""
 
     def send_to_neighbours(self, message: Sent) -> None:
         """Sends along every edge, through the program's `along_edge`. By far the cheapest way to send."""

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import networkx
 import pytest
 
 import lockstep
@@ -58,3 +59,9 @@ def test_a_result_has_its_final_aggregators_and_says_whether_it_converged():
         assert lockstep.pagerank(edges, tolerance=1e-6, iterations=3, workers=1).converged is False
     with pytest.raises(lockstep.JobError, match="not halted after 5 supersteps"):
         lockstep.pagerank(edges, max_supersteps=5, workers=1)
+
+
+def test_harmonic_centrality_is_near_that_of_networkx():
+    graph = networkx.gnm_random_graph(400, 900, seed=1, directed=True)
+    estimates = lockstep.harmonic(graph, registers=1024, seed=3, workers=2).to_dict()
+    assert estimates == pytest.approx(networkx.harmonic_centrality(graph), rel=0.1, abs=1e-9)

@@ -9,6 +9,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 from typing import NamedTuple
 
 import pytest
@@ -47,7 +48,7 @@ def command(file, library, **environment):
         ("vertex.send_to_neighbors(1.0)", 13, "vertex has no method send_to_neighbors"),
         ("vertex.vote_to_halt", 13, "vote_to_halt is a method; call it"),
         ("vertex.send(1)", 13, "missing a required argument: 'message'"),
-        ("seen = []", 13, "`[]` cannot be compiled"),
+        ("seen = [1][:1]", 13, "`:1` cannot be compiled"),
         ("n = 'many'", 13, "but not 'many'"),
         ("print(n)", 13, "print works only in run_uncompiled"),
         ("n = random.randint(0, n)", 13, "randint cannot be called"),
@@ -76,8 +77,8 @@ def test_the_command_refuses_in_two_lines(tmp_path):
     (file := tmp_path / "mistaken.py").write_text(HEAD.replace("VertexId, float", "str, float"))
     refusing = command(file, tmp_path / "mistaken.so")
     assert refusing.communicate()[1] == (
-        f"{file}, line 10: <class 'str'> is not float, int, VertexId, bool or a NamedTuple of those\n"
-        "    @program()\n"
+        f"{file}, line 10: <class 'str'> is not float, int, VertexId, bool, an Array or a NamedTuple of "
+        "those\n    @program()\n"
     )
     assert refusing.returncode == 2
 
@@ -124,6 +125,21 @@ def test_what_is_compiled_is_the_function_and_not_what_its_file_says_or_said(tmp
     file.write_text(WORTH.format(300))
     assert compiled_priority(module.edited, tmp_path / "still-20.so") == 20
     assert compiled_priority(importlib.reload(module).edited, tmp_path / "300.so") == 300
+
+
+def test_a_function_in_a_timed_cell_is_compiled(tmp_path):
+    """IPython compiles such a cell under a name that has no source, and keeps it only in its history."""
+    header = (
+        "from lockstep import Vertex, program\n@program()\ndef timed(vertex: Vertex[int, int], messages):\n"
+    )
+    cells = [f"%%time\n{header}    vertex.value = {value}\n" for value in ("1", "0.5")]
+    shell = SimpleNamespace(history_manager=SimpleNamespace(input_hist_raw=cells), transform_cell=str)
+    names = {"get_ipython": lambda: shell}
+    exec(compile(cells[0].removeprefix("%%time\n"), "<timed exec>", "exec"), names)
+    names["timed"].compile(tmp_path / "timed.so")
+    del cells[0]
+    with pytest.raises(CompileError, match="cannot be found"):
+        names["timed"].compile(tmp_path / "timed.so")
 
 
 def test_a_function_of_a_notebook_is_compiled(tmp_path, monkeypatch):

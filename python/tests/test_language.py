@@ -3,6 +3,7 @@
 Each function here is compiled as an `along_edge` and called through ctypes, which needs no job.
 """
 
+import contextlib
 import ctypes
 import enum
 import functools
@@ -40,13 +41,28 @@ class Pair(NamedTuple):
     second: int = 4
 
 
+ALLOCATED = []
+
+
+@ctypes.CFUNCTYPE(ctypes.c_void_p, ctypes.c_uint64)
+def allocate(words):
+    """Stands in for the executor's allocator."""
+    ALLOCATED.append(ctypes.create_string_buffer(8 * words))
+    return ctypes.addressof(ALLOCATED[-1])
+
+
 def compiled(function, folder):
     @program(along_edge=function)
     def carrier(vertex: Vertex[int, Case], messages):
         vertex.vote_to_halt()
 
     carrier.compile(folder / "case.so")
-    along_edge = ctypes.CDLL(str(folder / "case.so")).lockstep_along_edge
+    library = ctypes.CDLL(str(folder / "case.so"))
+    with contextlib.suppress(ValueError):
+        ctypes.c_void_p.in_dll(library, "lockstep_allocate").value = ctypes.cast(
+            allocate, ctypes.c_void_p
+        ).value
+    along_edge = library.lockstep_along_edge
     along_edge.restype = ctypes.c_char_p
 
     def call(case):

@@ -160,6 +160,8 @@ impl<P: Program> AnyProgram for P {
             required_vertices: self.required_vertices(),
             columns: self.rows(&[], &P::Aggregator::identity()).columns,
             id_columns: self.id_columns(),
+            value_bytes: (size_of::<P::Value>() + self.heap_bytes().0) as u64,
+            message_bytes: (size_of::<P::Message>() + self.heap_bytes().1) as u64,
             supersteps: self.supersteps(),
             ..Traits::declared::<P>(self.declarations())
         })

@@ -10,7 +10,7 @@ use lockstep_program::{Column, NamedColumn, Signedness};
 
 use crate::strings::Spellings;
 
-const BATCH_VERTICES: usize = 1 << 14;
+const BATCH_VERTICES: usize = 1 << 10;
 
 pub enum IdWriter<'a> {
     Strings(Spellings<'a>),
@@ -89,8 +89,9 @@ impl<'a> IdWriter<'a> {
         }
     }
 
+    /// Of a column of lists, this gives the items.
     pub fn view<'c>(&self, (name, column): &'c NamedColumn) -> formats::Column<'c> {
-        match (self, words(column), column) {
+        match (self, words(column), column.items()) {
             (IdWriter::Integers { ids, .. }, Some(words), _) if *name == "id" => {
                 formats::Column::Ids(ids.integer, words)
             }
@@ -101,6 +102,7 @@ impl<'a> IdWriter<'a> {
             (.., Column::U64(values)) => formats::Column::U64(values),
             (.., Column::I64(values)) => formats::Column::I64(values),
             (.., Column::Text(values)) => formats::Column::Text(values),
+            (.., Column::Lists { .. }) => panic!("the column {name} has lists of lists"),
         }
     }
 }
@@ -119,7 +121,10 @@ pub fn check_columns(program: &Traits, has_string_ids: bool) -> Result<(), Strin
     for name in program.id_columns.iter().filter(|&&name| name != "id") {
         match program.columns.iter().find(|column| column.0 == *name) {
             None => return Err(format!("it declares that {name} holds ids, but its columns are {names:?}")),
-            Some((_, Column::I64(_) | Column::F64(_))) if has_string_ids => {
+            Some((_, column))
+                if has_string_ids
+                    && !matches!((column, column.items()), (Column::Text(_), _) | (_, Column::U64(_))) =>
+            {
                 return Err(format!("its column {name} cannot hold string ids; give it the type VertexId"));
             }
             Some(_) => {}
@@ -129,7 +134,7 @@ pub fn check_columns(program: &Traits, has_string_ids: bool) -> Result<(), Strin
 }
 
 fn words(column: &Column) -> Option<&[u64]> {
-    match column {
+    match column.items() {
         Column::U64(values) => Some(values),
         _ => None,
     }

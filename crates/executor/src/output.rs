@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
-use lockstep_formats::PartWriter;
+use lockstep_formats::{Head, PartWriter};
 use lockstep_program::{Column, Rows};
 use lockstep_protocol::{Attempt, CoordinatorId, JobSpec, OutputFormat, Part, Seal, Staged};
 use lockstep_store::{Store, Writer, outputs};
@@ -157,13 +157,17 @@ fn encode(
         (count, ids, results)
     };
     let (_, no_ids, no_rows) = rows(shards.start, 0..0);
-    let heads: Vec<_> = no_rows.iter().map(|column| (column.0, id_writer.view(column).kind())).collect();
+    let heads: Vec<_> = no_rows
+        .iter()
+        .map(|it| Head { name: it.0, kind: id_writer.view(it).kind(), list_length: it.1.list_length() })
+        .collect();
+    let longest_list = heads.iter().filter_map(|head| head.list_length).max().unwrap_or(1);
     let mut writer = PartWriter::new(format, id_writer.view(&no_ids).kind(), &heads, sink)?;
     let mut written = Counts::default();
     for shard in shards {
         let vertices = plan.shards[shard].ids.len();
         let batch_ids = BATCH_ID_BYTES / id_writer.longest_id_bytes(shard).max(1);
-        let batch_vertices = batch_ids.clamp(1, BATCH_VERTICES);
+        let batch_vertices = (batch_ids / longest_list).clamp(1, BATCH_VERTICES);
         for first in (0..vertices).step_by(batch_vertices) {
             let batch = first..vertices.min(first + batch_vertices);
             let pieces = match id_writer.count_listed_strings(computation, shard, batch.clone()) {

@@ -35,7 +35,8 @@ pub use listing::{Listing, Split, Stamp, declared_scale, find_files, urls_of, wi
 pub use lockstep_program::Signedness;
 pub use output::export::{ExportError, Files, Share, export};
 pub use output::{
-    Column, ColumnKind, EdgeWriter, Part, PartWriter, Values, read_part, read_part_with_strings,
+    Column, ColumnKind, EdgeWriter, Head, Part, PartWriter, Values, as_list_item, read_part,
+    read_part_with_strings,
 };
 pub use reader::Reader;
 pub use reader::batch::{Batch, NumberOf, Weights};

@@ -1,17 +1,19 @@
 //! The C interface between the engine and a library. `python/lockstep` generates the other side.
 //!
-//! All data are *words*: the 8 bytes of an `f64`, `i64` or `u64`. A record is its fields' words in order.
+//! All data are *words*: the 8 bytes of an `f64`, `i64` or `u64`. A record is its fields' words in order, and an array
+//! is its items' words.
 //! The symbol `lockstep_manifest` is an array of JSON that ends in NUL. Each function below is the symbol of
 //! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind by
 //! itself. A callback may unwind, as when a combiner raises. The library has nothing to clean up, and lets that pass.
 //!
 //! The engine sets the word `lockstep_signed_ids` to 1 for a graph with a negative id. The library then reads every
-//! id as an `i64`, and `lockstep_signed_manifest` describes it instead.
+//! id as an `i64`, and `lockstep_signed_manifest` describes it instead. If the library has the word
+//! `lockstep_allocate`, the engine sets it to an [`Allocate`].
 
 use std::ffi::{CStr, c_char};
 
 /// Goes up with any change that a library compiled before it would misread.
-pub const VERSION: u64 = 3;
+pub const VERSION: u64 = 4;
 
 pub type Word = u64;
 
@@ -40,6 +42,9 @@ impl Raised {
         unsafe { CStr::from_ptr(self.0) }.to_string_lossy().into_owned()
     }
 }
+
+/// Returns so many zeros, which last until the library's function returns to the engine.
+pub type Allocate = extern "C-unwind" fn(words: u64) -> *mut Word;
 
 pub type Compute = unsafe extern "C-unwind" fn(call: *mut Call) -> Raised;
 /// `combine`, for messages, and `fold_aggregates`, for the words of all aggregators at once.
@@ -105,4 +110,6 @@ pub struct Callbacks {
     /// Writes the vertex's initial value, in the type of the value's first field. Gives 0 if it has none, and
     /// after superstep 0.
     pub initial: unsafe extern "C-unwind" fn(*mut Call, out: *mut Word) -> u64,
+    /// Gives the next 64 bits of the call's random stream. Only its first use in a call reads the seed.
+    pub random: unsafe extern "C-unwind" fn(*mut Call, seed: u64) -> u64,
 }

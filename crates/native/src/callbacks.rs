@@ -1,33 +1,35 @@
 //! What a library may ask of the engine during a call of `compute`.
 
 use lockstep_program::host::Host;
-use lockstep_program::{Edge, Messages, Program};
+use lockstep_program::{Edge, Messages, Program, Random};
 
 use crate::Library;
 use crate::abi::{self, Callbacks, Word};
 use crate::program::Native;
+use crate::record::Record;
 use crate::shapes::Shape;
-use crate::words::Words;
 
 /// A call, followed by what its callbacks work on. The library sees only the call.
 #[repr(C)]
-pub struct Frame<'a, 'm, S: Shape<M>, const V: usize, const M: usize> {
+pub struct Frame<'a, 'm, S: Shape> {
     pub call: abi::Call,
-    pub host: &'a mut dyn Host<Native<S, V, M>>,
+    pub host: &'a mut dyn Host<Native<S>>,
     pub index: usize,
-    pub extras: Option<&'a mut Extras<'a, 'm, Native<S, V, M>>>,
+    pub shape: &'a S,
+    pub extras: Option<&'a mut Extras<'a, 'm, Native<S>>>,
 }
 
-/// For a program that has no combiner, reads its edges, or has initial values.
+/// For a program that has no combiner, reads its edges, has initial values or draws random numbers.
 pub struct Extras<'a, 'm, P: Program> {
     pub edge: &'a dyn Fn(u64) -> Edge,
     /// Without a combiner, the messages after the one in the call.
     pub unread: Option<Messages<'m, P>>,
     pub initial: Option<Word>,
+    pub random: Option<Random>,
 }
 
 /// The library passes each callback the call that it was given, and pointers to records of its own sizes.
-impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
+impl<S: Shape> Frame<'_, '_, S> {
     pub const CALLBACKS: Callbacks = Callbacks {
         id: Self::id,
         next_message: Self::next_message,
@@ -37,6 +39,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         request: Self::request,
         response: Self::response,
         initial: Self::initial,
+        random: Self::random,
     };
 
     unsafe fn of<'c>(call: *mut abi::Call) -> &'c mut Self {
@@ -44,13 +47,9 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         unsafe { &mut *call.cast() }
     }
 
-    fn shape() -> S {
-        S::of(Library::running().manifest())
-    }
-
-    unsafe fn read(message: *const Word) -> S::Message {
+    unsafe fn read(&self, message: *const Word) -> S::Message {
         // SAFETY: the caller points to a message.
-        Self::shape().pack(Words::padded(unsafe { std::slice::from_raw_parts(message, message_words()) }))
+        self.shape.pack(Record::of(unsafe { std::slice::from_raw_parts(message, message_words()) }))
     }
 
     unsafe extern "C-unwind" fn id(call: *mut abi::Call) -> u64 {
@@ -68,7 +67,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
             }
             let unread = Self::of(call).extras.as_mut().and_then(|extras| extras.unread.as_mut());
             let Some(message) = unread.and_then(Iterator::next) else { return 0 };
-            out.copy_from(Self::shape().unpack(message).0.as_ptr(), message_words());
+            out.copy_from(Self::of(call).shape.unpack(message).words().as_ptr(), message_words());
             1
         }
     }
@@ -77,7 +76,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         // SAFETY: the library's promise above.
         unsafe {
             let frame = Self::of(call);
-            frame.host.send_to_neighbours(frame.index, Self::read(frame.call.outgoing));
+            frame.host.send_to_neighbours(frame.index, frame.read(frame.call.outgoing));
             frame.call.sent = 0;
         }
     }
@@ -86,7 +85,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         // SAFETY: the library's promise above.
         unsafe {
             let frame = Self::of(call);
-            frame.host.send(to, Self::read(message));
+            frame.host.send(to, frame.read(message));
         }
     }
 
@@ -108,7 +107,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
     unsafe extern "C-unwind" fn response(call: *mut abi::Call) -> *const Word {
         // SAFETY: the library's promise above.
         let frame = unsafe { Self::of(call) };
-        frame.host.response(frame.index).map_or(std::ptr::null(), |value| value.0.as_ptr())
+        frame.host.response(frame.index).map_or(std::ptr::null(), |value| value.words().as_ptr())
     }
 
     unsafe extern "C-unwind" fn initial(call: *mut abi::Call, out: *mut Word) -> u64 {
@@ -121,8 +120,15 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
             1
         }
     }
+
+    unsafe extern "C-unwind" fn random(call: *mut abi::Call, seed: u64) -> u64 {
+        // SAFETY: the library's promise above.
+        let Frame { call, host, index, extras, .. } = unsafe { Self::of(call) };
+        let extras = extras.as_mut().expect("a program that draws random numbers declares so");
+        extras.random.get_or_insert_with(|| Random::new(seed, host.id(*index), call.superstep)).bits()
+    }
 }
 
 fn message_words() -> usize {
-    Library::running().manifest().message.len()
+    Library::running().manifest().message_words
 }

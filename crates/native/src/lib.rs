@@ -7,12 +7,15 @@
 //! gets the first that fits.
 
 mod abi;
+mod arena;
 mod callbacks;
 mod library;
 mod manifest;
 mod parameters;
 mod program;
+mod record;
 mod shapes;
+mod wide;
 mod words;
 
 pub use library::Library;

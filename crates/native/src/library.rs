@@ -13,7 +13,7 @@ use lockstep_program::{Parameters, Signedness, Usage};
 
 use crate::manifest::Manifest;
 use crate::parameters::Arguments;
-use crate::{abi, shapes};
+use crate::{abi, arena, shapes};
 
 /// Combiners, aggregators and values have no `self` through which to reach their program. An executor runs
 /// one job, so they find it here.
@@ -24,6 +24,8 @@ pub struct Library {
     manifests: [Manifest; 2],
     /// The library's own word, which is 1 if ids are signed. It lasts as long as the handle.
     signed_ids: &'static AtomicU64,
+    /// Whether its functions take memory from the [arena](crate::arena).
+    allocates: bool,
     pub(crate) compute: abi::Compute,
     pub(crate) combine: Option<abi::Fold>,
     pub(crate) fold_aggregates: Option<abi::Fold>,
@@ -73,6 +75,13 @@ impl Library {
         &self.manifests[usize::from(self.signed_ids.load(Relaxed) != 0)]
     }
 
+    /// Makes a `call` of one of the library's functions.
+    #[inline(always)]
+    pub(crate) fn call(&self, call: impl FnOnce() -> abi::Raised) -> abi::Raised {
+        let _scope = self.allocates.then(arena::scope);
+        call()
+    }
+
     /// This also tells the library how to read ids, so no other thread may be in the library meanwhile.
     pub(crate) fn arguments(&self, options: &mut Parameters) -> Result<Arguments, String> {
         let mut arguments = Arguments::take(&self.manifest().parameters, options)?;
@@ -83,11 +92,11 @@ impl Library {
         arguments.has_initial_values = self.manifest().initial && options.has_initial_values();
         if let Some(check) = self.check {
             // SAFETY: these are the words of the parameters that the library declared.
-            unsafe { check(arguments.words.as_ptr()) }.into_result()?;
+            self.call(|| unsafe { check(arguments.words.as_ptr()) }).into_result()?;
         }
         if let Some(relative_error) = self.relative_error {
             // SAFETY: as above.
-            unsafe { relative_error(arguments.words.as_ptr(), &mut arguments.relative_error) }
+            self.call(|| unsafe { relative_error(arguments.words.as_ptr(), &mut arguments.relative_error) })
                 .into_result()?;
             if !(0.0..1.0).contains(&arguments.relative_error) {
                 let declared = arguments.relative_error;
@@ -108,7 +117,10 @@ impl Library {
                 |name| Manifest::parse(CStr::from_ptr(symbol::<*const c_char>(&handle, name)?).to_bytes());
             let manifest = parse("manifest")?;
             let aggregates = !manifest.aggregate_identity.is_empty();
+            let allocate = symbol::<*mut abi::Allocate>(&handle, "allocate").ok();
+            allocate.inspect(|word| word.write(arena::allocate));
             Ok(Library {
+                allocates: allocate.is_some(),
                 compute: symbol(&handle, "compute")?,
                 combine: manifest.combiner.map(|_| symbol(&handle, "combine")).transpose()?,
                 fold_aggregates: aggregates.then(|| symbol(&handle, "fold_aggregates")).transpose()?,

@@ -1,12 +1,15 @@
 //! What a library says of itself. One that parses fits the widest shape, and declares nothing that the
 //! engine cannot give.
 
+use std::num::NonZero;
+use std::ops::Range;
+
 use lockstep_program::{Declarations, Delivery, Edges, Weights};
 use serde::Deserialize;
 
 use crate::abi::{VERSION, Word};
 use crate::parameters::Parameter;
-use crate::words::MOST_WORDS;
+use crate::wide::MOST_WIDE_WORDS;
 
 #[derive(Deserialize)]
 pub struct Manifest {
@@ -14,6 +17,11 @@ pub struct Manifest {
     /// The output's columns.
     pub value: Vec<Field>,
     pub message: Vec<Field>,
+    /// These two follow from the fields.
+    #[serde(skip)]
+    pub value_words: usize,
+    #[serde(skip)]
+    pub message_words: usize,
     pub combiner: Option<Combiner>,
     #[serde(default)]
     pub message_identity: Vec<Word>,
@@ -43,6 +51,9 @@ pub struct Manifest {
     /// Whether it reads initial values.
     #[serde(default)]
     pub initial: bool,
+    /// Whether it draws random numbers.
+    #[serde(default)]
+    pub random: bool,
     /// Why it cannot run on a graph whose ids have this signedness.
     pub refusal: Option<String>,
 }
@@ -54,6 +65,23 @@ pub struct Field {
     pub number: Number,
     #[serde(default)]
     pub is_vertex: bool,
+    /// If there is one, the field is an array of so many numbers.
+    pub length: Option<NonZero<usize>>,
+}
+
+impl Field {
+    /// Returns each of a record's `fields` with the place of its words.
+    pub fn places(fields: &[Field]) -> impl Iterator<Item = (&Field, Range<usize>)> {
+        fields.iter().scan(0usize, |end, field| {
+            let start = *end;
+            *end = start.saturating_add(field.length.map_or(1, NonZero::get));
+            Some((field, start..*end))
+        })
+    }
+
+    fn words(fields: &[Field]) -> usize {
+        Field::places(fields).last().map_or(0, |(_, place)| place.end)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -89,6 +117,8 @@ impl Manifest {
             ));
         }
         let manifest: Manifest = serde_json::from_slice(json).map_err(unreadable)?;
+        let (value_words, message_words) = (Field::words(&manifest.value), Field::words(&manifest.message));
+        let manifest = Manifest { value_words, message_words, ..manifest };
         manifest.check().map(|()| manifest)
     }
 
@@ -104,14 +134,19 @@ impl Manifest {
     }
 
     fn check(&self) -> Result<(), String> {
-        let (values, messages) = (self.value.len(), self.message.len());
-        if values.min(messages) == 0 || values.max(messages).max(self.aggregate_identity.len()) > MOST_WORDS {
+        let (values, messages) = (self.value_words, self.message_words);
+        if values.min(messages) == 0
+            || values.max(messages).max(self.aggregate_identity.len()) > MOST_WIDE_WORDS
+        {
             return Err(format!(
-                "a value and a message have 1 to {MOST_WORDS} fields, and all aggregators {MOST_WORDS} at most"
+                "a value and a message have 1 to {MOST_WIDE_WORDS} numbers, and all aggregators as many at most"
             ));
         }
         if self.combiner.is_some() && self.message_identity.len() != messages {
             return Err("its combiner's identity is not a message".into());
+        }
+        if Field::words(&self.aggregate) > self.aggregate_identity.len() {
+            return Err("an aggregator has no identity".into());
         }
         if self.lasting.iter().any(|&word| word >= self.aggregate_identity.len()) {
             return Err("a word that lasts is no aggregator's".into());
@@ -177,8 +212,7 @@ mod tests {
         assert!(refusal(VERSION + 1, r#", "edges": "novel""#).unwrap().contains("same version"));
         assert!(refusal(VERSION, r#", "delivery": "any_order""#).unwrap().contains("has a combiner"));
         assert!(refusal(VERSION, r#", "combiner": "sum""#).unwrap().contains("identity"));
-        assert!(
-            refusal(VERSION, r#", "aggregate_identity": [0,0,0,0,0,0,0,0,0]"#).unwrap().contains("at most")
-        );
+        let too_many = format!(r#", "aggregate_identity": {:?}"#, [0; MOST_WIDE_WORDS + 1]);
+        assert!(refusal(VERSION, &too_many).unwrap().contains("at most"));
     }
 }

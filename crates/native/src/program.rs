@@ -1,6 +1,6 @@
-//! The running library as a [`Program`], with values of `V` words and messages of `M`.
+//! The running library as a [`Program`].
 //!
-//! Invariant, on which every call into the library rests: its values fit `V` words and its messages `M`
+//! Invariant, on which every call into the library rests: its data fit the records of the shape
 //! (`shapes.rs` sees to that), and the parameters are the words of those that it declared.
 
 use lockstep_program::host::Call;
@@ -14,23 +14,24 @@ use crate::abi::{self, Word};
 use crate::callbacks::{Extras, Frame};
 use crate::manifest::Number;
 use crate::parameters::Arguments;
+use crate::record::Record;
 use crate::shapes::Shape;
-use crate::words::{Aggregators, Words};
+use crate::words::Aggregators;
 
-pub struct Native<S, const V: usize, const M: usize> {
+pub struct Native<S: Shape> {
     library: &'static Library,
     shape: S,
     arguments: Arguments,
     declarations: Declarations,
-    no_message: Words<M>,
+    no_message: S::Unpacked,
     needs_extras: bool,
 }
 
-impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
-    type Value = Words<V>;
+impl<S: Shape> Program for Native<S> {
+    type Value = S::Value;
     type Message = S::Message;
     type Combiner = S::Combiner;
-    type Aggregator = Aggregators;
+    type Aggregator = Aggregators<S::Aggregate>;
 
     const WEIGHTS: Weights = Weights::Any;
     const DELIVERY: Delivery = S::DELIVERY;
@@ -39,20 +40,25 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
         let library = Library::running();
         let arguments = library.arguments(parameters)?;
         let manifest = library.manifest();
-        assert!(manifest.value.len() <= V && manifest.message.len() <= M);
         let mut declarations = manifest.declarations();
         if S::DELIVERY == Delivery::NextSuperstep {
             declarations.delivery = Delivery::NextSuperstep;
         }
+        let zeros = &vec![0; manifest.message_words];
         Ok(Native {
             needs_extras: !declarations.combines
                 || declarations.edges == Edges::Own
-                || arguments.has_initial_values,
+                || arguments.has_initial_values
+                || manifest.random,
             library,
             shape: S::of(manifest),
             arguments,
             declarations,
-            no_message: Words::padded(&manifest.message_identity),
+            no_message: Record::of(if manifest.combiner.is_some() {
+                &manifest.message_identity
+            } else {
+                zeros
+            }),
         })
     }
 
@@ -73,31 +79,37 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
                 true => (messages.combined_if_any(), None),
                 false => (messages.next(), Some(messages)),
             };
-            stored = Extras { edge, unread, initial: initial.map(|number| self.as_first_field(number)) };
+            stored = Extras {
+                edge,
+                unread,
+                initial: initial.map(|number| self.as_first_field(number)),
+                random: None,
+            };
             (first, Some(&mut stored))
         } else {
             (messages.combined_if_any(), None)
         };
-        let message = first.map_or(self.no_message, |message| self.shape.unpack(message));
-        let mut outgoing = Words::default();
+        let has_message = first.is_some().into();
+        let message = first.map_or_else(|| self.no_message.clone(), |message| self.shape.unpack(message));
+        let mut outgoing = S::Unpacked::default();
         let call = abi::Call {
             superstep: superstep.number,
             vertex_count: superstep.vertex_count,
             out_degree,
             parameters: self.parameters(),
-            aggregated: superstep.aggregated.0.as_ptr(),
-            aggregate: aggregate.0.as_mut_ptr(),
-            value: value.0.as_mut_ptr(),
-            message: message.0.as_ptr(),
-            outgoing: outgoing.0.as_mut_ptr(),
-            has_message: first.is_some().into(),
+            aggregated: superstep.aggregated.words().as_ptr(),
+            aggregate: aggregate.words_mut().as_mut_ptr(),
+            value: value.words_mut().as_mut_ptr(),
+            message: message.words().as_ptr(),
+            outgoing: outgoing.words_mut().as_mut_ptr(),
+            has_message,
             sent: 0,
             halted: 0,
-            callbacks: &Frame::<S, V, M>::CALLBACKS,
+            callbacks: &Frame::<S>::CALLBACKS,
         };
-        let mut frame = Frame { call, host, index, extras };
+        let mut frame = Frame { call, host, index, shape: &self.shape, extras };
         // SAFETY: the module's invariant. All that the call points to outlives it, and is not touched meanwhile.
-        unsafe { (self.library.compute)((&raw mut frame).cast()) }.unwind();
+        self.library.call(|| unsafe { (self.library.compute)((&raw mut frame).cast()) }).unwind();
         let abi::Call { sent, halted, .. } = frame.call;
         if sent != 0 {
             vertex.send_to_neighbours(self.shape.pack(outgoing));
@@ -110,9 +122,11 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
     fn master(&self, master: &mut Master<Self>) {
         let Some(step) = self.library.master else { return };
         let (superstep, vertex_count, mut ends) = (master.superstep(), master.vertex_count(), 0);
-        let aggregated = master.aggregated.0.as_mut_ptr();
+        let aggregated = master.aggregated.words_mut().as_mut_ptr();
         // SAFETY: the module's invariant.
-        unsafe { step(self.parameters(), superstep, vertex_count, aggregated, &mut ends) }.unwind();
+        self.library
+            .call(|| unsafe { step(self.parameters(), superstep, vertex_count, aggregated, &mut ends) })
+            .unwind();
         if ends != 0 {
             master.end_job();
         }
@@ -127,29 +141,46 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
         let Some(along_edge) = self.library.along_edge else { return message };
         let mut message = self.shape.unpack(message);
         // SAFETY: the module's invariant.
-        unsafe { along_edge(self.parameters(), message.0.as_mut_ptr(), weight) }.unwind();
+        self.library
+            .call(|| unsafe { along_edge(self.parameters(), message.words_mut().as_mut_ptr(), weight) })
+            .unwind();
         self.shape.pack(message)
     }
 
     #[inline]
     fn priority(&self, message: &S::Message) -> f64 {
-        let (message, mut answer) = (self.shape.unpack(*message), 0.0);
+        let (message, mut answer) = (self.shape.unpack(message.clone()), 0.0);
         if let Some(priority) = self.library.priority {
             // SAFETY: the module's invariant.
-            unsafe { priority(self.parameters(), message.0.as_ptr(), &mut answer) }.unwind();
+            self.library
+                .call(|| unsafe { priority(self.parameters(), message.words().as_ptr(), &mut answer) })
+                .unwind();
         }
         answer
     }
 
     #[inline]
-    fn is_superseded(&self, message: &S::Message, value: &Words<V>) -> bool {
-        let (message, mut answer) = (self.shape.unpack(*message), 0);
+    fn is_superseded(&self, message: &S::Message, value: &S::Value) -> bool {
+        let (message, mut answer) = (self.shape.unpack(message.clone()), 0);
         if let Some(is_superseded) = self.library.is_superseded {
             // SAFETY: the module's invariant.
-            unsafe { is_superseded(self.parameters(), message.0.as_ptr(), value.0.as_ptr(), &mut answer) }
+            self.library
+                .call(|| unsafe {
+                    is_superseded(
+                        self.parameters(),
+                        message.words().as_ptr(),
+                        value.words().as_ptr(),
+                        &mut answer,
+                    )
+                })
                 .unwind();
         }
         answer != 0
+    }
+
+    fn heap_bytes(&self) -> (usize, usize) {
+        let manifest = self.library.manifest();
+        (S::Value::heap_bytes_for(manifest.value_words), S::Unpacked::heap_bytes_for(manifest.message_words))
     }
 
     fn id_columns(&self) -> Vec<&'static str> {
@@ -173,7 +204,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
     }
 }
 
-impl<S: Shape<M>, const V: usize, const M: usize> Native<S, V, M> {
+impl<S: Shape> Native<S> {
     /// A number of the wrong kind fails the job.
     #[inline(never)]
     fn as_first_field(&self, initial: lockstep_program::Number) -> Word {

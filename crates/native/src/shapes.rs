@@ -6,45 +6,56 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_engine::{AnyProgram, erase};
-use lockstep_program::{Datum, Delivery, Fold, Min, Parameters, Sum};
+use lockstep_program::{Datum, Delivery, Fold, Min, Output, Parameters, Sum};
 
 use crate::abi::Word;
-use crate::manifest::{Combiner, Manifest, Number};
+use crate::manifest::{Combiner, Field, Manifest, Number};
 use crate::program::Native;
+use crate::record::Record;
+use crate::wide::{self, CombineWide, Wide};
 use crate::words::{Combine, MOST_WORDS, Words};
 
-/// How the engine holds and combines a library's messages, which fit `M` words.
-pub trait Shape<const M: usize>: Send + Sync + 'static {
-    type Message: Datum + Copy;
+/// How the engine holds a library's data, and combines its messages.
+pub trait Shape: Send + Sync + 'static {
+    type Value: Record + Output;
+    /// A message as the library sees it.
+    type Unpacked: Record;
+    type Message: Datum;
     type Combiner: Fold<Item = Self::Message>;
+    type Aggregate: Record;
 
     /// `AnyOrder` if the engine is compiled to settle it too.
     const DELIVERY: Delivery;
 
     fn of(manifest: &Manifest) -> Self;
-    fn pack(&self, words: Words<M>) -> Self::Message;
-    fn unpack(&self, message: Self::Message) -> Words<M>;
+    fn pack(&self, words: Self::Unpacked) -> Self::Message;
+    fn unpack(&self, message: Self::Message) -> Self::Unpacked;
 }
 
 pub fn build(manifest: &Manifest, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
-    let sizes = (manifest.value.len(), manifest.message.len());
-    match (sizes, manifest.combiner, manifest.message[0].number) {
-        ((1, 1), Some(Combiner::Sum), Number::F64) => {
-            Parameters::build::<Native<FloatSum, 1, 1>>(options).map(erase)
-        }
-        ((1, 1), Some(Combiner::Min | Combiner::Max) | None, _) => {
-            Parameters::build::<Native<Ordered, 1, 1>>(options).map(erase)
-        }
-        ((..=4, ..=2), ..) => Parameters::build::<Native<Record<2>, 4, 2>>(options).map(erase),
-        _ => Parameters::build::<Native<Record<MOST_WORDS>, MOST_WORDS, MOST_WORDS>>(options).map(erase),
-    }
+    let sizes = (manifest.value_words, manifest.message_words);
+    let build: fn(_) -> _ = match (sizes, manifest.combiner, manifest.message[0].number) {
+        _ if sizes.0.max(sizes.1).max(manifest.aggregate_identity.len()) > MOST_WORDS => build_as::<Long>,
+        ((1, 1), Some(Combiner::Sum), Number::F64) => build_as::<FloatSum>,
+        ((1, 1), Some(Combiner::Min | Combiner::Max) | None, _) => build_as::<Ordered>,
+        ((..=4, ..=2), ..) => build_as::<Short<4, 2>>,
+        _ => build_as::<Short<MOST_WORDS, MOST_WORDS>>,
+    };
+    build(options)
+}
+
+fn build_as<S: Shape>(options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
+    Parameters::build::<Native<S>>(options).map(erase)
 }
 
 struct FloatSum;
 
-impl Shape<1> for FloatSum {
+impl Shape for FloatSum {
+    type Value = Words<1>;
+    type Unpacked = Words<1>;
     type Message = f64;
     type Combiner = Sum<f64>;
+    type Aggregate = Words<MOST_WORDS>;
 
     const DELIVERY: Delivery = Delivery::NextSuperstep;
 
@@ -95,9 +106,12 @@ impl Ordered {
     }
 }
 
-impl Shape<1> for Ordered {
+impl Shape for Ordered {
+    type Value = Words<1>;
+    type Unpacked = Words<1>;
     type Message = u64;
     type Combiner = Min<u64>;
+    type Aggregate = Words<MOST_WORDS>;
 
     const DELIVERY: Delivery = Delivery::AnyOrder;
 
@@ -121,22 +135,25 @@ impl Shape<1> for Ordered {
     }
 }
 
-/// Any message. Without a combiner each field is held as its key, so that a vertex reads its messages in the
+/// Values of up to `V` words, and messages of up to `M`. Without a combiner each field is held as its key, so that a vertex reads its messages in the
 /// order in which Python sorts tuples. With one the fields stay as they are, because the library merges them.
-struct Record<const M: usize> {
+struct Short<const V: usize, const M: usize> {
     keys: Option<[Ordered; M]>,
 }
 
-impl<const M: usize> Shape<M> for Record<M> {
+impl<const V: usize, const M: usize> Shape for Short<V, M> {
+    type Value = Words<V>;
+    type Unpacked = Words<M>;
     type Message = Words<M>;
     type Combiner = Combine<M>;
+    type Aggregate = Words<MOST_WORDS>;
 
     const DELIVERY: Delivery = if M < MOST_WORDS { Delivery::AnyOrder } else { Delivery::NextSuperstep };
 
     fn of(manifest: &Manifest) -> Self {
-        let number = |nth: usize| manifest.message.get(nth).map_or(Number::U64, |field| field.number);
-        let keys = || std::array::from_fn(|nth| Ordered::new(number(nth), None, None));
-        Record { keys: manifest.combiner.is_none().then(keys) }
+        let mut keys = keys_of(manifest).chain(std::iter::repeat(Ordered::new(Number::U64, None, None)));
+        let padded = || std::array::from_fn(|_| keys.next().expect("the padding has no end"));
+        Short { keys: manifest.combiner.is_none().then(padded) }
     }
 
     #[inline]
@@ -149,6 +166,55 @@ impl<const M: usize> Shape<M> for Record<M> {
     fn unpack(&self, message: Words<M>) -> Words<M> {
         let Some(keys) = &self.keys else { return message };
         Words(std::array::from_fn(|nth| keys[nth].unpack(message.0[nth]).0[0]))
+    }
+}
+
+/// Returns what makes a key of each word of a message.
+fn keys_of(manifest: &Manifest) -> impl Iterator<Item = Ordered> {
+    Field::places(&manifest.message)
+        .flat_map(|(field, place)| place.map(|_| Ordered::new(field.number, None, None)))
+}
+
+/// As [`Short`], for records of any length.
+struct Long {
+    keys: Option<Vec<Ordered>>,
+}
+
+impl Long {
+    #[inline]
+    fn convert(
+        &self,
+        mut message: Wide<wide::Message>,
+        convert: fn(&Ordered, Word) -> Word,
+    ) -> Wide<wide::Message> {
+        if let Some(keys) = &self.keys {
+            message.words_mut().iter_mut().zip(keys).for_each(|(word, key)| *word = convert(key, *word));
+        }
+        message
+    }
+}
+
+impl Shape for Long {
+    type Value = Wide<wide::Value>;
+    type Unpacked = Wide<wide::Message>;
+    type Message = Wide<wide::Message>;
+    type Combiner = CombineWide;
+    type Aggregate = Wide<wide::Aggregate>;
+
+    const DELIVERY: Delivery = Delivery::NextSuperstep;
+
+    fn of(manifest: &Manifest) -> Self {
+        Long { keys: manifest.combiner.is_none().then(|| keys_of(manifest).collect()) }
+    }
+
+    #[inline]
+    fn pack(&self, words: Self::Unpacked) -> Self::Message {
+        self.convert(words, |key, word| key.pack(Words([word])))
+    }
+
+    #[inline]
+    fn unpack(&self, message: Self::Message) -> Self::Unpacked {
+        self.convert(message, |key, word| key.unpack(word).0[0])
     }
 }
 

@@ -1,14 +1,15 @@
-//! A library's records, in arrays that may be longer than they are. The words beyond a record stay zero.
+//! Short records, in arrays that may be longer than they are. The words beyond a record stay zero.
 
 use std::cmp::Ordering;
+use std::marker::PhantomData;
 
-use lockstep_program::{Column, Datum, Fold, Json, NamedColumn, Output};
+use lockstep_program::{Datum, Fold, Json, NamedColumn, Output};
 
 use crate::Library;
 use crate::abi::Word;
-use crate::manifest::Number;
+use crate::record::{self, Record};
 
-/// In a value, in a message, and in all aggregators together.
+/// A program whose value, message or aggregators have more words has [wide](crate::wide) records.
 pub const MOST_WORDS: usize = 8;
 
 #[derive(Clone, Copy)]
@@ -18,6 +19,23 @@ impl<const N: usize> Words<N> {
     #[inline]
     pub fn padded(record: &[Word]) -> Self {
         Words(std::array::from_fn(|nth| record.get(nth).copied().unwrap_or(0)))
+    }
+}
+
+impl<const N: usize> Record for Words<N> {
+    #[inline]
+    fn of(words: &[Word]) -> Self {
+        Words::padded(words)
+    }
+
+    #[inline]
+    fn words(&self) -> &[Word] {
+        &self.0
+    }
+
+    #[inline]
+    fn words_mut(&mut self) -> &mut [Word] {
+        &mut self.0
     }
 }
 
@@ -50,21 +68,7 @@ impl<const N: usize> Datum for Words<N> {
 
 impl<const N: usize> Output for Words<N> {
     fn columns(values: &[Self]) -> Vec<NamedColumn> {
-        let column = |nth: usize, number| {
-            let words = values.iter().map(|value| value.0[nth]);
-            match number {
-                Number::F64 => Column::F64(words.map(f64::from_bits).collect()),
-                Number::I64 => Column::I64(words.map(|word| word as i64).collect()),
-                Number::U64 => Column::U64(words.collect()),
-            }
-        };
-        let fields = Library::running().manifest().value.iter().enumerate();
-        // The executor takes ids modulo 2^64, and gives them the input's type.
-        fields
-            .map(|(nth, field)| {
-                (field.name.as_str(), column(nth, if field.is_vertex { Number::U64 } else { field.number }))
-            })
-            .collect()
+        record::columns(values)
     }
 }
 
@@ -83,46 +87,39 @@ impl<const N: usize> Fold for Combine<N> {
     fn fold(into: &mut Words<N>, item: Words<N>) {
         let combine = Library::running().combine.expect("only a program with a combiner combines");
         // SAFETY: both hold a message.
-        unsafe { combine(into.0.as_mut_ptr(), item.0.as_ptr()) }.unwind();
+        Library::running().call(|| unsafe { combine(into.0.as_mut_ptr(), item.0.as_ptr()) }).unwind();
     }
 }
 
-/// All aggregators of the running library.
-pub struct Aggregators;
+/// All aggregators of the running library, in a record that has room for them.
+pub struct Aggregators<R>(PhantomData<R>);
 
-impl Fold for Aggregators {
-    type Item = Words<MOST_WORDS>;
+impl<R: Record> Fold for Aggregators<R> {
+    type Item = R;
 
-    fn identity() -> Self::Item {
-        Words::padded(&Library::running().manifest().aggregate_identity)
+    fn identity() -> R {
+        R::of(&Library::running().manifest().aggregate_identity)
     }
 
-    fn fold(into: &mut Self::Item, item: Self::Item) {
+    fn fold(into: &mut R, item: R) {
         if let Some(fold) = Library::running().fold_aggregates {
-            // SAFETY: both hold as many words as a manifest may declare.
-            unsafe { fold(into.0.as_mut_ptr(), item.0.as_ptr()) }.unwind();
+            // SAFETY: both hold as many words as the manifest declares.
+            Library::running()
+                .call(|| unsafe { fold(into.words_mut().as_mut_ptr(), item.words().as_ptr()) })
+                .unwind();
         }
     }
 
-    fn carry(earlier: &Self::Item, into: &mut Self::Item) {
-        Library::running().manifest().lasting.iter().for_each(|&word| into.0[word] = earlier.0[word]);
+    fn carry(earlier: &R, into: &mut R) {
+        let (earlier, into) = (earlier.words(), into.words_mut());
+        Library::running().manifest().lasting.iter().for_each(|&word| into[word] = earlier[word]);
     }
 
-    fn describe(item: &Self::Item, values: &mut Vec<String>) {
-        let words = Library::running().manifest().aggregate.iter().zip(item.0);
-        values.extend(words.map(|(field, word)| match field.number {
-            Number::F64 => f64::from_bits(word).describe(),
-            Number::I64 => word.cast_signed().describe(),
-            Number::U64 => word.describe(),
-        }));
+    fn describe(item: &R, values: &mut Vec<String>) {
+        values.extend(record::show_aggregators(item.words()).map(|(text, _)| text));
     }
 
-    fn report(item: &Self::Item, values: &mut Vec<Json>) {
-        let words = Library::running().manifest().aggregate.iter().zip(item.0);
-        values.extend(words.map(|(field, word)| match field.number {
-            Number::F64 => f64::from_bits(word).to_json(),
-            Number::I64 => word.cast_signed().to_json(),
-            Number::U64 => word.to_json(),
-        }));
+    fn report(item: &R, values: &mut Vec<Json>) {
+        values.extend(record::show_aggregators(item.words()).map(|(_, json)| json));
     }
 }

@@ -8,8 +8,8 @@ const _: () = assert!(cfg!(target_endian = "little"), "arrays of numbers are shi
 
 const MOST_DESCRIBED_ITEMS: usize = 4;
 
-/// Data that can travel and be saved. It may vary in size. Numbers, `bool`, `String`, and vectors
-/// and tuples of these have it already; [`record!`](crate::record) gives it to a struct of these.
+/// Data that can travel and be saved. It may vary in size. Numbers, `bool`, `String`, and vectors,
+/// [arrays](crate::Array) and tuples of these have it already; [`record!`](crate::record) gives it to a struct of these.
 pub trait Datum: Clone + Default + Send + Sync + 'static {
     fn encode(&self, out: &mut Vec<u8>);
 
@@ -41,6 +41,24 @@ pub trait Datum: Clone + Default + Send + Sync + 'static {
     fn encode_all(data: &[Self], out: &mut Vec<u8>) {
         data.iter().for_each(|datum| datum.encode(out));
     }
+
+    /// The same as decoding each in turn.
+    #[inline]
+    fn decode_all(input: &mut &[u8], data: &mut [Self]) -> Option<()> {
+        data.iter_mut().try_for_each(|datum| Self::decode(input).map(|decoded| *datum = decoded))
+    }
+}
+
+pub(crate) fn order_items<T: Datum>(one: &[T], other: &[T]) -> Ordering {
+    let first_difference = one.iter().zip(other).map(|(a, b)| a.order(b)).find(|order| order.is_ne());
+    first_difference.unwrap_or(one.len().cmp(&other.len()))
+}
+
+pub(crate) fn describe_items<T: Datum>(items: &[T]) -> String {
+    let first = Vec::from_iter(items.iter().take(MOST_DESCRIBED_ITEMS).map(T::describe));
+    let rest =
+        if items.len() > first.len() { format!(", … {} in all", items.len()) } else { String::new() };
+    format!("[{}{rest}]", first.join(", "))
 }
 
 macro_rules! numbers {
@@ -72,8 +90,16 @@ macro_rules! numbers {
                 Some(Json::from(*self)).filter(Json::is_number).unwrap_or_else(|| self.describe().into())
             }
 
+            #[inline]
             fn encode_all(data: &[Self], out: &mut Vec<u8>) {
                 out.extend_from_slice(bytemuck::cast_slice(data));
+            }
+
+            #[inline]
+            fn decode_all(input: &mut &[u8], data: &mut [Self]) -> Option<()> {
+                let bytes = input.split_off(..size_of_val(data))?;
+                bytemuck::cast_slice_mut(data).copy_from_slice(bytes);
+                Some(())
             }
         }
     )*};
@@ -208,8 +234,7 @@ impl<T: Datum> Datum for Vec<T> {
     }
 
     fn order(&self, other: &Self) -> Ordering {
-        let first_difference = self.iter().zip(other).map(|(a, b)| a.order(b)).find(|order| order.is_ne());
-        first_difference.unwrap_or(self.len().cmp(&other.len()))
+        order_items(self, other)
     }
 
     fn heap_bytes(&self) -> usize {
@@ -217,10 +242,7 @@ impl<T: Datum> Datum for Vec<T> {
     }
 
     fn describe(&self) -> String {
-        let first = Vec::from_iter(self.iter().take(MOST_DESCRIBED_ITEMS).map(T::describe));
-        let rest =
-            if self.len() > first.len() { format!(", … {} in all", self.len()) } else { String::new() };
-        format!("[{}{rest}]", first.join(", "))
+        describe_items(self)
     }
 
     fn to_json(&self) -> Json {

@@ -88,7 +88,7 @@ macro_rules! floats {
     )*};
 }
 
-integers!(u32, u64, i32, i64);
+integers!(u8, u16, u32, u64, i32, i64);
 floats!(f32, f64);
 // By the first number and then the second, which finds the vertex that has the most of something.
 fold!(Max<(u64, u64)>, (0, 0), |a, b| a.max(b));

@@ -36,6 +36,7 @@
 //! # Ok::<(), String>(())
 //! ```
 
+mod array;
 mod datum;
 mod declarations;
 mod failure;
@@ -46,9 +47,11 @@ mod master;
 mod number;
 mod output;
 mod parameters;
+mod random;
 mod signedness;
 mod vertex;
 
+pub use array::Array;
 pub use datum::Datum;
 pub use declarations::Declarations;
 pub use failure::fail;
@@ -58,6 +61,7 @@ pub use master::Master;
 pub use number::Number;
 pub use output::{Column, NamedColumn, Output, Rows};
 pub use parameters::{Parameters, Usage};
+pub use random::{Random, split_mix};
 pub use serde_json::Value as Json;
 pub use signedness::{Signedness, parse_id};
 pub use vertex::{Edge, Messages, Vertex};
@@ -154,6 +158,12 @@ pub trait Program: Sized + Send + Sync + 'static {
     #[inline]
     fn declarations(&self) -> Declarations {
         Declarations::of::<Self>()
+    }
+
+    /// The bytes that a value and a message usually own on the heap, which a job then counts towards `--memory` before
+    /// it starts.
+    fn heap_bytes(&self) -> (usize, usize) {
+        (0, 0)
     }
 
     /// Ids that the options name. The job fails before its first superstep if one is no vertex.

@@ -8,6 +8,30 @@ pub enum Column {
     U64(Vec<u64>),
     I64(Vec<i64>),
     Text(Vec<String>),
+    /// Each entry is a list of `length` items, which is at least 1. `items` has them all, and holds no lists itself.
+    /// Parquet has a type for lists, and in text the items have spaces between them.
+    Lists {
+        length: usize,
+        items: Box<Column>,
+    },
+}
+
+impl Column {
+    /// Returns the items of its lists, or itself if it has none.
+    pub fn items(&self) -> &Column {
+        match self {
+            Column::Lists { items, .. } => items,
+            column => column,
+        }
+    }
+
+    /// Returns the length of its lists, if it has any.
+    pub fn list_length(&self) -> Option<usize> {
+        match self {
+            Column::Lists { length, .. } => Some(*length),
+            _ => None,
+        }
+    }
 }
 
 pub type NamedColumn = (&'static str, Column);
@@ -38,12 +62,47 @@ macro_rules! outputs {
     )*};
 }
 
-outputs!(f32 => F64, f64 => F64, bool => U64, u32 => U64, u64 => U64, i32 => I64, i64 => I64, String => Text);
+outputs!(f32 => F64, f64 => F64, bool => U64, u8 => U64, u16 => U64, u32 => U64, u64 => U64, i8 => I64, i16 => I64, i32 => I64, i64 => I64, String => Text);
+
+/// The names of a tuple's columns.
+const NUMBERED: [&str; 16] = [
+    "value", "value_2", "value_3", "value_4", "value_5", "value_6", "value_7", "value_8", "value_9",
+    "value_10", "value_11", "value_12", "value_13", "value_14", "value_15", "value_16",
+];
+
+macro_rules! tuples {
+    ($(($($field:tt $part:ident),*))*) => {$(
+        /// The parts' columns are named `value`, `value_2` and so on. There may be 16.
+        impl<$($part: Output + Clone),*> Output for ($($part,)*) {
+            fn columns(values: &[Self]) -> Vec<NamedColumn> {
+                let parts = [$($part::columns(&Vec::from_iter(values.iter().map(|it| it.$field.clone())))),*];
+                parts.into_iter().flatten().enumerate().map(|(nth, (_, column))| (NUMBERED[nth], column)).collect()
+            }
+        }
+    )*};
+}
+
+tuples!((0 A, 1 B) (0 A, 1 B, 2 C) (0 A, 1 B, 2 C, 3 D));
 
 /// Written as text, with spaces between the items.
 impl<T: Display> Output for Vec<T> {
     fn columns(values: &[Self]) -> Vec<NamedColumn> {
         let text = |items: &Vec<T>| Vec::from_iter(items.iter().map(T::to_string)).join(" ");
         vec![("value", Column::Text(values.iter().map(text).collect()))]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Array;
+
+    #[test]
+    fn a_tuple_has_a_column_for_each_part_and_an_array_is_a_list() {
+        let values = [(0.5, (7u64, Array([Array([1i64, 2]), Array([3, 4])])))];
+        let lists = Column::Lists { length: 4, items: Box::new(Column::I64(vec![1, 2, 3, 4])) };
+        let expected =
+            [("value", Column::F64(vec![0.5])), ("value_2", Column::U64(vec![7])), ("value_3", lists)];
+        assert_eq!(Output::columns(&values), expected);
     }
 }

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use crate::host::{Given, Host, Outcome, Superstep};
-use crate::{Aggregate, Combiner, Edges, Fold, Number, Program, VertexId, combine_all, fail};
+use crate::{Aggregate, Combiner, Edges, Fold, Number, Program, Random, VertexId, combine_all, fail};
 
 pub struct Vertex<'a, P: Program> {
     pub value: &'a mut P::Value,
@@ -78,6 +78,13 @@ impl<'a, P: Program> Vertex<'a, P> {
     fn given(&self) -> Given {
         assert!(self.superstep() == 0, "initial values, seeds and targets can be read only in superstep 0");
         self.host.given(self.index)
+    }
+
+    /// Returns random numbers that depend on nothing but the `seed`, this vertex's id and the superstep, so that any
+    /// workers and any recovery give the same. Asking twice in one superstep gives the same stream twice.
+    #[inline]
+    pub fn random(&self, seed: u64) -> Random {
+        Random::new(seed, self.id(), self.superstep())
     }
 
     /// How many messages [`Self::send_to_neighbours`] sends. Duplicate edges and self-loops count.

@@ -1,4 +1,4 @@
-use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
+use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, split_mix};
 
 /// A vertex starts at its id. Each update adds the values over its in-edges to its own, modulo 2^64,
 /// and takes SplitMix64's output for that state. One message lost or repeated changes the answer for
@@ -33,13 +33,4 @@ impl Program for Checksum {
     fn supersteps(&self) -> Option<u64> {
         Some(self.iterations.saturating_add(1))
     }
-}
-
-/// Steele, Lea and Flood (2014), with the constants of Vigna's reference version.
-#[inline]
-fn split_mix(state: u64) -> u64 {
-    let mut bits = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    bits ^ (bits >> 31)
 }

@@ -223,7 +223,7 @@ pub(crate) fn streamed_checksum(graph: &Graph, iterations: u64) -> Result<Vec<u6
 }
 
 /// The next output of SplitMix64 (Steele, Lea and Flood, 2014) in the given state.
-fn split_mix(state: u64) -> u64 {
+pub(crate) fn split_mix(state: u64) -> u64 {
     let mut bits = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -5,7 +5,7 @@ use lockstep_protocol::{InputSpec, VertexTable};
 use crate::graph::Graph;
 use crate::program::Program;
 use crate::vertices::Vertices;
-use crate::{Error, algorithms, neighbourhoods, tables};
+use crate::{Error, algorithms, hyperball, neighbourhoods, tables};
 
 pub(crate) struct Answer {
     pub vertices: Vertices,
@@ -43,6 +43,9 @@ impl Answer {
             }
             Program::Cdlp { iterations } => neighbourhoods::cdlp(&graph, iterations)?,
             Program::Lcc => bytemuck::cast_vec(neighbourhoods::lcc(&graph)?),
+            Program::Harmonic { registers, seed } => {
+                bytemuck::cast_vec(hyperball::harmonic(&graph, registers, seed)?)
+            }
             Program::Wcc => algorithms::wcc(&graph)?,
             Program::Checksum { iterations } if is_generated => {
                 algorithms::streamed_checksum(&graph, iterations)?

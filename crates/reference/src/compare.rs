@@ -98,6 +98,11 @@ impl Expected {
                     ..findings
                 })
             }
+            // A gain is the difference of two rounded estimates, so a centrality near 0 has an absolute error.
+            (Program::Harmonic { .. }, values) => {
+                let agree = |found: f64, expected: f64| is_close(found + 1.0, expected + 1.0);
+                self.each_row(&part.ids, &values.into_floats(), seen, f64::from_bits, agree)
+            }
             (Program::Sssp { .. } | Program::Lcc, values) => {
                 let same_bits = |found: f64, expected: f64| found.to_bits() == expected.to_bits();
                 self.each_row(&part.ids, &values.into_floats(), seen, f64::from_bits, same_bits)

@@ -12,6 +12,7 @@
 //! | `cdlp` | 8 bytes an edge and about 32 a vertex |
 //! | `lcc` | about 20 bytes an edge and 150 a vertex |
 //! | `wcc` | 8 bytes a vertex; on `generated:duplicates`, nearly nothing |
+//! | `harmonic` | 4 bytes an edge, and two for each register of each vertex |
 //! | `checksum` | 16 bytes a vertex of a `generated:` input; of files, 4 an edge and 24 a vertex |
 //!
 //! String ids are all held too, and a vertex is then known by its string's place among them.
@@ -28,6 +29,7 @@ mod conditions;
 mod contents;
 mod dictionary;
 mod graph;
+mod hyperball;
 mod marks;
 mod neighbourhoods;
 mod output;

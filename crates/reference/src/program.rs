@@ -20,6 +20,7 @@ pub(crate) enum Program {
     Bfs { sources: BTreeSet<i128> },
     Cdlp { iterations: u64 },
     Lcc,
+    Harmonic { registers: usize, seed: u64 },
     Search(Search),
 }
 
@@ -93,6 +94,10 @@ impl Program {
             "bfs" => Program::Bfs { sources: sources(spec)? },
             "cdlp" => Program::Cdlp { iterations: parameter(spec, "iterations")?.unwrap_or(10) },
             "lcc" => Program::Lcc,
+            "harmonic" => Program::Harmonic {
+                registers: parameter(spec, "registers")?.unwrap_or(64),
+                seed: parameter(spec, "seed")?.unwrap_or(0),
+            },
             "wcc" => Program::Wcc,
             "checksum" => Program::Checksum { iterations: parameter(spec, "iterations")?.unwrap_or(20) },
             other => return Err(Error::BadProgram(format!("there is no reference for {other:?}"))),

@@ -11,28 +11,28 @@ from numba.core import compiler, errors, registry
 
 from ..definition import Program
 from ..source import CompileError, Place
-from . import syntax
-from .containers import bind, signature_of
+from . import prelude, syntax
+from .containers import bind, signature_of, with_checked_arguments
 from .emitter import Emitter, Operation, Refusal, Value, check_plain
+from .facts import Facts
 from .functions import FUNCTIONS
 from .host import Host
 from .translate import Translation
 
 
 class Compiler:
-    def __init__(self, program: Program, numpy_float: str | None) -> None:
+    def __init__(self, program: Program, known: Facts, met: Facts) -> None:
         # Code is only written out and never loaded here, so nothing depends on this process or its CPU.
         self.context = registry.cpu_target.target_context.with_aot_codegen("program").subtarget(
             enable_nrt=False
         )
         self.context.refresh()
-        self.context.numpy_float = numpy_float
+        self.context.known, self.context.met = known, met
+        self.context.operation_for = self.operation_for
         self.context.subclassed = {}
         self.library = self.context.codegen().create_library("program")
         self.host = Host(program, self.operation_for)
         self.aggregator = self.host.aggregator
-        self.numpy_floats: list[str] = []
-        """The constants that are, as the source names them."""
         self.operations: dict[Any, Operation | None] = {}
         """For the user's functions. None while one is being translated."""
 
@@ -42,7 +42,7 @@ class Compiler:
             for item in datum:
                 self.note_constant(item, name)
         elif isinstance(datum, numpy.float64):
-            self.numpy_floats.append(name)
+            self.context.met.numpy_float = self.context.met.numpy_float or name
         elif isinstance(datum, int | float) and type(datum) not in (bool, int, float):
             self.context.subclassed.setdefault(int if isinstance(datum, int) else float, name)
 
@@ -62,6 +62,7 @@ class Compiler:
             )
         if callable(function) and (operation := FUNCTIONS.get(function)):
             return with_checked_arguments(name, operation)
+        function = prelude.FUNCTIONS.get(function, function) if callable(function) else function
         if not inspect.isfunction(function) or is_standard(function):
             raise Refusal(f"{name} cannot be called like this in a compiled program; see docs/programs.md")
         if function not in self.operations:
@@ -109,17 +110,6 @@ class Compiler:
 def is_standard(function: Any) -> bool:
     """Whether it is of the standard library or NumPy, into whose source a refusal should not point."""
     return (function.__module__ or "").partition(".")[0] in {*sys.stdlib_module_names, "numpy"}
-
-
-def with_checked_arguments(name: str, operation: Operation) -> Operation:
-    def call(emitter: Emitter, *arguments: Value, **keywords: Value) -> Value:
-        try:
-            inspect.signature(operation).bind(emitter, *arguments, **keywords)
-        except TypeError:
-            raise Refusal(f"{name} cannot take these arguments in a compiled program") from None
-        return operation(emitter, *arguments, **keywords)
-
-    return call
 
 
 def explain(error: errors.NumbaError, function: Place) -> CompileError:

@@ -1,15 +1,35 @@
-"""Operations on what holds other data: vertices, records, tuples, ranges, messages, edges and sets."""
+"""Operations on what holds other data: vertices, records, tuples, ranges, messages, edges and the rest.
+
+A `set` that is a `Handle` is a parameter's. `arrays` and `collections` have the others' own operations.
+"""
 
 import inspect
 from types import FunctionType
 from typing import Any
 
-from numba.core import cgutils
+from numba.core import cgutils, types
 
 from .. import layout
 from ..vertex import Master, Vertex
+from . import arithmetic, arrays, collections, prelude
 from .arithmetic import as_int, same_item
-from .emitter import BOOL, I1, I64, I128, INT, RANGE, Emitter, Handle, Record, Refusal, Value, describe
+from .arrays import is_array
+from .collections import WITH_VALUES, is_collection
+from .emitter import (
+    BOOL,
+    I1,
+    I64,
+    I128,
+    INT,
+    RANGE,
+    Emitter,
+    Handle,
+    Operation,
+    Record,
+    Refusal,
+    Value,
+    describe,
+)
 from .host import decode, pointer, read
 
 PROTOCOLS = {"vertex": Vertex, "master": Master}
@@ -36,6 +56,8 @@ def get_attribute(name: str, emitter: Emitter, owner: Value) -> Value:
     if member_of(owner, name) or (is_a(owner, "vertex") and name == "value"):
         attribute: Value = owner.type.meaning.attribute(emitter, owner.ir, name)
         return attribute
+    if is_array(owner) and name in ("shape", "size"):
+        return emitter.constant(getattr(owner.type, name))
     if name not in getattr(owner.type, "fields", ()):
         raise Refusal(f"{describe(owner.type)} has no attribute {name} in a compiled program")
     return emitter.unpack(owner)[int(owner.type.fields.index(name))]
@@ -55,10 +77,33 @@ def call_method(name: str, emitter: Emitter, owner: Value, *arguments: Value, **
         if unknown := keywords.keys() - fields.keys():
             raise Refusal(f"{describe(owner.type)} has no field {min(unknown)}")
         return emitter.pack((fields | keywords).values(), owner.type.instance_class)
+    if is_collection(owner, "list") and name in prelude.LIST_METHODS:
+        written: Operation = emitter.context.operation_for(prelude.LIST_METHODS[name])
+        return written(emitter, owner, *arguments, **keywords)
+    methods = (
+        arrays.METHODS
+        if is_array(owner)
+        else collections.METHODS.get(owner.type.name, {})
+        if is_collection(owner)
+        else {}
+    )
+    if name in methods:
+        return with_checked_arguments(name, methods[name])(emitter, owner, *arguments, **keywords)
     if not inspect.isfunction(method := member_of(owner, name)):
         raise Refusal(f"{describe(owner.type)} has no method {name} in a compiled program")
     bound = bind(name, method, emitter, (owner, *arguments), keywords)
     return getattr(owner.type.meaning, name)(emitter, owner.ir, *bound[1:]) or emitter.constant(None)
+
+
+def with_checked_arguments(name: str, operation: Operation) -> Operation:
+    def call(emitter: Emitter, *arguments: Value, **keywords: Value) -> Value:
+        try:
+            inspect.signature(operation).bind(emitter, *arguments, **keywords)
+        except TypeError:
+            raise Refusal(f"{name} cannot take these arguments in a compiled program") from None
+        return operation(emitter, *arguments, **keywords)
+
+    return call
 
 
 def bind(name: str, function: Any, emitter: Emitter, arguments: Any, keywords: Any) -> list[Value]:
@@ -88,7 +133,19 @@ def expect_length(count: int, emitter: Emitter, value: Value) -> Value:
     return emitter.pack(items)
 
 
+def truth(emitter: Emitter, value: Value) -> Value:
+    return arithmetic.truth(emitter, length(emitter, value) if is_collection(value) else value)
+
+
+def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
+    return arrays.unary(symbol, emitter, truth(emitter, operand) if symbol == "not" else operand)
+
+
 def length(emitter: Emitter, sequence: Value) -> Value:
+    if is_array(sequence := emitter.present(sequence)):
+        return emitter.constant(sequence.type.shape[0])
+    if is_collection(sequence):
+        return collections.length(emitter, sequence)
     if is_a(sequence, "edges"):
         degree: Value = sequence.type.meaning.attribute(emitter, sequence.ir, "out_degree")
         return degree
@@ -101,7 +158,7 @@ def length(emitter: Emitter, sequence: Value) -> Value:
 
 def get_fixed_item(index: int, emitter: Emitter, sequence: Value) -> Value:
     """With an index that is known when compiling, a tuple's items may differ in type."""
-    if is_a(sequence, "edges"):
+    if is_a(sequence := emitter.present(sequence), "edges") or is_array(sequence) or is_collection(sequence):
         return get_item(emitter, sequence, emitter.constant(index))
     if not -len(items := items_of(emitter, sequence)) <= index < len(items):
         raise Refusal(f"{describe(sequence.type)} has no item {index}")
@@ -109,15 +166,45 @@ def get_fixed_item(index: int, emitter: Emitter, sequence: Value) -> Value:
 
 
 def get_item(emitter: Emitter, sequence: Value, index: Value) -> Value:
-    if is_a(sequence, "set") or is_a(sequence, "messages") or sequence.type == RANGE:
+    if is_collection(sequence := emitter.present(sequence), *WITH_VALUES):
+        return collections.look_up(emitter, sequence, index)
+    sequence, nth = place_in(emitter, sequence, index)
+    return nth_item(emitter, sequence, nth)[1]
+
+
+def set_item(emitter: Emitter, item: Value, sequence: Value, index: Value) -> Value:
+    if is_collection(sequence := emitter.present(sequence), *WITH_VALUES):
+        return collections.insert(emitter, sequence, index, item)
+    if not is_array(sequence) and not is_collection(sequence, "list"):
+        raise Refusal(f"an item of {describe(sequence.type)} cannot be assigned to")
+    sequence, nth = place_in(emitter, sequence, index)
+    if not is_array(sequence):
+        collections.replace(emitter, sequence, nth, item)
+    elif is_array(row := arrays.part_at(emitter, sequence, nth)):
+        arrays.assign(emitter, row, item)
+    else:
+        arrays.put(emitter, sequence, emitter.builder.trunc(nth, I64), item)
+    return emitter.constant(None)
+
+
+def refuse_copy_of_value(emitter: Emitter, owner: Value) -> Value:
+    if is_a(owner, "vertex"):
+        raise Refusal("reading a vertex's value copies it; change an item of that copy, and assign it back")
+    return emitter.constant(None)
+
+
+def place_in(emitter: Emitter, sequence: Value, index: Value) -> tuple[Value, Any]:
+    """Gives a position that is in range, and what it is in. That is a row, for a matrix and two indices."""
+    if is_array(sequence) and isinstance(index.type, types.BaseTuple):
+        row, index = emitter.unpack(expect_length(2, emitter, index))
+        sequence = get_item(emitter, arrays.expect_array(emitter, sequence, 2), row)
+    is_unordered = is_a(sequence, "set") or is_collection(sequence) and not is_collection(sequence, "list")
+    if is_unordered or is_a(sequence, "messages") or sequence.type == RANGE:
         raise Refusal(f"{describe(sequence.type)} cannot be indexed")
-    builder, nth = emitter.builder, as_int(emitter, index)
-    nth = builder.select(
-        builder.icmp_signed("<", nth, I128(0)), builder.add(nth, length(emitter, sequence).ir), nth
-    )
-    exists, item = nth_item(emitter, sequence, nth)
-    emitter.fail_if(builder.not_(exists), "IndexError: index out of range")
-    return item
+    builder, nth, count = emitter.builder, as_int(emitter, index), length(emitter, sequence).ir
+    nth = builder.select(builder.icmp_signed("<", nth, I128(0)), builder.add(nth, count), nth)
+    emitter.fail_if(builder.icmp_unsigned(">=", nth, count), "IndexError: index out of range")
+    return sequence, nth
 
 
 def nth_item(emitter: Emitter, iterable: Value, nth: Any) -> tuple[Any, Value]:
@@ -134,6 +221,10 @@ def nth_item(emitter: Emitter, iterable: Value, nth: Any) -> tuple[Any, Value]:
     exists = builder.icmp_unsigned("<", nth, length(emitter, iterable).ir)
     if is_a(iterable, "edges"):
         return exists, iterable.type.meaning.edge(emitter, iterable.ir, nth, exists)
+    if is_array(iterable):
+        return exists, arrays.part_at(emitter, iterable, builder.select(exists, nth, I128(0)))
+    if is_collection(iterable):
+        return exists, collections.item_at(emitter, iterable, nth, exists)
     if is_a(iterable, "set"):
         return exists, member(emitter, iterable, builder.select(exists, nth, I128(0)))
     item, *others = items_of(emitter, iterable) or [emitter.constant(0)]
@@ -156,6 +247,14 @@ def member(emitter: Emitter, ids: Value, nth: Any) -> Value:
 
 def contains(emitter: Emitter, wanted: Value, container: Value) -> Value:
     builder = emitter.builder
+    if is_collection(container := emitter.present(container)):
+        return collections.contains(emitter, container, wanted)
+    if is_array(container):
+        is_found = cgutils.alloca_once_value(builder, I1(False))
+        with arrays.each(emitter, container.type.size) as nth:
+            is_equal = arithmetic.compare("==", emitter, wanted, arrays.item_of(emitter, container, nth))
+            builder.store(builder.or_(builder.load(is_found), is_equal.ir), is_found)
+        return Value(BOOL, builder.load(is_found))
     if not is_a(container, "set"):
         is_found = cgutils.alloca_once_value(builder, I1(False))
         for item in items_of(emitter, container):

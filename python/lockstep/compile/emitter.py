@@ -116,7 +116,7 @@ class Emitter:
 
     def __init__(self, context: Any, builder: ir.IRBuilder, place: Place | str) -> None:
         self.context, self.builder, self.place = context, builder, place
-        self.numpy_float: str | None = context.numpy_float
+        self.numpy_float: str | None = context.known.numpy_float
         """The name of a constant of the program's that is NumPy's float. Any other float may come from it."""
         self.subclassed: dict[type, str] = context.subclassed
         """For `int` and `float`, the name of a constant that is of some other subclass, such as an enum."""
@@ -134,7 +134,7 @@ class Emitter:
             return Value(FLOAT, F64(float(datum)))
         if isinstance(datum, int) and datum.bit_length() < I128.width:
             return Value(INT, I128(int(datum)))
-        raise Refusal(f"a compiled program has numbers, tuples and records, but not {datum!r:.40}")
+        raise Refusal(f"a constant may be a number, a tuple, a record or an array, but not {datum!r:.40}")
 
     def pack(self, fields: Iterable[Value], record: type | None = None) -> Value:
         if record:

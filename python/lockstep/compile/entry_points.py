@@ -29,13 +29,14 @@ from .emitter import (
     Value,
     begin_function,
 )
+from .facts import Facts
 from .host import Call
 from .manifest import manifest
 
 
 class EntryPoints:
-    def __init__(self, program: Program, numpy_float: str | None = None) -> None:
-        self.program, self.compiler = program, Compiler(program, numpy_float)
+    def __init__(self, program: Program, known: Facts, met: Facts) -> None:
+        self.program, self.compiler = program, Compiler(program, known, met)
         self.host = self.compiler.host
         self.module = self.compiler.context.create_module("entry points")
 

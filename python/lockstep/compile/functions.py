@@ -7,9 +7,11 @@ from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
+import numpy
 from llvmlite import ir
 from numba.core import cgutils
 
+from . import arrays
 from .arithmetic import (
     INFINITY,
     as_float,
@@ -22,10 +24,10 @@ from .arithmetic import (
     parts_of,
     plain,
     truncate,
-    truth,
     unary,
 )
-from .containers import is_a, length
+from .collections import is_collection
+from .containers import is_a, items_of, length, truth
 from .emitter import (
     BOOL,
     F64,
@@ -42,20 +44,13 @@ from .emitter import (
     Refusal,
     Value,
 )
+from .host import list_as_array
 
 
 def extreme(symbol: str, emitter: Emitter, best: Value, second: Value, /, *others: Value) -> Value:
     for other in (second, *others):
         best = emitter.select(compare(symbol, emitter, other, best).ir, other, best)
     return best
-
-
-def absolute(emitter: Emitter, number: Value, /) -> Value:
-    def of_int(whole: Any) -> Value:
-        is_negative = emitter.builder.icmp_signed("<", whole, I128(0))
-        return emitter.select(is_negative, unary("-", emitter, Value(INT, whole)), Value(INT, whole))
-
-    return by_kind(emitter, number, of_int, lambda real: Value(FLOAT, magnitude(emitter, real)))
 
 
 def to_integer(rounding: str, emitter: Emitter, number: Value, /) -> Value:
@@ -123,6 +118,27 @@ def beside_infinity(relation: str, emitter: Emitter, number: Value, /) -> Value:
     return Value(BOOL, emitter.builder.fcmp_ordered(relation, size, INFINITY))
 
 
+def to_array(count: int | None, emitter: Emitter, items: Value) -> Value:
+    """`count` is the length of a list, if its syntax shows that."""
+    if arrays.is_array(items):
+        return arrays.copy(emitter, items)
+    if not is_collection(items, "list"):
+        return arrays.of_items(emitter, items_of(emitter, items))
+    if count is None:
+        raise Refusal(
+            "an array's length must be known: give a tuple, `[a, b]` or `[x for i in range(CONSTANT)]`"
+        )
+    return list_as_array(emitter, items, count)
+
+
+def zero_for(emitter: Emitter, items: Value) -> Value:
+    """Where a sum starts. Messages that are arrays add up to an array, even if there are none."""
+    message = items.type.meaning.program.message if is_a(items, "messages") else None
+    if not message or message.record or not message.has_arrays:
+        return emitter.constant(0)
+    return arrays.full(message.kinds[0].shape, emitter, emitter.constant(message.kinds[0].item.python()))
+
+
 def rounding_error(emitter: Emitter, total: Value, item: Value) -> Value:
     """What is lost in adding to a float, if this Python's `sum` keeps it by Neumaier's method."""
     builder, sides = emitter.builder, [plain(emitter, total), plain(emitter, item)]
@@ -170,13 +186,14 @@ def compensated(emitter: Emitter, total: Value, lost: Value, start: Value | None
 
 SUM_IS_COMPENSATED = sys.version_info >= (3, 12)
 SUM_COMPENSATES_INTS = sys.version_info >= (3, 14)
-OF_A_SUM = rounding_error, compensated
+OF_A_SUM = rounding_error, compensated, zero_for
 """The loop that stands for `sum` calls these by name."""
 OF_ONE = "cbrt erf erfc exp exp2 expm1 fabs log10 log1p log2 sqrt"
 OF_ONE += " acos acosh asin asinh atan atanh cos cosh sin sinh tan tanh"
 FUNCTIONS: dict[Any, Operation] = {
     **{operation: operation for operation in OF_A_SUM},
-    abs: absolute,
+    **arrays.FUNCTIONS,
+    numpy.array: lambda emitter, items, /: to_array(None, emitter, items),
     bool: truth,
     divmod: lambda emitter, *pair: emitter.pack(binary(symbol, emitter, *pair) for symbol in ("//", "%")),
     float: lambda emitter, number: Value(FLOAT, as_float(emitter, number)),
@@ -186,8 +203,8 @@ FUNCTIONS: dict[Any, Operation] = {
     min: partial(extreme, "<"),
     range: make_range,
     round: partial(to_integer, "rint"),
-    operator.add: partial(binary, "+"),
-    operator.mul: partial(binary, "*"),
+    operator.add: partial(arrays.binary, "+"),
+    operator.mul: partial(arrays.binary, "*"),
     operator.and_: partial(binary, "&"),
     operator.or_: partial(binary, "|"),
     operator.xor: partial(binary, "^"),
@@ -229,7 +246,7 @@ def printable(emitter: Emitter, value: Value) -> tuple[Any, ...]:
     if value.type != INT:
         return "%.15g", as_float(emitter, value)
     sign = builder.select(builder.icmp_signed("<", value.ir, I128(0)), emitter.text("-"), emitter.text(""))
-    size = absolute(emitter, value).ir
+    size = arrays.absolute(emitter, value).ir
     high, low = (builder.trunc(part(size, I128(10**19)), I64) for part in (builder.udiv, builder.urem))
     return (
         "%s%.0llu%0*llu",

@@ -1,17 +1,20 @@
 """The vertex and its messages in compiled code: the executor's C interface, as `crates/native` defines it."""
 
+import math
 from collections.abc import Callable
 from enum import IntEnum
 from typing import Any
 
 from llvmlite import ir
-from numba.core import cgutils
+from numba.core import cgutils, types
 
 from .. import layout
 from ..definition import Program
-from ..folds import UNORDERED, Fold, greatest, least
-from ..layout import Layout, Word
+from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, greatest, least
+from ..layout import ArrayOf, Layout, Word
+from ..randomness import EMPTY_RANGE
 from ..vertex import SECOND_PASS, Edge
+from . import arrays, collections, memory
 from .arithmetic import as_float, as_int, plain
 from .emitter import (
     BOOL,
@@ -29,14 +32,14 @@ from .emitter import (
     describe,
 )
 
-VERSION = 3
+VERSION = 4
 Call = IntEnum(
     "Call",
     "SUPERSTEP VERTEX_COUNT OUT_DEGREE PARAMETERS AGGREGATED AGGREGATE VALUE MESSAGE OUTGOING "
     "HAS_MESSAGE SENT HALTED CALLBACKS",
     start=0,
 )
-Callback = IntEnum("Callback", "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL", start=0)
+Callback = IntEnum("Callback", "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL RANDOM", start=0)
 Stream = IntEnum("Stream", "CALL HAS_BEGUN", start=0)
 """The words behind `messages`. They are the library's own, and no part of the interface."""
 VOID = ir.VoidType()
@@ -88,22 +91,69 @@ def encode(emitter: Emitter, word: Word, value: Value) -> Any:
 
 
 def load(emitter: Emitter, of: Layout, words: Any) -> Value:
-    bits = (emitter.builder.load(word_at(emitter, words, nth)) for nth in range(len(of.words)))
-    fields = [decode(emitter, word, field) for word, field in zip(of.words, bits, strict=True)]
+    def field(kind: Word | ArrayOf, start: Any) -> Value:
+        def item_at(nth: Any) -> Value:
+            return decode(emitter, kind.item, emitter.builder.load(emitter.builder.gep(start, [nth])))
+
+        item = FLOAT if kind.item is layout.FLOAT else INT
+        return arrays.build(emitter, item, kind.shape, item_at) if kind.shape else item_at(I64(0))
+
+    fields = [field(kind, word_at(emitter, words, at)) for kind, at in zip(of.kinds, of.offsets, strict=True)]
     return emitter.pack(fields, of.record) if of.record else fields[0]
 
 
 def store(emitter: Emitter, of: Layout, value: Value, words: Any) -> None:
-    value = emitter.present(value)
+    builder, value = emitter.builder, emitter.present(value)
     if of.record and getattr(value.type, "instance_class", None) is not of.record:
         raise Refusal(f"expected {of.record.__name__}, found {describe(value.type)}")
-    for nth, field in enumerate(emitter.unpack(value) if of.record else [value]):
-        emitter.builder.store(encode(emitter, of.words[nth], field), word_at(emitter, words, nth))
+    for kind, offset, field in zip(
+        of.kinds, of.offsets, emitter.unpack(value) if of.record else [value], strict=True
+    ):
+        start = word_at(emitter, words, offset)
+        if isinstance(kind, Word):
+            builder.store(encode(emitter, kind, field), start)
+            continue
+        items = as_array(emitter, kind, emitter.present(field))
+        with arrays.each(emitter, math.prod(kind.shape)) as nth:
+            builder.store(
+                encode(emitter, kind.item, arrays.item_of(emitter, items, nth)), builder.gep(start, [nth])
+            )
+
+
+def as_array(emitter: Emitter, kind: ArrayOf, value: Value) -> Value:
+    """Gives an array of this shape, or a number that stands for all its items."""
+    if collections.is_collection(value, "list"):
+        value = list_as_array(emitter, value, kind.shape[-1])
+    elif isinstance(value.type, types.BaseTuple):
+        value = arrays.of_items(emitter, emitter.unpack(value))
+    if arrays.is_array(value) and value.type.shape != kind.shape:
+        raise Refusal(f"expected {kind.name}, found {describe(value.type)}")
+    return value
+
+
+def list_as_array(emitter: Emitter, items: Value, count: int) -> Value:
+    is_other = emitter.builder.icmp_unsigned("!=", collections.length(emitter, items).ir, I128(count))
+    emitter.fail_if(is_other, f"ValueError: expected a list of {count} numbers")
+
+    def item_at(nth: Any) -> Value:
+        return collections.item_at(emitter, items, nth, cgutils.true_bit)
+
+    return arrays.build(emitter, arrays.item_type_for(items.type.holds(0)), (count,), item_at)
+
+
+def merge_items(emitter: Emitter, of: Layout, merge: Operation, into: Any, other: Any) -> None:
+    builder = emitter.builder
+    for kind, offset in zip(of.kinds, of.offsets, strict=True):
+        with arrays.each(emitter, math.prod(kind.shape)) as nth:
+            places = [builder.gep(word_at(emitter, words, offset), [nth]) for words in (into, other)]
+            merged = merge(emitter, *(decode(emitter, kind.item, builder.load(place)) for place in places))
+            builder.store(encode(emitter, kind.item, merged), places[0])
 
 
 def room_for(emitter: Emitter, of: Layout) -> Any:
-    room = cgutils.alloca_once(emitter.builder, ir.ArrayType(I64, len(of.words)), zfill=True)
-    return emitter.builder.bitcast(room, WORDS)
+    room = memory.on_stack(emitter, of.size)
+    cgutils.memset(emitter.builder, room, I64(8 * of.size), 0)
+    return room
 
 
 class Host:
@@ -119,12 +169,14 @@ class Host:
 
     def aggregator(self, fold: Fold[Any], name: str) -> Value:
         self.aggregator_names.setdefault(fold, name)
-        self.aggregators.setdefault(fold, sum(len(known.layout.words) for known in self.aggregators))
+        self.aggregators.setdefault(fold, sum(known.layout.size for known in self.aggregators))
         return Value(Handle("aggregator", fold), WORDS(None))
 
     def merge(self, emitter: Emitter, fold: Fold[Any], into: Any, item: Any) -> None:
         if getattr(fold.merge, "__func__", None) is not Fold.merge:
             raise Refusal(f"{type(fold).__name__} defines its own merge; give that to Fold as its function")
+        if of_numbers := ITEM_BY_ITEM.get(fold.function):
+            return merge_items(emitter, fold.layout, self.operation_for(of_numbers), into, item)
         earlier, later = load(emitter, fold.layout, into), load(emitter, fold.layout, item)
         store(emitter, fold.layout, self.operation_for(fold.function)(emitter, earlier, later), into)
 
@@ -138,7 +190,7 @@ class Host:
         if name == "initial":
             words = room_for(emitter, Layout(float))
             found = self.call_back(emitter, call, Callback.INITIAL, I64, words)
-            number = decode(emitter, self.program.value.words[0], read(emitter, words, 0))
+            number = decode(emitter, self.program.value.kinds[0].item, read(emitter, words, 0))
             return emitter.optional(cgutils.is_not_null(emitter.builder, found), number)
         if name == "response":
             words = self.call_back(emitter, call, Callback.RESPONSE, WORDS)
@@ -156,7 +208,7 @@ class Host:
         if (
             combiner
             and combiner.function in (least, greatest)
-            and self.program.message.words[0] is layout.FLOAT
+            and self.program.message.kinds[0] is layout.FLOAT
         ):
             first = decode(emitter, layout.FLOAT, read(emitter, words, 0)).ir
             emitter.fail_if(emitter.builder.fcmp_unordered("uno", first, first), f"ValueError: {UNORDERED}")
@@ -198,6 +250,27 @@ class Host:
         return load(emitter, Layout(Edge), words)
 
     # The methods of `Vertex` and `Master`, under their names there.
+
+    def random(self, emitter: Emitter, call: Any) -> Value:
+        builder = emitter.builder
+        top_bits = builder.sitofp(builder.lshr(self.random_word(emitter, call), I64(11)), F64)
+        return Value(FLOAT, builder.fmul(top_bits, F64(2.0**-53)))
+
+    def randrange(self, emitter: Emitter, call: Any, stop: Value) -> Value:
+        builder, count = emitter.builder, as_int(emitter, stop)
+        is_beyond = builder.icmp_unsigned(">=", builder.sub(count, I128(1)), I128(2**64 - 1))
+        emitter.fail_if(is_beyond, f"ValueError: {EMPTY_RANGE}")
+        return Value(
+            INT,
+            builder.lshr(builder.mul(builder.zext(self.random_word(emitter, call), I128), count), I128(64)),
+        )
+
+    def random_word(self, emitter: Emitter, call: Any) -> Any:
+        seed, parameters = I64(0), self.program.parameters
+        if declared := self.program.seed:
+            place = sum(2 if it.is_set else 1 for it in parameters[: parameters.index(declared)])
+            seed = read(emitter, pointer(emitter, call, Call.PARAMETERS), place)
+        return self.call_back(emitter, call, Callback.RANDOM, I64, seed)
 
     def send_to_neighbours(self, emitter: Emitter, call: Any, message: Value) -> None:
         builder = emitter.builder

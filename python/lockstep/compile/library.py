@@ -9,18 +9,32 @@ from llvmlite import binding
 from numba.core.compiler_lock import global_compiler_lock
 
 from ..definition import Program
+from ..source import CompileError
 from .entry_points import EntryPoints
+from .facts import Facts
 from .link import link
 
 
 def write_library(program: Program, library: str | os.PathLike[str]) -> None:
     with global_compiler_lock:
-        assembly = (first := EntryPoints(program)).finish()
-        # Such a constant bears on functions that were compiled before it was met.
-        if numpy_floats := first.compiler.numpy_floats:
-            assembly = EntryPoints(program, numpy_floats[0]).finish()
-        code = object_code(assembly)
+        code = object_code(assembly_of(program))
     link(code, library)
+
+
+def assembly_of(program: Program) -> str:
+    """Compiles the program until its `Facts` are settled. Before then, a refusal may be for lack of them."""
+    known = Facts(has_arrays=program.value.has_arrays or program.message.has_arrays)
+    while True:
+        met = known.copy()
+        try:
+            assembly = EntryPoints(program, known, met).finish()
+        except CompileError:
+            if met == known:
+                raise
+        else:
+            if met == known:
+                return assembly
+        known = met
 
 
 def object_code(assembly: str) -> bytes:

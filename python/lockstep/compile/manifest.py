@@ -2,6 +2,7 @@
 
 import inspect
 import json
+import math
 from typing import Any
 
 from .. import layout
@@ -52,20 +53,26 @@ def describe_program(host: Host) -> dict[str, Any]:
         "sends_by_id": Callback.SEND in used,
         "requests": not used.isdisjoint({Callback.REQUEST, Callback.RESPONSE}),
         "initial": Callback.INITIAL in used,
+        "random": Callback.RANDOM in used,
         "drops_unknown_ids": program.drops_unknown_ids,
         "lasting": [
             first + nth
             for fold, first in host.aggregators.items()
             if isinstance(fold, Broadcast)
-            for nth in range(len(fold.layout.words))
+            for nth in range(fold.layout.size)
         ],
     }
 
 
 def describe_fields(of: Layout) -> list[dict[str, Any]]:
-    fields = zip(of.names, of.words, strict=True)
     return [
-        {"name": name, "type": word.kept_as().native, "is_vertex": word is layout.ID} for name, word in fields
+        {
+            "name": name,
+            "type": kind.item.kept_as().native,
+            "is_vertex": kind.item is layout.ID,
+            "length": math.prod(kind.shape) if kind.shape else None,
+        }
+        for name, kind in zip(of.names, of.kinds, strict=True)
     ]
 
 
@@ -73,8 +80,12 @@ def describe_combiner(program: Program) -> str | None:
     """The executor merges plain numbers itself, but for a sum of integers, which it would let wrap."""
     if program.combiner is None:
         return None
-    names = {Min: "min", Max: "max"} | ({Sum: "sum"} if program.message.words == [layout.FLOAT] else {})
-    return "custom" if program.message.record else names.get(type(program.combiner), "custom")
+    names = {Min: "min", Max: "max"} | ({Sum: "sum"} if program.message.kinds == [layout.FLOAT] else {})
+    return (
+        "custom"
+        if program.message.record or program.message.has_arrays
+        else names.get(type(program.combiner), "custom")
+    )
 
 
 def describe_parameter(parameter: Parameter) -> dict[str, str | None]:

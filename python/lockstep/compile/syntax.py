@@ -7,14 +7,14 @@ import contextlib
 import linecache
 import sys
 import warnings
-from collections import ChainMap
+from collections import ChainMap, Counter
 from collections.abc import Iterator, Mapping
 from types import CodeType
 from typing import Any
 
 from ..source import CompileError, Place
 
-Comprehension = ast.GeneratorExp | ast.ListComp
+Comprehension = ast.GeneratorExp | ast.ListComp | ast.SetComp | ast.DictComp
 
 
 def definition_of(function: Any) -> ast.FunctionDef:
@@ -22,6 +22,8 @@ def definition_of(function: Any) -> ast.FunctionDef:
     code, place = function.__code__, Place.of(function)
     # The cache may have the text from before an edit, which is right until the module is reloaded.
     texts = ["".join(linecache.getlines(place.file, function.__globals__))]
+    if not texts[0]:
+        texts = [next((text for text in magic_cells(function) if gives_code_of(function, text)), "")]
     if not gives_code_of(function, texts[0]):
         linecache.checkcache(place.file)
         texts.append("".join(linecache.getlines(place.file, function.__globals__)))
@@ -37,6 +39,18 @@ def definition_of(function: Any) -> ast.FunctionDef:
         return define(node.args, [ast.Return(node.body)], node) if isinstance(node, ast.Lambda) else node
     reason = f"the source of {code.co_name} cannot be found; define it with `def`, in a file or a notebook"
     raise CompileError(place, reason)
+
+
+def magic_cells(function: Any) -> Iterator[str]:
+    """The code of a notebook's cells that begin with a magic such as `%%time`, newest first.
+
+    IPython keeps no source under the name that it gives such code, but has the cell in its history.
+    """
+    if "get_ipython" in function.__globals__:
+        shell = function.__globals__["get_ipython"]()
+        for cell in reversed(shell.history_manager.input_hist_raw):
+            if cell.lstrip().startswith("%%"):
+                yield shell.transform_cell(cell.lstrip().partition("\n")[2])
 
 
 def gives_code_of(function: Any, text: str) -> bool:
@@ -127,14 +141,14 @@ def extreme(symbol: str, if_empty: str) -> tuple[str, str, str]:
 
 
 def summing(start: str) -> tuple[str, str, str]:
-    turn = "lost += rounding_error(total, item)\ntotal += item"
+    turn = "lost += rounding_error(total, item)\ntotal = total + item"
     last = "return compensated(total, lost, given)" if start == "given" else "return compensated(total, lost)"
     return f"total = {start}\nlost = 0.0", turn, last
 
 
 EMPTY = "raise ValueError('there is nothing to choose from; give a default')"
 REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
-    (sum,): summing("0"),
+    (sum,): summing("zero_for(items)"),
     (sum, "start"): summing("given"),
     (min,): extreme("<", EMPTY),
     (max,): extreme(">", EMPTY),
@@ -142,8 +156,17 @@ REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
     (max, "default"): extreme(">", "return given"),
     (any,): ("pass", "if item: return True", "return False"),
     (all,): ("pass", "if not item: return False", "return True"),
+    (list,): ("result = []", "result.append(item)", "return result"),
+    (sorted,): ("result = []", "result.append(item)", "result.sort()\nreturn result"),
+    (sorted, "reverse"): ("result = []", "result.append(item)", "result.sort(reverse=given)\nreturn result"),
+    (set,): ("result = set()", "result.add(item)", "return result"),
+    (Counter,): ("result = Counter()", "result[item] += 1", "return result"),
 }
 """By function and keyword: what to do first, for each `item`, and last. The keyword is `given`."""
+
+DICTIONARY = "result = {}", "result[item[0]] = item[1]", "return result"
+KINDS: dict[Any, str] = {list: "list", set: "set", dict: "dict", Counter: "Counter"}
+"""The collections that can be made."""
 
 OF_A_LIST = REDUCTIONS | {
     (any,): ("result = False", "if item: result = True", "return result"),
@@ -157,7 +180,7 @@ def hidden(name: str) -> str:
     return name + "\N{FEMININE ORDINAL INDICATOR}"
 
 
-def spell_out(steps: tuple[str, str, str], over: ast.expr, at: ast.Call) -> list[ast.stmt]:
+def spell_out(steps: tuple[str, str, str], over: ast.expr, at: ast.expr) -> list[ast.stmt]:
     """The body of a function that does a reduction. Its outermost loop is over the hidden `items`."""
 
     def parse(text: str) -> list[Any]:
@@ -172,7 +195,12 @@ def spell_out(steps: tuple[str, str, str], over: ast.expr, at: ast.Call) -> list
     if not isinstance(over, Comprehension):
         over = parse("(each for each in items)")[0].value
     assert isinstance(over, Comprehension)
-    turn.insert(0, ast.Assign([ast.Name(hidden("item"), ast.Store())], over.elt))
+    item = (
+        ast.copy_location(ast.Tuple([over.key, over.value], ast.Load()), over)
+        if isinstance(over, ast.DictComp)
+        else over.elt
+    )
+    turn.insert(0, ast.Assign([ast.copy_location(ast.Name(hidden("item"), ast.Store()), at)], item))
     for clause in reversed(over.generators):
         for condition in reversed(clause.ifs):
             turn = [ast.If(condition, turn, [])]

@@ -10,11 +10,13 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, NoReturn, Protocol
 
+import numpy
+
 from ..folds import Fold
 from ..source import CompileError, Place
-from . import arithmetic, containers, syntax
+from . import arithmetic, arrays, collections, containers, sharing, syntax
 from .emitter import BOOL, INT, Emitter, Operation, Refusal, Site, Value
-from .functions import FUNCTIONS, OF_A_SUM, checked_sum, raise_exception
+from .functions import FUNCTIONS, OF_A_SUM, checked_sum, raise_exception, to_array
 
 SYMBOLS: dict[type, str] = {
     **{
@@ -25,6 +27,7 @@ SYMBOLS: dict[type, str] = {
         ast.FloorDiv: "//",
         ast.Mod: "%",
         ast.Pow: "**",
+        ast.MatMult: "@",
     },
     **{ast.LShift: "<<", ast.RShift: ">>", ast.BitAnd: "&", ast.BitOr: "|", ast.BitXor: "^"},
     **{ast.UAdd: "+", ast.USub: "-", ast.Invert: "~", ast.Not: "not"},
@@ -78,6 +81,8 @@ class Translation:
         self.variables = list(dict.fromkeys(parameters + syntax.variables_of(source)))
         self.assigned = {name for name in parameters if flag_of(name) not in parameters}
         """The variables that surely have a value here. Reading any other checks a flag first."""
+        self.has_arrays: bool = compiler.context.known.has_arrays
+        self.shared = sharing.shared_parts(source, self.only_reads, self.packs) if self.has_arrays else {}
         flags = [assign(flag_of(name), ast.Constant(False)) for name in self.variables[len(parameters) :]]
         body = [*flags, *self.block(source.body)]
         definition = syntax.define(syntax.parameters_named(parameters), body, source, source.name)
@@ -91,6 +96,18 @@ class Translation:
     def apply(self, node: Any, operation: Operation, *operands: ast.expr) -> ast.expr:
         self.sites.append(Site(self.compiler.context, Place(self.file, node.lineno), operation))
         return ast.Call(load(f"site.{len(self.sites) - 1}"), [ast.Tuple(list(operands), ast.Load())], [])
+
+    def kept(self, node: Any, value: ast.expr) -> ast.expr:
+        """Makes any arrays in the value last for the whole call."""
+        return self.apply(node, arrays.keep, value) if self.has_arrays else value
+
+    def only_reads(self, call: ast.Call) -> bool:
+        function = self.known(call.func)
+        return callable(function) and function in FUNCTIONS and function not in (min, max)
+
+    def packs(self, call: ast.Call) -> bool:
+        function = self.known(call.func)
+        return isinstance(function, type) and hasattr(function, "_fields")
 
     def temporary(self) -> str:
         self.temporaries += 1
@@ -149,10 +166,25 @@ class Translation:
         match target:
             case ast.Name(name):
                 self.assigned.add(name)
+                if self.has_arrays:
+                    value = self.apply(
+                        target, partial(sharing.for_variable, self.shared.get(name, set())), value
+                    )
                 return [assign(name, value), assign(flag_of(name), ast.Constant(True))]
             case ast.Attribute(owner, name):
                 setter = partial(containers.set_attribute, name)
                 return [ast.Expr(self.apply(target, setter, self.value(owner), value))]
+            case ast.Subscript(owner, index):
+                owners = [
+                    it.value for it in ast.walk(owner) if isinstance(it, ast.Attribute) and it.attr == "value"
+                ]
+                checks = [
+                    self.apply(target, containers.refuse_copy_of_value, self.value(it)) for it in owners[:1]
+                ]
+                assigned = self.apply(
+                    target, containers.set_item, value, self.value(owner), self.value(index)
+                )
+                return [*map(ast.Expr, (*checks, assigned))]
             case ast.Tuple(parts):
                 whole = self.temporary()
                 unpack = assign(
@@ -164,7 +196,8 @@ class Translation:
 
     def on_Assign(self, node: ast.Assign) -> list[ast.stmt]:
         value = self.temporary()
-        first = assign(value, self.value(node.value))
+        given = self.value(node.value)
+        first = assign(value, self.kept(node, given) if len(node.targets) > 1 else given)
         return [
             first,
             *(statement for target in node.targets for statement in self.bind(target, load(value))),
@@ -176,15 +209,19 @@ class Translation:
     def on_AugAssign(self, node: ast.AugAssign) -> list[ast.stmt]:
         if self.may_act(node.target):
             self.refuse(node, "a call cannot be a part of what is updated; assign its result first")
-        return self.bind(
-            node.target, self.value(ast.copy_location(ast.BinOp(node.target, node.op, node.value), node))
+        operands = self.value(node.target), self.value(node.value)
+        result = self.apply(node, partial(arrays.in_place, SYMBOLS[type(node.op)]), *operands)
+        return (
+            [assign(node.target.id, result)]
+            if isinstance(node.target, ast.Name)
+            else self.bind(node.target, result)
         )
 
     def on_Expr(self, node: ast.Expr) -> list[ast.stmt]:
         return [ast.Pass() if isinstance(node.value, ast.Constant) else ast.Expr(self.value(node.value))]
 
     def on_Return(self, node: ast.Return) -> list[ast.stmt]:
-        return [ast.Return(node.value and self.value(node.value))]
+        return [ast.Return(node.value and self.kept(node, self.value(node.value)))]
 
     def on_If(self, node: ast.If) -> list[ast.stmt]:
         return [ast.If(self.condition(node.test), self.block(node.body), self.block(node.orelse))]
@@ -252,13 +289,15 @@ class Translation:
         if isinstance(known, Fold):
             aggregator = self.compiler.aggregator(known, ast.unparse(node))
             return self.apply(node, lambda _: aggregator)
+        if isinstance(known, numpy.ndarray):
+            return self.apply(node, lambda emitter: arrays.constant(emitter, known))
         self.compiler.note_constant(known, ast.unparse(node))
         return self.apply(node, lambda emitter: emitter.constant(known))
 
     def condition(self, node: ast.expr) -> ast.expr:
         if isinstance(node, ast.BoolOp):
             return ast.BoolOp(node.op, [self.condition(operand) for operand in node.values])
-        return self.apply(node, arithmetic.truth, self.value(node))
+        return self.apply(node, containers.truth, self.value(node))
 
     def on_Name(self, node: ast.Name) -> ast.expr:
         if node.id in self.assigned:
@@ -283,8 +322,32 @@ class Translation:
     def on_Tuple(self, node: ast.Tuple) -> ast.expr:
         return self.apply(node, lambda emitter, *items: emitter.pack(items), *map(self.value, node.elts))
 
+    def on_List(self, node: ast.List) -> ast.expr:
+        return self.collection("list", node, node.elts)
+
+    def on_Set(self, node: ast.Set) -> ast.expr:
+        return self.collection("set", node, node.elts)
+
+    def on_Dict(self, node: ast.Dict) -> ast.expr:
+        pairs = zip(node.keys, node.values, strict=True)
+        return self.collection(
+            "dict", node, [it or self.refuse(node, "** cannot be compiled") for pair in pairs for it in pair]
+        )
+
+    def collection(self, kind: str, node: ast.expr, items: Sequence[ast.expr]) -> ast.expr:
+        place = self.file, node.lineno, node.col_offset, node.end_col_offset or 0
+        return self.apply(node, partial(collections.new, kind, place), *map(self.value, items))
+
+    def on_ListComp(self, node: ast.ListComp | ast.SetComp | ast.DictComp) -> ast.expr:
+        steps = {ast.ListComp: syntax.REDUCTIONS[list,], ast.SetComp: syntax.REDUCTIONS[set,]}
+        return self.loop(node, steps.get(type(node), syntax.DICTIONARY), node, [])
+
+    on_SetComp = on_DictComp = on_ListComp
+
     def on_IfExp(self, node: ast.IfExp) -> ast.expr:
-        return ast.IfExp(self.condition(node.test), self.value(node.body), self.value(node.orelse))
+        return ast.IfExp(
+            self.condition(node.test), *(self.kept(node, self.value(it)) for it in (node.body, node.orelse))
+        )
 
     def on_BoolOp(self, node: ast.BoolOp) -> ast.expr:
         """numba would judge the truth of the operands in its own way, so this becomes statements."""
@@ -297,14 +360,14 @@ class Translation:
         return self.call_inner(node, body, {}, syntax.names_read_by(node))
 
     def on_UnaryOp(self, node: ast.UnaryOp) -> ast.expr:
-        return self.apply(node, partial(arithmetic.unary, SYMBOLS[type(node.op)]), self.value(node.operand))
+        return self.apply(node, partial(containers.unary, SYMBOLS[type(node.op)]), self.value(node.operand))
 
     def on_BinOp(self, node: ast.BinOp) -> ast.expr:
         """A hash multiplies and keeps the low bits, which are right even if the product has too many.
 
         That holds only if no float takes part, so such an expression is one operation on all its operands.
         """
-        symbol = SYMBOLS.get(type(node.op)) or self.refuse(node, "a compiled program has no matrices")
+        symbol = SYMBOLS[type(node.op)]
         bound = self.known(node.right)
         masks = isinstance(bound, int) and (
             symbol == "&" and bound >= 0 or symbol == "%" and bound > 0 and bound.bit_count() == 1
@@ -330,7 +393,7 @@ class Translation:
                 if isinstance(tree, int):
                     return operands[tree]
                 sides = value_of(tree[1]), value_of(tree[2])
-                return arithmetic.binary(tree[0], emitter, *sides, may_wrap=may_wrap)
+                return arrays.binary(tree[0], emitter, *sides, may_wrap=may_wrap)
 
             return value_of(whole)
 
@@ -367,9 +430,17 @@ class Translation:
         names = [
             keyword.arg or self.refuse(node, "**keywords cannot be compiled") for keyword in node.keywords
         ]
-        if len(arguments) == 1 and inspect.isbuiltin(function) and (function, *names) in syntax.REDUCTIONS:
-            return self.reduce(node, (function, *names))
-        if function is not VARIES:
+        if callable(function):
+            if len(arguments) == 1 and (function, *names) in syntax.REDUCTIONS:
+                return self.reduce(node, (function, *names))
+            if not arguments and not names and function in syntax.KINDS:
+                return self.collection(syntax.KINDS[function], node, [])
+            if len(arguments) == 1 and not names and function is numpy.array:
+                return self.array(node, arguments[0])
+        if callable(function) and function in arrays.WITH_SHAPES and arguments:
+            make = partial(arrays.WITH_SHAPES[function], self.shape(arguments.pop(0)))
+            operation = containers.with_checked_arguments(function.__name__, make)
+        elif function is not VARIES:
             try:
                 operation = self.compiler.operation_for(function)
             except Refusal as refusal:
@@ -384,7 +455,29 @@ class Translation:
             keywords = dict(zip(names, values[len(arguments) :], strict=True))
             return operation(emitter, *values[: len(arguments)], **keywords)
 
-        return self.apply(node, call, *map(self.value, [*arguments, *(each.value for each in node.keywords)]))
+        values = [self.value(it) for it in (*arguments, *(each.value for each in node.keywords))]
+        # A function of the user's may give an array a second name.
+        is_own = inspect.isfunction(function) and function not in FUNCTIONS
+        return self.apply(node, call, *(self.kept(node, it) if is_own else it for it in values))
+
+    def shape(self, node: ast.expr) -> tuple[int, ...]:
+        sizes = [self.known(it) for it in node.elts] if isinstance(node, ast.Tuple) else self.known(node)
+        sizes = tuple(sizes) if isinstance(sizes, list | tuple) else (sizes,)
+        if not 1 <= len(sizes) <= 2 or not all(isinstance(it, int) and it > 0 for it in sizes):
+            self.refuse(node, "an array's shape is one or two constants, which are at least 1")
+        return sizes
+
+    def array(self, node: ast.expr, items: ast.expr) -> ast.expr:
+        count = None
+        match items:
+            case ast.List(parts):
+                values = (self.array(it, it) if isinstance(it, ast.List) else self.value(it) for it in parts)
+                return self.apply(node, lambda emitter, *all: arrays.of_items(emitter, list(all)), *values)
+            case ast.ListComp(_, [ast.comprehension(_, ast.Call(called, [stop]), [])]) if (
+                self.known(called) is range
+            ):
+                (count,) = self.shape(stop)
+        return self.apply(node, partial(to_array, count), self.value(items))
 
     def reduce(self, node: ast.Call, kind: tuple[Any, ...]) -> ast.expr:
         """The loop becomes a function of its own."""
@@ -394,24 +487,39 @@ class Translation:
             self.refuse(
                 node, f"assign `{ast.unparse(given[0])}` to a variable first, before or after the list"
             )
+        if isinstance(over, ast.SetComp | ast.DictComp):
+            # Its repeats must be left out first, so it is made into an expression that is no comprehension.
+            over = ast.fix_missing_locations(ast.copy_location(field(ast.Tuple([over], ast.Load()), 0), over))
         steps = (syntax.OF_A_LIST if is_list else syntax.REDUCTIONS)[kind]
         if kind == (sum, "start") and type(start := self.known(given[0])) is int:
             steps = syntax.summing(str(start))
-        body = syntax.spell_out(steps, over, node)
-        read, is_of_items_alone = [], not given
-        if isinstance(over, syntax.Comprehension):
-            own = [name for clause in over.generators for name in syntax.variables_of(clause)]
-            read = [name for name in syntax.names_read_by(over) if name not in own]
-            is_of_items_alone &= len(over.generators) == 1 and set(syntax.names_read_by(over.elt)) <= set(own)
-            over = over.generators[0].iter
-        names = map(syntax.hidden, ("items", "given"))
-        operands = {name: self.value(operand) for name, operand in zip(names, (over, *given), strict=False)}
-        result = self.call_inner(node, body, operands, read)
+        is_generator = isinstance(over, ast.GeneratorExp | ast.ListComp)
+        if kind == (sum,) and (is_generator or not self.has_arrays):
+            steps = syntax.summing("0")
+        result = self.loop(node, steps, over, given)
         if kind[0] is not sum:
             return result
+        is_of_items_alone = not given
+        if isinstance(over, ast.GeneratorExp | ast.ListComp):
+            own = [name for clause in over.generators for name in syntax.variables_of(clause)]
+            is_of_items_alone &= len(over.generators) == 1 and set(syntax.names_read_by(over.elt)) <= set(own)
+            over = over.generators[0].iter
         # The items are evaluated a second time, for their type, so there must be no call among them.
         is_of_items_alone &= all(isinstance(it, ast.Name | ast.Attribute | ast.Load) for it in ast.walk(over))
         return self.apply(node, checked_sum, result, *([self.value(over)] if is_of_items_alone else []))
+
+    def loop(
+        self, node: ast.expr, steps: tuple[str, str, str], over: ast.expr, given: list[ast.expr]
+    ) -> ast.expr:
+        """Takes these steps for the items of a comprehension, or of anything else."""
+        body, read = syntax.spell_out(steps, over, node), []
+        if isinstance(over, syntax.Comprehension):
+            own = [name for clause in over.generators for name in syntax.variables_of(clause)]
+            read = [name for name in syntax.names_read_by(over) if name not in own]
+            over = over.generators[0].iter
+        names = map(syntax.hidden, ("items", "given"))
+        operands = {name: self.value(operand) for name, operand in zip(names, (over, *given), strict=False)}
+        return self.call_inner(node, body, operands, read)
 
     def call_inner(
         self, node: ast.expr, body: list[ast.stmt], operands: dict[str, ast.expr], read: list[str]
@@ -421,7 +529,8 @@ class Translation:
             # One that may have no value fails only when it is read.
             operands |= {it: load(it) for it in ([name] if name in self.assigned else [name, flag_of(name)])}
         source = syntax.define(syntax.parameters_named(list(operands)), body, node)
-        outside = ChainMap({syntax.hidden(it.__name__): it for it in OF_A_SUM}, self.outside)  # type: ignore[arg-type]
+        called: Any = {syntax.hidden(it.__name__): it for it in (*OF_A_SUM, *syntax.KINDS)}
+        outside = ChainMap(called, self.outside)  # type: ignore[arg-type]
         inner = self.compiler.operation_from(Translation(self.compiler, source, self.file, outside))
         return self.apply(node, inner, *operands.values())
 

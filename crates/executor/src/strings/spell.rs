@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use lockstep_engine::{Computation, Error, Plan, Result};
+use lockstep_formats::as_list_item;
 use lockstep_graph::Packed;
 use lockstep_program::{Column, NamedColumn, Rows};
 
@@ -14,6 +15,7 @@ use crate::member::Assignment;
 use crate::memory::{Budget, return_code_pages};
 
 const IDS_A_LETTER: usize = 1 << 14;
+const BATCH_VERTICES: usize = 1 << 10;
 
 pub struct Spellings<'a> {
     id_columns: &'a [&'a str],
@@ -115,9 +117,10 @@ impl<'a> Spellings<'a> {
             Column::Text(lists) => {
                 for list in lists {
                     let ids = items(list).map(|id| id.expect("it was read as an id when it was asked for"));
-                    *list = Vec::from_iter(ids.map(|id| as_item(string_of(id)))).join(" ");
+                    *list = Vec::from_iter(ids.map(|id| as_list_item(&string_of(id)))).join(" ");
                 }
             }
+            Column::Lists { items, .. } => self.spell(shard, name, items),
             Column::I64(_) | Column::F64(_) => unreachable!("such a program is refused before it starts"),
         }
     }
@@ -131,15 +134,15 @@ fn ids_in_results(
     id_columns: &[&str],
 ) -> Result<Vec<u64>> {
     let (names, vertices, mut ids) = (plan.shards[shard].names(), plan.shards[shard].ids.len(), Vec::new());
-    for first in (0..vertices).step_by(IDS_A_LETTER) {
-        let batch = first..vertices.min(first + IDS_A_LETTER);
+    for first in (0..vertices).step_by(BATCH_VERTICES) {
+        let batch = first..vertices.min(first + BATCH_VERTICES);
         let rows = computation.results(shard, batch.clone());
         match rows.vertices {
             None => ids.extend(names.slice(batch)),
             Some(indices) => ids.extend(indices.into_iter().map(|nth| names.get(first + nth))),
         }
         for (name, column) in rows.columns {
-            match column {
+            match column.items() {
                 Column::U64(values) if id_columns.contains(&name) => ids.extend(values),
                 Column::Text(lists) if id_columns.contains(&name) => {
                     for item in lists.iter().flat_map(|list| items(list)) {
@@ -162,10 +165,4 @@ fn ids_in_results(
 /// The ids in a list, or else the text of an item that is none.
 fn items(list: &str) -> impl Iterator<Item = Result<u64, &str>> {
     list.split_whitespace().map(|item| item.parse().map_err(|_| item))
-}
-
-/// Spaces part the items of a list, so a string that could be misread is quoted as in RFC 4180.
-fn as_item(string: String) -> String {
-    let is_plain = !string.is_empty() && !string.contains(|it: char| it == '"' || it.is_whitespace());
-    if is_plain { string } else { format!("\"{}\"", string.replace('"', "\"\"")) }
 }

@@ -1,11 +1,13 @@
 //! Rows as TSV or CSV, without a header.
 //!
 //! A float has the fewest digits that read back to its bits, and never looks like an integer: `2.0`,
-//! `1e-7`, `inf`. Text is quoted as in RFC 4180 where it has to be.
+//! `1e-7`, `inf`. Text is quoted as in RFC 4180 where it has to be. A list is one field, with spaces between its items.
 
 use std::io::{self, Write};
+use std::ops::Range;
 
 use super::Column;
+use super::row_groups::Field;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -20,24 +22,12 @@ impl<W: Write> DelimitedWriter<W> {
         DelimitedWriter { delimiter, buffer: Vec::new(), sink }
     }
 
-    pub(super) fn write(&mut self, columns: &[Column<'_>], rows: usize) -> io::Result<()> {
-        let (mut integer, mut float) = (itoa::Buffer::new(), zmij::Buffer::new());
+    pub(super) fn write(&mut self, fields: &[Field], columns: &[Column<'_>], rows: usize) -> io::Result<()> {
         for row in 0..rows {
-            for (index, column) in columns.iter().enumerate() {
-                match column {
-                    Column::Ids(kind, ids) if kind.is_signed() => {
-                        self.buffer.extend_from_slice(integer.format(ids[row].cast_signed()).as_bytes())
-                    }
-                    Column::U64(values) | Column::Ids(_, values) => {
-                        self.buffer.extend_from_slice(integer.format(values[row]).as_bytes())
-                    }
-                    Column::I64(values) => {
-                        self.buffer.extend_from_slice(integer.format(values[row]).as_bytes())
-                    }
-                    Column::F64(values) => {
-                        self.buffer.extend_from_slice(float.format(values[row]).as_bytes())
-                    }
-                    Column::Text(values) => self.push_text(&values[row]),
+            for (index, (field, &column)) in fields.iter().zip(columns).enumerate() {
+                match field.list_length {
+                    None => self.push_entry(column, row),
+                    Some(length) => self.push_list(column, row * length..(row + 1) * length),
                 }
                 self.buffer.push(if index + 1 == columns.len() { b'\n' } else { self.delimiter });
             }
@@ -55,6 +45,31 @@ impl<W: Write> DelimitedWriter<W> {
         Ok(self.sink)
     }
 
+    #[inline]
+    fn push_entry(&mut self, column: Column<'_>, nth: usize) {
+        let (mut integer, mut float) = (itoa::Buffer::new(), zmij::Buffer::new());
+        let number = match column {
+            Column::Ids(kind, ids) if kind.is_signed() => integer.format(ids[nth].cast_signed()),
+            Column::U64(values) | Column::Ids(_, values) => integer.format(values[nth]),
+            Column::I64(values) => integer.format(values[nth]),
+            Column::F64(values) => float.format(values[nth]),
+            Column::Text(values) => return self.push_text(&values[nth]),
+        };
+        self.buffer.extend_from_slice(number.as_bytes());
+    }
+
+    fn push_list(&mut self, column: Column<'_>, entries: Range<usize>) {
+        if let Column::Text(values) = column {
+            return self
+                .push_text(&Vec::from_iter(values[entries].iter().map(|it| as_list_item(it))).join(" "));
+        }
+        for nth in entries {
+            self.push_entry(column, nth);
+            self.buffer.push(b' ');
+        }
+        self.buffer.pop();
+    }
+
     fn push_text(&mut self, text: &str) {
         // Unquoted, an empty field would be read as a null.
         if text.is_empty() || text.contains([char::from(self.delimiter), '"', '\n', '\r']) {
@@ -63,4 +78,10 @@ impl<W: Write> DelimitedWriter<W> {
             self.buffer.extend_from_slice(text.as_bytes());
         }
     }
+}
+
+/// Spaces part the items of a list, so a string that could be misread is quoted as in RFC 4180.
+pub fn as_list_item(string: &str) -> String {
+    let is_plain = !string.is_empty() && !string.contains(|it: char| it == '"' || it.is_whitespace());
+    if is_plain { string.to_owned() } else { format!("\"{}\"", string.replace('"', "\"\"")) }
 }

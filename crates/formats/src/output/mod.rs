@@ -17,6 +17,7 @@ use std::ops::Range;
 use lockstep_protocol::OutputFormat;
 
 use self::delimited::DelimitedWriter;
+pub use self::delimited::as_list_item;
 pub use self::read_back::{Part, Values, read_part, read_part_with_strings};
 use self::row_groups::{Field, ParquetWriter};
 use crate::Integer;
@@ -66,23 +67,36 @@ impl<'a> Column<'a> {
     }
 }
 
+/// One of a part's columns after `id`.
+#[derive(Clone, Copy, Debug)]
+pub struct Head {
+    pub name: &'static str,
+    pub kind: ColumnKind,
+    /// If there is one, each row has a list of so many entries. It is at least 1.
+    pub list_length: Option<usize>,
+}
+
+impl Head {
+    pub fn new(name: &'static str, kind: ColumnKind) -> Head {
+        Head { name, kind, list_length: None }
+    }
+}
+
 /// Writes one part of a job's output: the column `id` and those of the program, in bounded memory.
 pub struct PartWriter<W: Write + Send>(Table<W>);
 
 impl<W: Write + Send> PartWriter<W> {
-    /// `heads` has the name and kind of each column after `id`.
-    pub fn new(
-        format: OutputFormat,
-        ids: ColumnKind,
-        heads: &[(&'static str, ColumnKind)],
-        sink: W,
-    ) -> io::Result<Self> {
+    pub fn new(format: OutputFormat, ids: ColumnKind, heads: &[Head], sink: W) -> io::Result<Self> {
         let mut fields = vec![Field { as_deltas: true, ..Field::new("id", ids) }];
-        fields.extend(heads.iter().map(|&(name, kind)| Field::new(name, kind)));
+        fields.extend(
+            heads
+                .iter()
+                .map(|head| Field { list_length: head.list_length, ..Field::new(head.name, head.kind) }),
+        );
         Table::new(format, &fields, sink).map(PartWriter)
     }
 
-    /// Ids should ascend: the file is then smaller. Panics unless each id has an entry under each head.
+    /// Ids should ascend: the file is then smaller. Panics unless each id has an entry, or a whole list, under each head.
     pub fn write(&mut self, ids: Column<'_>, columns: &[Column<'_>]) -> io::Result<()> {
         self.0.write(&[&[ids], columns].concat())
     }
@@ -108,7 +122,7 @@ impl<W: Write + Send> EdgeWriter<W> {
     /// `weights` is unused if the file has none. Panics unless the columns are equally long.
     pub fn write(&mut self, sources: &[u64], targets: &[u64], weights: &[f64]) -> io::Result<()> {
         let columns = [Column::U64(sources), Column::U64(targets), Column::F64(weights)];
-        self.0.write(&columns[..self.0.kinds.len()])
+        self.0.write(&columns[..self.0.fields.len()])
     }
 
     pub fn finish(self) -> io::Result<W> {
@@ -117,7 +131,7 @@ impl<W: Write + Send> EdgeWriter<W> {
 }
 
 struct Table<W: Write + Send> {
-    kinds: Vec<ColumnKind>,
+    fields: Vec<Field>,
     writer: Writer<W>,
 }
 
@@ -135,17 +149,21 @@ impl<W: Write + Send> Table<W> {
                 Writer::Parquet(Box::new(ParquetWriter::new(fields, sink).map_err(into_io)?))
             }
         };
-        Ok(Table { kinds: fields.iter().map(|field| field.kind).collect(), writer })
+        Ok(Table { fields: fields.to_vec(), writer })
     }
 
     fn write(&mut self, columns: &[Column<'_>]) -> io::Result<()> {
-        assert_eq!(columns.len(), self.kinds.len(), "too few or too many columns");
+        assert_eq!(columns.len(), self.fields.len(), "too few or too many columns");
         let (_, rows) = columns[0].shape();
-        for (column, &kind) in columns.iter().zip(&self.kinds) {
-            assert_eq!(column.shape(), (kind, rows), "a column of the wrong kind or length");
+        for (column, field) in columns.iter().zip(&self.fields) {
+            assert_eq!(
+                column.shape(),
+                (field.kind, rows * field.entries()),
+                "a column of the wrong kind or length"
+            );
         }
         match &mut self.writer {
-            Writer::Delimited(writer) => writer.write(columns, rows),
+            Writer::Delimited(writer) => writer.write(&self.fields, columns, rows),
             Writer::Parquet(writer) => writer.write(columns, rows).map_err(into_io),
         }
     }

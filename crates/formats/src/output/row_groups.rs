@@ -18,6 +18,8 @@ const GROUP_ROWS: usize = 128 << 10;
 /// A group of long texts ends early, at the first row that takes it past this size. Each thread holds a group, and must
 /// encode it within [`lockstep_protocol::Footprint::THREAD_BYTES`].
 const GROUP_TEXT_BYTES: usize = 4 << 20;
+/// A group has fewer rows if their lists would have more entries than this, for the same reason.
+const GROUP_LIST_ENTRIES: usize = 256 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct Field {
@@ -25,11 +27,17 @@ pub(super) struct Field {
     pub(super) kind: ColumnKind,
     /// For ids, of which neighbours tend to be near.
     pub(super) as_deltas: bool,
+    pub(super) list_length: Option<usize>,
 }
 
 impl Field {
     pub(super) fn new(name: &'static str, kind: ColumnKind) -> Field {
-        Field { name, kind, as_deltas: false }
+        Field { name, kind, as_deltas: false, list_length: None }
+    }
+
+    /// Returns how many entries each row has in this column.
+    pub(super) fn entries(&self) -> usize {
+        self.list_length.unwrap_or(1)
     }
 
     fn parquet_type(&self) -> Result<Arc<Type>> {
@@ -43,8 +51,18 @@ impl Field {
             ),
             ColumnKind::Text => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
         };
-        let builder = Type::primitive_type_builder(self.name, physical).with_logical_type(logical);
-        builder.with_repetition(Repetition::REQUIRED).build().map(Arc::new)
+        let leaf = |name| {
+            let builder = Type::primitive_type_builder(name, physical).with_logical_type(logical.clone());
+            builder.with_repetition(Repetition::REQUIRED).build().map(Arc::new)
+        };
+        if self.list_length.is_none() {
+            return leaf(self.name);
+        }
+        // The format prescribes these three levels and their names.
+        let items = Type::group_type_builder("list").with_repetition(Repetition::REPEATED);
+        let items = Arc::new(items.with_fields(vec![leaf("element")?]).build()?);
+        let list = Type::group_type_builder(self.name).with_logical_type(Some(LogicalType::List));
+        list.with_repetition(Repetition::REQUIRED).with_fields(vec![items]).build().map(Arc::new)
     }
 }
 
@@ -58,7 +76,8 @@ struct Pending {
 
 pub(super) struct ParquetWriter<W: Write + Send> {
     file: SerializedFileWriter<W>,
-    pending: Vec<(ColumnKind, Pending)>,
+    pending: Vec<(Field, Pending)>,
+    group_rows: usize,
     pending_rows: usize,
     pending_text_bytes: usize,
 }
@@ -77,9 +96,11 @@ impl<W: Write + Send> ParquetWriter<W> {
                 .set_column_encoding(field.name.into(), encoding)
                 .set_column_statistics_enabled(field.name.into(), EnabledStatistics::Chunk);
         }
+        let list_entries: usize = fields.iter().filter_map(|field| field.list_length).sum();
         Ok(ParquetWriter {
             file: SerializedFileWriter::new(sink, Arc::new(schema), Arc::new(properties.build()))?,
-            pending: fields.iter().map(|field| (field.kind, Pending::default())).collect(),
+            pending: fields.iter().map(|&field| (field, Pending::default())).collect(),
+            group_rows: (GROUP_LIST_ENTRIES / list_entries.max(1)).clamp(1, GROUP_ROWS),
             pending_rows: 0,
             pending_text_bytes: 0,
         })
@@ -89,9 +110,9 @@ impl<W: Write + Send> ParquetWriter<W> {
         let has_text = columns.iter().any(|column| matches!(column, Column::Text(_)));
         let mut start = 0;
         while start < rows {
-            let count = if has_text { 1 } else { (rows - start).min(GROUP_ROWS - self.pending_rows) };
-            for (column, (_, pending)) in columns.iter().zip(&mut self.pending) {
-                match column.slice(start..start + count) {
+            let count = if has_text { 1 } else { (rows - start).min(self.group_rows - self.pending_rows) };
+            for (column, (field, pending)) in columns.iter().zip(&mut self.pending) {
+                match column.slice(start * field.entries()..(start + count) * field.entries()) {
                     Column::F64(values) => pending.floats.extend_from_slice(values),
                     Column::U64(values) | Column::Ids(_, values) => {
                         pending.integers.extend_from_slice(bytemuck::cast_slice(values))
@@ -105,7 +126,7 @@ impl<W: Write + Send> ParquetWriter<W> {
             }
             start += count;
             self.pending_rows += count;
-            if self.pending_rows == GROUP_ROWS || self.pending_text_bytes >= GROUP_TEXT_BYTES {
+            if self.pending_rows == self.group_rows || self.pending_text_bytes >= GROUP_TEXT_BYTES {
                 self.write_group()?;
             }
         }
@@ -121,18 +142,24 @@ impl<W: Write + Send> ParquetWriter<W> {
 
     fn write_group(&mut self) -> Result<()> {
         let mut group = self.file.next_row_group()?;
-        for (kind, Pending { integers, floats, texts }) in &mut self.pending {
+        for (field, Pending { integers, floats, texts }) in &mut self.pending {
             let mut column = group.next_column()?.expect("the schema has a column for each field");
-            match kind {
-                ColumnKind::F64 => column.typed::<DoubleType>().write_batch(floats, None, None)?,
+            // Every item is defined, and all but the first of a list repeat its row.
+            let levels = field.list_length.map(|length| {
+                let entries = 0..self.pending_rows * length;
+                (vec![1; entries.len()], Vec::from_iter(entries.map(|nth| i16::from(nth % length > 0))))
+            });
+            let (defined, repeated) = levels.as_ref().map(|levels| (&levels.0[..], &levels.1[..])).unzip();
+            match field.kind {
+                ColumnKind::F64 => column.typed::<DoubleType>().write_batch(floats, defined, repeated)?,
                 ColumnKind::Ids(integer) if integer.bits() < 64 => {
                     let narrow = Vec::from_iter(integers.iter().map(|&id| id as i32));
-                    column.typed::<Int32Type>().write_batch(&narrow, None, None)?
+                    column.typed::<Int32Type>().write_batch(&narrow, defined, repeated)?
                 }
                 ColumnKind::U64 | ColumnKind::I64 | ColumnKind::Ids(_) => {
-                    column.typed::<Int64Type>().write_batch(integers, None, None)?
+                    column.typed::<Int64Type>().write_batch(integers, defined, repeated)?
                 }
-                ColumnKind::Text => column.typed::<ByteArrayType>().write_batch(texts, None, None)?,
+                ColumnKind::Text => column.typed::<ByteArrayType>().write_batch(texts, defined, repeated)?,
             };
             column.close()?;
             integers.clear();

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use lockstep_formats::{Column, ColumnKind, Part, PartWriter, Signedness, Values, read_part};
+use lockstep_formats::{Column, ColumnKind, Head, Part, PartWriter, Signedness, Values, read_part};
 use lockstep_protocol::OutputFormat;
 
 use crate::support::{Folder, assert_bad_input};
@@ -20,7 +20,8 @@ fn encode(format: OutputFormat, part: &Part, rows_per_call: usize) -> Vec<u8> {
         });
         slices.collect()
     };
-    let heads: Vec<_> = NAMES.into_iter().zip(columns(0..0).into_iter().map(Column::kind)).collect();
+    let heads: Vec<_> =
+        NAMES.into_iter().zip(columns(0..0)).map(|(name, it)| Head::new(name, it.kind())).collect();
     let mut writer = PartWriter::new(format, ColumnKind::U64, &heads, Vec::new()).unwrap();
     for (call, ids) in part.ids.chunks(rows_per_call).enumerate() {
         writer
@@ -161,8 +162,10 @@ impl Write for FullDisk {
 fn rows_reach_the_sink_before_the_end_and_its_errors_come_back_unchanged() {
     let ids: Vec<u64> = (0..300_000).collect();
     for format in FORMATS {
-        let writer =
-            || PartWriter::new(format, ColumnKind::U64, &[("value", ColumnKind::U64)], FullDisk).unwrap();
+        let writer = || {
+            PartWriter::new(format, ColumnKind::U64, &[Head::new("value", ColumnKind::U64)], FullDisk)
+                .unwrap()
+        };
         assert_eq!(
             writer().write(Column::U64(&ids), &[Column::U64(&ids)]).unwrap_err().kind(),
             io::ErrorKind::StorageFull

@@ -7,7 +7,7 @@ use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
 /// Each has its name, the name of its value unless it is a flag, and its help. All of them change the question that a
 /// job answers, so they are off by default. journal/searches.md and journal/seeds.md have what they cost.
-const OPTIONS: [(&str, Option<&str>, &str); 8] = [
+const OPTIONS: [(&str, Option<&str>, &str); 10] = [
     (
         "seeds",
         Some("URL"),
@@ -36,6 +36,12 @@ const OPTIONS: [(&str, Option<&str>, &str); 8] = [
         "sssp, bfs: also write each vertex's nearest source; a vertex that is not reached is its own",
     ),
     ("each-source", None, "sssp, bfs: write a row for each source and vertex"),
+    (
+        "registers",
+        Some("M"),
+        "harmonic: the size of each counter, a power of two from 16 to 1024. The error is about 1/√M [default: 64]",
+    ),
+    ("seed", Some("S"), "harmonic: the seed of the counters' hash [default: 0]"),
 ];
 
 pub struct BuiltinOptions;

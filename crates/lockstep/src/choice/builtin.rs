@@ -8,14 +8,14 @@ use lockstep_executor::{AnyProgram, Traits, build};
 use lockstep_native::Library;
 use lockstep_program::{Parameters, Program, Usage};
 use lockstep_programs::{
-    BreadthFirst, Checksum, Clustering, Communities, Components, DistanceSearch, EachSource, PageRank,
-    PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, WeightedPageRank,
+    BreadthFirst, Checksum, Clustering, Communities, Components, DistanceSearch, EachSource, Harmonic,
+    PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, WeightedPageRank,
 };
 use lockstep_protocol::ProgramSpec;
 
 use crate::display;
 
-pub const NAMES: [&str; 7] = ["pagerank", "sssp", "bfs", "wcc", "cdlp", "lcc", "checksum"];
+pub const NAMES: [&str; 8] = ["pagerank", "sssp", "bfs", "wcc", "cdlp", "lcc", "harmonic", "checksum"];
 
 struct Builtin {
     build: fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
@@ -39,6 +39,7 @@ impl Builtin {
             "sssp" | "bfs" => paths(spec),
             "cdlp" => Ok(Builtin::of::<Communities>()),
             "lcc" => Ok(Builtin::of::<Clustering>()),
+            "harmonic" => Ok(harmonic(spec)),
             "wcc" => Ok(Builtin::of::<Components>()),
             "checksum" => Ok(Builtin::of::<Checksum>()),
             other => Err(format!("there is no program {other:?}; try one of {}", NAMES.join(", "))),
@@ -75,6 +76,15 @@ fn paths(spec: &mut ProgramSpec) -> Result<Builtin, String> {
         false if nearest || predecessors => Builtin::of::<RouteSearch>(),
         false => Builtin::of::<DistanceSearch>(),
     })
+}
+
+/// Each size of counter is compiled by itself, so there are few. The program refuses a number that makes no sense.
+fn harmonic(spec: &ProgramSpec) -> Builtin {
+    match spec.parameters.get("registers").and_then(|registers| registers.parse().ok()) {
+        None | Some(..=64u64) => Builtin::of::<Harmonic<64>>(),
+        Some(..=256) => Builtin::of::<Harmonic<256>>(),
+        Some(_) => Builtin::of::<Harmonic<1024>>(),
+    }
 }
 
 fn has_any(spec: &ProgramSpec, names: &[&str]) -> bool {

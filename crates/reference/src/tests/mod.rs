@@ -233,8 +233,13 @@ fn parts_are_read_in_every_format() {
     for format in [OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv] {
         let case = Case::new("sssp source=0", "0 18446744073709551615 0.1\n1 0 1\n");
         let write_part = |number: u32, ids: &[u64], distances: &[f64]| {
-            let mut part =
-                PartWriter::new(format, ColumnKind::U64, &[("value", ColumnKind::F64)], Vec::new()).unwrap();
+            let mut part = PartWriter::new(
+                format,
+                ColumnKind::U64,
+                &[lockstep_formats::Head::new("value", ColumnKind::F64)],
+                Vec::new(),
+            )
+            .unwrap();
             part.write(Column::U64(ids), &[Column::F64(distances)]).unwrap();
             case.write(&format!("out/part-{number}.{}", format.extension()), part.finish().unwrap());
         };

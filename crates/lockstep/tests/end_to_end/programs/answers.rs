@@ -148,6 +148,9 @@ fn the_programs_options() {
     assert_eq!(last_superstep("pagerank --iterations 7 --damping 0.5"), 7);
     assert_eq!(last_superstep("pagerank --iterations 3 --tolerance 1e-8"), 3);
     assert!((21..200).contains(&last_superstep("pagerank --tolerance 1e-8")));
+    for options in ["", "--registers 16 --undirected", "--registers 1024 --seed 9"] {
+        assert!(last_superstep(&format!("harmonic {options}")) > 3);
+    }
     assert_eq!(last_superstep("checksum --iterations 0"), 0);
     assert_eq!(last_superstep("checksum --iterations 1"), 1);
 }

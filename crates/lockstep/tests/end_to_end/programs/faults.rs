@@ -49,3 +49,14 @@ fn lists_of_neighbours_on_their_way_outlive_a_worker() {
         assert_eq!(names(&report), ["w0", "w2"]);
     });
 }
+
+#[test]
+fn counters_on_their_way_outlive_a_worker() {
+    let mut rig = start(Folder, graphs::grid(4, 200).renamed(graphs::scramble));
+    let mut job =
+        rig.submit("job", ("harmonic --registers 128 --seed 5", ""), [2, 3], "--checkpoint-every 10");
+    let before = job.advance_past_checkpoint(10);
+    rig.kill("w1", Target::Both);
+    let report = job.finish_with_the_same_rows();
+    assert!(before.superstep < report.superstep, "the kill came too late");
+}

@@ -1,0 +1,49 @@
+//! The memory of a library's lists, sets, dictionaries and arrays. None outlives the call into the library that made
+//! it, so each such call has a bump allocator, which is emptied when it returns. Calls nest: `compute` may send a
+//! message, for which the engine calls the combiner.
+
+use std::cell::RefCell;
+
+use bumpalo::Bump;
+
+use crate::abi::Word;
+
+/// An allocator keeps no more than this for its next call.
+const MOST_KEPT_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+struct Arenas {
+    /// The first `depth` are of the calls that are under way.
+    stack: Vec<Bump>,
+    depth: usize,
+}
+
+thread_local! {
+    static ARENAS: RefCell<Arenas> = RefCell::default();
+}
+
+/// Returns so many zeros, which last until the innermost [`scope`] ends.
+pub extern "C-unwind" fn allocate(words: u64) -> *mut Word {
+    ARENAS.with_borrow(|it| it.stack[it.depth - 1].alloc_slice_fill_copy(words as usize, 0).as_mut_ptr())
+}
+
+/// Begins the scope of one call into the library, which ends when the result is dropped.
+pub fn scope() -> Scope {
+    ARENAS.with_borrow_mut(|Arenas { stack, depth }| {
+        *depth += 1;
+        stack.resize_with(stack.len().max(*depth), Bump::new);
+    });
+    Scope(())
+}
+
+pub struct Scope(());
+
+impl Drop for Scope {
+    fn drop(&mut self) {
+        ARENAS.with_borrow_mut(|Arenas { stack, depth }| {
+            *depth -= 1;
+            let arena = &mut stack[*depth];
+            if arena.allocated_bytes() > MOST_KEPT_BYTES { *arena = Bump::new() } else { arena.reset() }
+        });
+    }
+}

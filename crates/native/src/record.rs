@@ -1,0 +1,58 @@
+//! A library's values, messages and aggregates, as the engine holds them.
+
+use lockstep_program::{Column, Datum, Json, NamedColumn};
+
+use crate::Library;
+use crate::abi::Word;
+use crate::manifest::{Field, Number};
+
+/// The words of one record. The default has zeros, and may have more words than the record.
+pub trait Record: Datum {
+    /// `words` are those of one record.
+    fn of(words: &[Word]) -> Self;
+    fn words(&self) -> &[Word];
+    fn words_mut(&mut self) -> &mut [Word];
+
+    /// Returns what a record of so many words owns on the heap.
+    fn heap_bytes_for(_words: usize) -> usize {
+        0
+    }
+}
+
+/// Returns the output's columns for the running library's values.
+pub fn columns(values: &[impl Record]) -> Vec<NamedColumn> {
+    let column = |(field, place): (&'static Field, std::ops::Range<usize>)| {
+        let words = values.iter().flat_map(|value| &value.words()[place.clone()]).copied();
+        // The executor takes ids modulo 2^64, and gives them the input's type.
+        let items = match if field.is_vertex { Number::U64 } else { field.number } {
+            Number::F64 => Column::F64(words.map(f64::from_bits).collect()),
+            Number::I64 => Column::I64(words.map(Word::cast_signed).collect()),
+            Number::U64 => Column::U64(words.collect()),
+        };
+        let column = match field.length {
+            Some(length) => Column::Lists { length: length.get(), items: Box::new(items) },
+            None => items,
+        };
+        (field.name.as_str(), column)
+    };
+    Field::places(&Library::running().manifest().value).map(column).collect()
+}
+
+/// Returns each of the running library's aggregators in words, and as JSON.
+pub fn show_aggregators(aggregate: &[Word]) -> impl Iterator<Item = (String, Json)> {
+    fn show<T: Datum>(field: &Field, numbers: impl Iterator<Item = T>) -> (String, Json) {
+        let numbers = Vec::from_iter(numbers);
+        match field.length {
+            Some(_) => (numbers.describe(), numbers.to_json()),
+            None => (numbers[0].describe(), numbers[0].to_json()),
+        }
+    }
+    Field::places(&Library::running().manifest().aggregate).map(|(field, place)| {
+        let words = aggregate[place].iter().copied();
+        match field.number {
+            Number::F64 => show(field, words.map(f64::from_bits)),
+            Number::I64 => show(field, words.map(Word::cast_signed)),
+            Number::U64 => show(field, words),
+        }
+    })
+}

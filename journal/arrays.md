@@ -1,0 +1,42 @@
+# Arrays, collections and random numbers in compiled programs
+
+## The problem
+
+A Python record held eight numbers, so ALS stopped at rank 2 and 64 features took 64 jobs. There were no lists or sets, and a random walk needed a hash of its own.
+
+## How the engine holds long records
+
+The engine is compiled for each type of value and message, at seconds of build each. ALS of rank 16 has values of 16 words and messages of 272.
+
+| Option | Verdict |
+|---|---|
+| More sizes in place, such as 32, 128 and 512 words | Nine more copies of the engine, and up to four times the memory and traffic in padding |
+| A `Vec` for each record | The edge loop clones a message for each edge, which would be an allocation and a copy |
+| **An `Arc` that is copied on write** | One copy of the engine. A clone is an increment, the combiner reads the shared words, and a record that is still zero or the identity owns nothing |
+
+Programs whose records all fit in eight words keep their shapes. Rust programs have `Array<T, N>` in place, since they compile their own engine.
+
+## How compiled code holds arrays
+
+| Option | Verdict |
+|---|---|
+| As values, in LLVM's vectors | `b = a; a += 1` would differ from NumPy, and every operation would be unrolled |
+| All in an arena that is freed after the call | It means what NumPy means, but a loop over a hub's messages would allocate for each |
+| **Results on the stack, and in the arena only if they may get a second name** | The same meaning, and an ordinary loop allocates nothing. `sharing.py` decides from the syntax and the types, and a doubt costs only memory |
+
+An array that is passed to a helper, or swapped between variables, still takes arena memory in each turn of a loop until the call ends.
+
+## The types in a collection
+
+`seen = set()` does not say what it holds. Holding tagged numbers would make every item "int or float", which `range` and `send` refuse. So each place
+that makes a collection collects the types that are put into it, and the program is compiled again until they are settled. That is two passes, and one
+more for each collection that is filled from another. Programs without collections take one, as before.
+
+## Random numbers
+
+A call's stream is SplitMix64 from a hash of the seed, the id and the superstep, so no state is saved. Compiled Python calls the Rust code, and a test holds the uncompiled run to the same numbers.
+
+## HyperBall
+
+`harmonic` uses Ertl's estimator. The classic one switches to linear counting for small sets and can fall when an element is added, which would subtract from a centrality.
+Counters are compiled for 64, 256 and 1,024 registers, and smaller numbers use the next size.

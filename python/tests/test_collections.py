@@ -1,0 +1,165 @@
+"""Compiled lists, sets, dictionaries and arrays do what Python's and NumPy's do."""
+
+import math
+from collections import Counter
+
+import numpy
+import pytest
+from test_language import ALLOCATED, Case, Pair, assert_agrees, compiled
+
+from lockstep import CompileError
+
+MIXING = numpy.array([[0.5, -1.0, 2.0], [3.0, 0.25, 1.0], [-2.0, 4.0, 0.0]])
+
+
+def cases(count):
+    numbers = [(0, 0.5, 2.0), (1, -0.0, 0.0), (3, -2.5, 3.0), (70, 8.0, -1.0), (-2, 1.0, 1.0)]
+    return [Case(which, 2**64 - 1, *it) for which in range(count) for it in numbers]
+
+
+def digest(numbers):
+    total = 0
+    for number in numbers:
+        total = (total * 31 + number) % 2**61
+    return total
+
+
+def push(items, item):
+    items.append(item)
+
+
+def on_lists(c, _):
+    squares = [(k * k) % 17 for k in range(c.n)]
+    if c.which == 0:
+        alias = squares
+        push(alias, c.id)
+        squares[0] += 5
+        return c._replace(n=digest(squares) + len(alias) + (c.id in squares) + (99 in squares))
+    if c.which == 1:
+        return c._replace(n=digest(sorted(squares)) - digest(sorted((k % 5 for k in squares), reverse=True)))
+    if c.which == 2:
+        return c._replace(n=squares[-3] + squares.pop() + len(squares))
+    if c.which == 3:
+        pairs = [Pair(c.x * k, -k) for k in squares] if squares else [Pair(c.y)]
+        pairs.sort(reverse=c.n > 5)
+        return c._replace(x=pairs[0].first, n=pairs[-1].second)
+    if c.which == 4:
+        frontier, seen = [1], 0
+        while frontier and seen < c.n:
+            later = []
+            for k in frontier:
+                later.append(2 * k)
+                later.append(2 * k + 1)
+            frontier, seen = later, seen + len(frontier)
+        return c._replace(n=digest(frontier))
+    mixed = [1, c.x, c.y, 0]
+    mixed.sort()
+    return c._replace(x=mixed[1], y=mixed[2], n=(not squares) + len(list(range(c.n))))
+
+
+def test_lists(tmp_path):
+    assert_agrees(on_lists, tmp_path, cases(6))
+
+
+def on_tables(c, _):
+    keys = [(k * k * 2**40) % 37 - 5 for k in range(c.n * 9)]
+    if c.which == 0:
+        seen = set(keys)
+        seen.add(c.id)
+        seen.add(c.id - 2**64)
+        return c._replace(
+            n=digest(sorted(seen)) + sum(k in seen for k in range(-9, 40)) + sum({k % 3 for k in keys})
+        )
+    if c.which == 1:
+        counts = {}
+        for key in keys:
+            counts[key] = counts.get(key, 0) + 1
+        return c._replace(n=digest([key * count for key, count in counts.items()]) + sum(counts.values()))
+    if c.which == 2:
+        count, key = max(((count, -key) for key, count in Counter(keys).items()), default=(0, 0))
+        return c._replace(n=100 * count + key + Counter(keys)[1000])
+    if c.which == 3:
+        weights = {(key, key % 2): key * c.x for key in keys}
+        weights[-5, 1] += 0.5
+        return c._replace(x=weights[-5, 1], n=len(weights) + (weights.get((7, 7)) is None))
+    return c._replace(
+        n=len({c.x, c.y, 0, 1}) + 10 * (3 in {c.y: 1}) + 100 * len({k << 20 for k in range(c.n * 50)})
+    )
+
+
+def test_sets_and_dictionaries(tmp_path):
+    assert_agrees(on_tables, tmp_path, cases(5))
+
+
+def double(array):
+    array *= 2
+    return array
+
+
+def on_arrays(c, _):
+    """All numbers are exact, so the order in which NumPy adds does not show."""
+    vector = numpy.array([c.x, c.y, 1.0])
+    if c.which == 0:
+        product = MIXING @ numpy.outer(vector, -vector + 1) @ vector / 4
+        return c._replace(x=product.sum() + 0.0, y=vector @ product + abs(product).max(), n=len(product))
+    if c.which == 1:
+        alias, copy, matrix = vector, vector.copy(), numpy.eye(3)
+        alias += 1
+        row = matrix[1]
+        row[c.n] = 7
+        matrix[2] = double(vector)
+        return c._replace(x=vector[0] + copy[0], y=matrix[1, 0] + matrix[1][1] + matrix.sum())
+    if c.which == 2:
+        before, now = numpy.zeros(2), numpy.ones(2)
+        for _ in range(min(c.n, 40)):
+            before, now = now, before + now
+        return c._replace(x=before[0], y=now[1])
+    if c.which == 3:
+        ids = numpy.array([k * c.n for k in range(4)])
+        ids[1] += 2
+        return c._replace(n=int((ids * 3 - 1).sum()) + (2 in ids), x=numpy.maximum(vector, 0.75).min())
+    if c.which == 4:
+        total = sum((vector * k for k in range(c.n)), start=numpy.full(3, 0.5))
+        return c._replace(
+            x=sum(float(it) for it in total), y=numpy.sqrt(numpy.minimum(total**2, 64.0)).mean()
+        )
+    solution = numpy.linalg.solve(MIXING * c.x, vector)
+    return c._replace(n=round(1e6 * numpy.linalg.norm(solution)), x=round(1e6 * solution[1]) + 0.0)
+
+
+def test_arrays(tmp_path):
+    assert_agrees(on_arrays, tmp_path, cases(6))
+
+
+def accumulates(c, _):
+    total = numpy.zeros((8, 8))
+    for k in range(c.n):
+        step = numpy.ones(8) * k
+        total += numpy.outer(step, step)
+        total = total / 1
+    return c._replace(x=total[7, 7], y=math.copysign(1, (-total / 0)[0, 0]))
+
+
+def test_arrays_that_get_no_second_name_take_no_memory_in_a_loop(tmp_path):
+    call, _ = compiled(accumulates, tmp_path)
+    ALLOCATED.clear()
+    assert call(Case(0, n=1000)) == Case(0, n=1000, x=sum(k * k for k in range(1000)), y=-1)
+    assert not ALLOCATED
+
+
+@pytest.mark.parametrize(
+    ("function", "reason"),
+    [
+        (lambda c, _: c._replace(x=(numpy.ones(2) + numpy.ones(3))[0]), "shapes .* differ"),
+        (lambda c, _: c._replace(x=numpy.ones(c.n)[0]), "one or two constants"),
+        (lambda c, _: c._replace(x=numpy.array([k for k in range(c.n) if k])[0]), "length must be known"),
+        (lambda c, _: c._replace(n=numpy.ones(2) > 0), "expected a number"),
+        (lambda c, _: c._replace(n=len([[c.n]])), "holds numbers and tuples, not list"),
+        (lambda c, _: c._replace(n=len([c.n, (1, 2)])), "would hold both int and tuple"),
+        (lambda c, _: c._replace(n=[][c.n]), "nothing is ever put in this list"),
+        (lambda c, _: c._replace(n=set(range(c.n))[0]), "set cannot be indexed"),
+    ],
+)
+def test_what_would_mean_something_else_is_refused(function, reason, tmp_path):
+    with pytest.raises(CompileError, match=reason):
+        compiled(function, tmp_path)
