@@ -175,6 +175,8 @@ pub struct InputSpec {
     pub vertex_column: Option<String>,
     /// The columns of `initial` that hold the ids and the values.
     pub initial_columns: Vec<String>,
+    /// Edges that weigh less are left out, and their ends stay vertices. It is finite.
+    pub min_weight: Option<f64>,
     /// What separates the cells of text; `None` decides for each file by its first line.
     pub delimiter: Option<Delimiter>,
     /// Whether text is quoted as in CSV; `None` decides for each file by its delimiter and its header.

@@ -2,6 +2,7 @@
 
 pub(crate) mod batch;
 pub(crate) mod columns;
+mod min_weight;
 pub(crate) mod names;
 pub(crate) mod opened;
 
@@ -16,6 +17,7 @@ use rayon::prelude::*;
 
 use self::batch::{Batch, Content, NumberOf, Sink, Weights};
 use self::columns::{Choice, Request, Table};
+use self::min_weight::MinWeight;
 use self::opened::{Opened, RecentFiles};
 use crate::bvgraph::BvGraph;
 use crate::file::encoding::Encoding;
@@ -32,6 +34,7 @@ pub struct Reader {
     edges: EdgeSource,
     vertices: Option<Source>,
     lift: Option<Lift>,
+    min_weight: Option<MinWeight>,
     /// It is applied to the ids of the lift.
     hashing: Option<Hashing>,
     input: InputSpec,
@@ -66,6 +69,11 @@ impl Reader {
                 "--columns takes the names of the source, the target and optionally the weight, not {names:?}"
             )));
         }
+        let min_weight = input.min_weight.map(|least| MinWeight::new(least, weights));
+        if min_weight.is_some() && matches!(listing.edges, Edges::BvGraph(_)) {
+            return Err(Error::BadInput(format!("{} has no weights; leave out --min-weight", input.edges)));
+        }
+        let weights = min_weight.map_or(weights, MinWeight::weights_to_read);
         let source = |set: &FileSet, request| {
             find::open(&set.root).map(|store| Source {
                 store,
@@ -89,6 +97,7 @@ impl Reader {
             },
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
+            min_weight,
             hashing: Recipe::from_url(&input.edges)?.and_then(|recipe| recipe.hashing()),
             input: input.clone(),
             id_notes,
@@ -140,6 +149,17 @@ impl Reader {
     ///
     /// After an error, discard what the split gave: a checksum may come after the rows that it covers.
     pub fn read(&self, split: &Split, sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>) -> Result<()> {
+        self.filtered(sink, |sink| self.read_copy(split, sink))
+    }
+
+    fn filtered(&self, sink: &mut Sink<'_>, read: impl FnOnce(&mut Sink<'_>) -> Result<()>) -> Result<()> {
+        match self.min_weight {
+            Some(min_weight) => read(&mut min_weight.filter(sink)),
+            None => read(sink),
+        }
+    }
+
+    fn read_copy(&self, split: &Split, sink: &mut Sink<'_>) -> Result<()> {
         let read_base = |sink: &mut Sink<'_>| self.read_base(split, None, sink);
         match (self.lift, &self.hashing) {
             (None, _) => read_base(sink),
@@ -161,7 +181,7 @@ impl Reader {
         number_of: NumberOf<'_>,
         sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.read_base(split, Some(number_of), sink)
+        self.filtered(sink, |sink| self.read_base(split, Some(number_of), sink))
     }
 
     /// Whether a split of the edges can give vertices too. This reads the start of each file.

@@ -375,3 +375,16 @@ write('edges', 'row', src=[1], dst=[2])",
     assert_eq!(vertices("unclear", Some("population")), Ok(vec![500]));
     assert_eq!(vertices("numbered", None), Ok(vec![500]));
 }
+
+#[test]
+fn edges_below_the_least_weight_leave_only_their_vertices() {
+    let folder = Folder::new();
+    let input =
+        InputSpec { min_weight: Some(0.9), ..folder.write("edges", "1 2 0.9\n3 4 -1\n5 6\n2 7 0.89\n") };
+    for (weights, first) in [(Weights::Ignored, 1.0), (Weights::NonNegative, 0.9)] {
+        let graph = read(&input, weights, 3).unwrap();
+        assert_eq!((graph.edges, graph.vertices), (vec![(1, 2, first), (5, 6, 1.0)], vec![3, 4, 2, 7]));
+    }
+    let all = InputSpec { min_weight: Some(-2.0), ..input };
+    assert_bad_input(read(&all, Weights::NonNegative, 1), &["line 2", "negative"]);
+}

@@ -32,6 +32,10 @@ pub struct InputArgs {
     // docs/input.md.
     #[arg(long)]
     undirected: bool,
+    /// Leave out the edges that weigh less than this, and keep their vertices
+    // This is off because it changes the graph. Give it to cluster matches above a threshold; see docs/deduplicate.md.
+    #[arg(long, value_name = "W", value_parser = finite, allow_negative_numbers = true)]
+    min_weight: Option<f64>,
     /// The columns to read, by name or by position from 1. With two, every weight is 1 [default: well-known
     /// names such as src, dst and weight, or the order of two or three columns that have no names]. Where
     /// a number could be either, write name:1 or position:1
@@ -120,6 +124,7 @@ impl InputArgs {
             columns: self.columns.clone().unwrap_or_default(),
             vertex_column: self.vertex_column.clone(),
             initial_columns: self.initial_columns.clone().unwrap_or_default(),
+            min_weight: self.min_weight,
             delimiter: self.delimiter,
             quotes: (self.quotes || self.no_quotes).then_some(self.quotes),
             header: (self.header || self.no_header).then_some(self.header),
@@ -130,6 +135,10 @@ impl InputArgs {
 
 /// The alias keeps clap from taking each name for a value of its own.
 type ColumnNames = Vec<String>;
+
+fn finite(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|number: &f64| number.is_finite()).ok_or("expected a number, such as 0.9")
+}
 
 fn column_names(text: &str) -> Result<ColumnNames, &'static str> {
     let names: Vec<String> = text.split(',').map(String::from).collect();
