@@ -70,7 +70,8 @@ fn await_nothing_left(site: &Site, store: &str, ordinary_job: Option<&str>) {
     eventually(|| {
         let mut objects = site.store(store).list("").unwrap();
         objects.retain(|object| {
-            object.path != "secret" && !kept_folders.iter().any(|kept| object.path.starts_with(kept))
+            !["secret", "identity"].contains(&object.path.as_str())
+                && !kept_folders.iter().any(|kept| object.path.starts_with(kept))
         });
         objects.is_empty().then_some(()).ok_or(format!("{objects:?}"))
     });

@@ -124,7 +124,7 @@ fn a_job_finishes_while_its_uploads_are_held_and_leaves_nothing_behind() {
         let lasting = |path: &String| {
             path.starts_with("log/")
                 || path.starts_with("coordinators/")
-                || ["secret", "history/job/0000000001"].contains(&path.as_str())
+                || ["secret", "identity", "history/job/0000000001"].contains(&path.as_str())
         };
         assert!(rig.paths_in("store").iter().all(lasting));
         assert!(rig.paths_in("results").iter().all(|path| path.starts_with("out/")));
