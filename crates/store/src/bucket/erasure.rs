@@ -36,7 +36,7 @@ pub(super) async fn erase(eraser: &Remote, target: &Remote) -> Result<()> {
     }
     let copy = target.client.api.copy(&eraser.key, &target.key);
     target.ask_for(Work::OnServer { bytes: 0 }, "replace", copy).await?;
-    let reply = target.ask("read", target.client.api.get(&target.key)).await?;
+    let reply = target.ask(super::errors::READ, target.client.api.get(&target.key)).await?;
     let (meta, mut found) = (reply.meta.clone(), Vec::new());
     if meta.size == content.len() as u64 && copy_status(&reply) != Some("pending") {
         target.append_body(reply, &mut found).await?;

@@ -12,6 +12,7 @@ use super::manners::NoCredentials;
 use crate::{Error, mask_credentials};
 
 pub(super) const LIST: &str = "list";
+pub(super) const READ: &str = "read";
 pub(super) const WRITE: &str = "write";
 
 /// Codes whose status misleads: a 409 that wrote nothing, a 403 for a wrong clock, and a 400 for a request that
@@ -39,7 +40,22 @@ const PASSING: [&str; 17] = [
 const FULL: [&str; 3] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"];
 const EXPIRED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
-const DENIED: [&str; 2] = ["AccessDenied", "403"];
+/// The codes of a 403 that credentials can mend. Any other, such as that of an archived object, speaks for itself.
+const UNAUTHORISED: [&str; 11] = [
+    "AccessDenied",
+    "AuthenticationFailed",
+    "AuthorizationFailure",
+    "AuthorizationPermissionMismatch",
+    "Forbidden",
+    "InsufficientAccountPermissions",
+    "InvalidAccessKeyId",
+    "InvalidAuthenticationInfo",
+    "InvalidSecurity",
+    "SignatureDoesNotMatch",
+    "403",
+];
+/// S3 says with a 403 that an object must be restored before it is read, and Azure with a 409.
+const ARCHIVED: [&str; 3] = ["InvalidObjectState", "BlobArchived", "BlobBeingRehydrated"];
 const REJECTED_STATUSES: [u16; 5] = [405, 411, 413, 414, 501];
 
 /// The library gives these no type or status. Each ends its message.
@@ -95,11 +111,19 @@ pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool)
         _ if status == Some(404) && code.is_none() && [LIST, WRITE].contains(&action) => {
             Error::wrong_server(&message, "check the endpoint in the environment, and that the bucket exists")
         }
+        _ if is_one_of(&ARCHIVED) => {
+            Error::Refused(format!("{message}; it is archived, so restore it first"))
+        }
         Cause::NotFound { .. } => Error::not_found(url),
+        // Only a write can collide with an object.
+        Cause::AlreadyExists { .. } if [LIST, READ].contains(&action) => Error::Refused(message),
         Cause::AlreadyExists { .. } | Cause::Precondition { .. } => Error::already_exists(url),
         // Only ranges within the listed size are asked for, so the object has shrunk.
         _ if status == Some(416) => Error::changed(url),
-        _ if matches!(status, Some(401 | 403)) || is_one_of(&DENIED) => denied(),
+        _ if status == Some(401) || (status == Some(403) && code.is_none()) || is_one_of(&UNAUTHORISED) => {
+            denied()
+        }
+        _ if status == Some(403) => Error::Refused(message),
         // A proxy may answer a request that was cut short with a 400 of its own, which has no code.
         _ if status == Some(400) && (code.is_some() || is_about_head_or_https(reply)) => {
             Error::Refused(message)

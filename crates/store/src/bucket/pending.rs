@@ -74,7 +74,8 @@ impl Record {
     }
 
     async fn is_listed(&self, s3: &AmazonS3, target: &Remote) -> Result<bool> {
-        let uploads = upload_listing::list(s3, target, &self.key).await?;
+        let folder = &self.key[..self.key.rfind('/').map_or(0, |slash| slash + 1)];
+        let uploads = upload_listing::list(s3, target, folder).await?;
         Ok(uploads.iter().any(|upload| upload.upload_id == self.upload_id))
     }
 

@@ -86,7 +86,7 @@ impl Remote {
     /// same comes again after a listing, which such a proxy fails.
     pub async fn read(&self, options: GetOptions) -> Result<GetResult> {
         let (api, manners) = (&self.client.api, &self.client.manners);
-        let try_once = || self.ask("read", api.get_opts(&self.key, options.clone()));
+        let try_once = || self.ask(errors::READ, api.get_opts(&self.key, options.clone()));
         let doubts_before = manners.doubtful_absences();
         match try_once().await {
             Err(Error::NotFound(_)) if manners.doubtful_absences() != doubts_before => {
@@ -111,7 +111,7 @@ impl Remote {
     /// The wait is bounded for each chunk, so a download may be as slow as it likes while it moves.
     pub async fn append_body(&self, reply: GetResult, into: &mut Vec<u8>) -> Result<()> {
         let mut chunks = reply.into_stream();
-        while let Some(chunk) = self.ask("read", chunks.try_next()).await? {
+        while let Some(chunk) = self.ask(errors::READ, chunks.try_next()).await? {
             into.extend_from_slice(&chunk);
         }
         Ok(())

@@ -38,7 +38,8 @@ struct Page {
     next_upload_id_marker: String,
 }
 
-/// Lists the incomplete uploads whose keys start with `prefix`.
+/// Lists the incomplete uploads whose keys start with `prefix`. That must be empty or end in `/`, as S3's directory
+/// buckets take no other.
 pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result<Vec<Listed>, Error> {
     let (mut uploads, mut markers) = (Vec::new(), Vec::new());
     loop {
@@ -60,8 +61,9 @@ pub(super) async fn list(s3: &AmazonS3, folder: &Remote, prefix: &str) -> Result
         if !page.is_truncated {
             return Ok(uploads);
         }
-        let next =
-            vec![("key-marker", page.next_key_marker), ("upload-id-marker", page.next_upload_id_marker)];
+        // A directory bucket gives no marker of the second kind, and refuses even an empty one.
+        let mut next = vec![("key-marker", page.next_key_marker)];
+        next.extend(Some(("upload-id-marker", page.next_upload_id_marker)).filter(|(_, it)| !it.is_empty()));
         if next == markers {
             let url = &folder.url;
             return Err(Error::Refused(format!(

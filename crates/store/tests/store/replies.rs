@@ -238,3 +238,69 @@ fn a_listing_of_uploads_that_never_gets_past_its_first_page_is_refused() {
     let endless = serve(|_| ("200 OK".into(), page.into()));
     assert_fails!(s3(&endless, &[]).unwrap().list_uploads("a"), Refused, "one page for ever");
 }
+
+#[test]
+fn a_refusal_gives_the_services_own_cause_and_blames_the_credentials_only_if_that_does() {
+    let refusal = |store: Store| match store.get("in/a") {
+        Err(Error::Refused(why)) => why,
+        other => panic!("{other:?}"),
+    };
+    let of_s3 = |code| refusal(s3(&always("403 Forbidden", code), &[]).unwrap());
+    let of_azure = |code| refusal(azure(&always("409 Conflict", code)));
+    for (why, code, is_archived) in [
+        (of_s3("InvalidObjectState"), "InvalidObjectState", true),
+        (of_s3("AllAccessDisabled"), "AllAccessDisabled", false),
+        (of_azure("BlobArchived"), "BlobArchived", true),
+        (of_azure("ContainerDisabled"), "ContainerDisabled", false),
+    ] {
+        assert!(why.contains("in/a") && why.contains(code) && !why.contains("credentials"), "{why}");
+        assert_eq!(why.contains("restore it"), is_archived, "{why}");
+    }
+    assert!(["AccessDenied", "SignatureDoesNotMatch"].map(of_s3).iter().all(|it| it.contains("credentials")));
+}
+
+/// Plays an S3 directory bucket whose two pages of uploads end with `out/b`, and that is completing that upload.
+fn directory_bucket() -> Store {
+    let endpoint = serve(|request| {
+        let line = request.lines().next().unwrap();
+        let page = |key: &str, more: &str| {
+            let upload = format!("<Upload><Key>{key}</Key><UploadId>id of {key}</UploadId></Upload>");
+            (
+                "200 OK".into(),
+                format!("<ListMultipartUploadsResult>{upload}{more}</ListMultipartUploadsResult>"),
+            )
+        };
+        let error = |status: &str, code: &str| (status.into(), format!("<Error><Code>{code}</Code></Error>"));
+        let record =
+            r#"{"key": "out/b", "upload_id": "id of out/b", "write_id": "1", "bytes": 1, "parts": ["1"]}"#;
+        let prefix = line.split(['&', ' ']).find_map(|it| it.strip_prefix("prefix="));
+        match prefix {
+            Some(prefix) if !prefix.ends_with("%2f") || line.contains("upload-id-marker") => {
+                error("400 Bad Request", "InvalidArgument")
+            }
+            Some(_) if line.contains("key-marker=next") => page("out/b", ""),
+            Some(_) => page("out/a", "<IsTruncated>true</IsTruncated><NextKeyMarker>next</NextKeyMarker>"),
+            None if line.contains("/lockstep-uploads/") => (
+                "200 OK\r\nETag: \"1\"\r\nLast-Modified: Mon, 01 Jan 2001 00:00:00 GMT".into(),
+                record.into(),
+            ),
+            None if line.starts_with("post") && line.contains("?uploads") => (
+                "200 OK".into(),
+                "<InitiateMultipartUploadResult><UploadId>w</UploadId></InitiateMultipartUploadResult>"
+                    .into(),
+            ),
+            None if line.contains("uploadid=") => error("404 Not Found", "NoSuchUpload"),
+            None => error("404 Not Found\r\nx-amz-request-id: 1", "NoSuchKey"),
+        }
+    });
+    s3(&endpoint, &[]).unwrap()
+}
+
+#[test]
+fn uploads_are_listed_only_in_the_ways_that_a_directory_bucket_allows() {
+    let store = directory_bucket();
+    let paths = Vec::from_iter(store.list_uploads("out").unwrap().into_iter().map(|it| it.path));
+    assert_eq!(paths, ["out/a", "out/b"]);
+    // Only a listing tells an upload that is being completed from one that is lost.
+    assert_fails!(store.publish("staging/1/lockstep-uploads/b", "out/b"), Changed);
+}
