@@ -11,8 +11,9 @@ import types as _types
 from . import client as _client
 from .client import Client, Connection, SearchOptions, connect, local
 from .definition import Program, program
-from .errors import Error, JobError, UnavailableError, UsageError
+from .errors import Error, JobError, QueueFullError, UnavailableError, UsageError
 from .folds import Broadcast, Fold, Max, Min, Sum
+from .handle import Job
 from .job import Options
 from .layout import Array, VertexId
 from .result import PreparedGraph, Result
@@ -39,6 +40,7 @@ __all__ = [
     "Edge",
     "Error",
     "Fold",
+    "Job",
     "JobError",
     "Master",
     "Max",
@@ -47,6 +49,7 @@ __all__ = [
     "Options",
     "PreparedGraph",
     "Program",
+    "QueueFullError",
     "Result",
     "SearchOptions",
     "Sum",

@@ -1,19 +1,21 @@
 """The calls that users make. `lockstep.pagerank` and the like are the methods of one default `Client`."""
 
+import inspect
 import os
 import tempfile
-import warnings
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, Self, Unpack, cast
 
 from . import graphs, inputs, job
 from .arguments import distinct_ids, flag, flag_words, option_words, parameter_words
-from .cluster import Cluster, LocalCluster, RunningCluster
+from .cluster import Cluster, LocalCluster, Request, RunningCluster
 from .definition import Program
-from .errors import UsageError
+from .errors import JobError, UsageError
+from .handle import Job
 from .job import Data, LoadOptions, Options, OwnTable
-from .result import PreparedGraph, Result
-from .storage import Location, absolute_url, output_url
+from .result import PreparedGraph, Result, finished
+from .storage import Location, Scratch, absolute_url, output_url
 
 Id = int | str
 
@@ -173,7 +175,8 @@ class Client:
             )
         url = output_url(output)
         words = ["prepare", f"--for={program}"]
-        return PreparedGraph(url, job.run(self._cluster, words, edges, {**options, "output": url}))
+        with job.staged(self._cluster, words, edges, {**options, "output": url}) as (request, _):
+            return PreparedGraph(url, self._cluster.run(request))
 
     def _search(
         self, program: str, edges: Data, source: Id | Iterable[Id] | None, given: SearchOptions
@@ -192,23 +195,44 @@ class Client:
     def _run(
         self, program_words: list[str], edges: Data, options: Options, tables: Sequence[OwnTable] = ()
     ) -> Result:
-        cluster, scratch = self._cluster, None
-        if options.get("output") is None:
-            scratch = cluster.scratch()
-            options = {**options, "output": f"{scratch.url}/result"}
-        url = output_url(options["output"])
+        with (
+            self._output(options) as (url, scratch),
+            job.staged(
+                self._cluster, ["run", *program_words], edges, {**options, "output": url}, scratch, tables
+            ) as (request, reword),
+        ):
+            return self._launch(request, url, scratch, reword)
+
+    def _launch(
+        self, request: Request, url: str, scratch: Scratch | None, reword: Callable[[JobError], None]
+    ) -> Result:
+        return finished(url, self._cluster.run(request), scratch, depth=3)
+
+    @contextmanager
+    def _output(self, options: Options) -> Iterator[tuple[str, Scratch | None]]:
+        """Yields the output's URL, and its folder if that is temporary. An exception removes that folder."""
+        if (output := options.get("output")) is not None:
+            yield output_url(output), None
+            return
+        scratch = self._cluster.scratch()
         try:
-            report = job.run(
-                cluster, ["run", *program_words], edges, {**options, "output": url}, scratch, tables
-            )
+            yield output_url(f"{scratch.url}/result"), scratch
         except BaseException:
             # The traceback may keep `scratch` alive for long.
-            if scratch:
-                scratch.remove()
+            scratch.remove()
             raise
-        if report["converged"] is False:
-            warnings.warn(f"{report['program']} has not reached its tolerance", RuntimeWarning, stacklevel=3)
-        return Result(url, report, scratch)
+
+
+class _Submitter(Client):
+    """Its methods return a `Job` as soon as the cluster has accepted that, in place of its `Result`."""
+
+    _cluster: RunningCluster
+
+    def _launch(
+        self, request: Request, url: str, scratch: Scratch | None, reword: Callable[[JobError], None]
+    ) -> Any:
+        tables = [folder for folder in request.folders if folder is not scratch]
+        return Job(self._cluster, self._cluster.submit(request), tables, scratch, reword)
 
 
 class Connection(Client):
@@ -219,6 +243,22 @@ class Connection(Client):
     def status(self) -> dict[str, Any]:
         """Gives the cluster's `workers` and `jobs`, as `lockstep status --json` does."""
         return self._cluster.status()
+
+    def submit(self, program: str | Program | Location, edges: Data, /, *args: Any, **options: Any) -> Job:
+        """Starts a job, and returns as soon as the cluster has accepted it.
+
+        `program` is the name of a method that returns a `Result`, such as "pagerank", and the rest are that
+        method's arguments. Or it is a program of your own, as for `run`.
+        """
+        submitter = _Submitter(self._cluster)
+        method = getattr(submitter, program, None) if isinstance(program, str) else None
+        if inspect.ismethod(method) and inspect.signature(method).return_annotation is Result:
+            return cast(Job, method(edges, *args, **options))
+        return cast(Job, submitter.run(program, edges, *args, **options))
+
+    def job(self, id: str) -> Job:
+        """Returns the job that has this id, whoever has submitted it."""
+        return Job(self._cluster, self._cluster.status(str(id))["job"])
 
     def close(self) -> None:
         """If `lockstep.pagerank` and the like use this cluster, they go back to a local one.

@@ -5,30 +5,39 @@ import secrets
 import tempfile
 import time
 from contextlib import suppress
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from .arguments import option_words
 from .command import Command, call
-from .errors import Error, JobError, UnavailableError
+from .errors import Error, JobError, QueueFullError, UnavailableError
 from .progress import Progress
 from .storage import Scratch
 
 POLL_SECONDS = 0.05
 COMMIT_POLL_SECONDS = 0.5
+ROOM_POLL_SECONDS = 1.0
 ENDED = "done", "failed", "cancelled"
+
+
+class Request(NamedTuple):
+    """A job whose tables are where the workers can read them."""
+
+    words: list[str]
+    """Those of `lockstep run` or `prepare`."""
+    job: str | None
+    progress: Progress
+    folders: list[Scratch]
+    """The job needs these, so they are kept from being removed for as long as it may be running."""
+    room_seconds: float
+    """How long to wait for room in the queue."""
 
 
 class Cluster(Protocol):
     def scratch(self) -> Scratch:
         """Names a new folder that this process and every worker can reach."""
 
-    def run(
-        self, words: list[str], job: str | None, progress: Progress, folders: list[Scratch]
-    ) -> dict[str, Any]:
-        """Takes the words of `lockstep run` or `prepare`, and gives the report of a job that is done.
-
-        The job needs `folders`, which are kept from being removed for as long as it may be running.
-        """
+    def run(self, request: Request) -> dict[str, Any]:
+        """Returns the report of a job that is done."""
 
 
 class LocalCluster:
@@ -40,11 +49,10 @@ class LocalCluster:
     def scratch(self) -> Scratch:
         return Scratch(tempfile.mkdtemp(prefix="lockstep-"))
 
-    def run(
-        self, words: list[str], job: str | None, progress: Progress, folders: list[Scratch]
-    ) -> dict[str, Any]:
-        with Command(*words, *option_words({"job_id": job}), *self._resources, report=True) as command:
-            command.finish(progress)
+    def run(self, request: Request) -> dict[str, Any]:
+        words = [*request.words, *option_words({"job_id": request.job}), *self._resources]
+        with Command(*words, report=True) as command:
+            command.finish(request.progress)
             return command.report()
 
 
@@ -59,25 +67,60 @@ class RunningCluster:
         # By this form of name, the cluster's retention knows what a killed client has left.
         return Scratch(f"{self._store_url}/clients/lockstep-{secrets.token_hex(8)}", expires=True)
 
-    def status(self) -> dict[str, Any]:
+    def status(self, job: str | None = None) -> dict[str, Any]:
         try:
-            return dict(json.loads(call("status", self._store, "--json")))
+            return dict(json.loads(call("status", self._store, "--json", "--", *filter(None, [job]))))
         except (JobError, json.JSONDecodeError) as error:
-            raise UnavailableError(str(error)) from None
+            raise (error if job and isinstance(error, JobError) else UnavailableError(str(error))) from None
 
     def close(self) -> None:
         """Stops the processes that this object started. One that only found its cluster has none."""
 
-    def run(
-        self, words: list[str], job: str | None, progress: Progress, folders: list[Scratch]
-    ) -> dict[str, Any]:
+    def run(self, request: Request) -> dict[str, Any]:
+        return self._with_room(request, follows=True)
+
+    def submit(self, request: Request) -> str:
+        """Returns the id of a job that the cluster has accepted. Its folders are still kept."""
+        return str(self._with_room(request, follows=False)["job"])
+
+    def wait(self, job: str, progress: Progress) -> dict[str, Any]:
+        """Returns the report of a job that is done. Ctrl-C leaves the job running."""
+        with self._wait_command(job) as wait:
+            wait.finish(progress)
+            return wait.report()
+
+    def cancel(self, job: str) -> None:
+        """Returns once the job has ended. One that is committed runs to its end."""
+        try:
+            while not self._try_to_cancel(job):
+                time.sleep(COMMIT_POLL_SECONDS)
+        except Error as error:
+            if "too late to cancel" not in str(error):
+                raise
+
+    def _wait_command(self, job: str) -> Command:
+        # An id may start with a dash, so it comes after `--`.
+        return Command("wait", self._store, "--", job, report=True)
+
+    def _with_room(self, request: Request, *, follows: bool) -> dict[str, Any]:
+        job, deadline = request.job or f"job-{secrets.token_hex(6)}", time.monotonic() + request.room_seconds
+        while True:
+            try:
+                return self._try_once(request, job, follows)
+            except QueueFullError:
+                if (seconds_left := deadline - time.monotonic()) <= 0:
+                    raise
+            request.progress.show(f"job {job} waits for room in the queue", None)
+            time.sleep(min(ROOM_POLL_SECONDS, seconds_left))
+
+    def _try_once(self, request: Request, job: str, follows: bool) -> dict[str, Any]:
+        words, progress, folders = request.words, request.progress, request.folders
         # A random name is this call's alone. One that the caller chose is so only once it has been accepted.
-        is_own_name, job = not job, job or f"job-{secrets.token_hex(6)}"
+        is_own_name = not request.job
         verb, words = words[0], [*words[1:], self._store, f"--job-id={job}"]
         # Either command prints the job's id when it is accepted. `prepare` then follows the job by itself.
         submit = Command("submit", *words) if verb == "run" else Command(verb, *words, report=True)
-        # An id may start with a dash, so it comes after `--`.
-        with submit, Command("wait", self._store, "--", job, report=True) as wait:
+        with submit, self._wait_command(job) as wait:
             is_over = False
             try:
                 for folder in folders:
@@ -86,6 +129,8 @@ class RunningCluster:
                 progress.show(f"submitting job {job}", None)
                 if not submit.finish(progress):
                     raise JobError(f"the lockstep command ended early, as it submitted job {job}")
+                if not follows:
+                    return {"job": job}
                 if verb == "run":
                     wait.finish(progress)
                 is_over = True
@@ -118,10 +163,9 @@ class RunningCluster:
             if _is_refused(submit) or not is_own_name:
                 return _is_refused(submit)
         try:
-            while not self._try_to_cancel(job):
-                time.sleep(COMMIT_POLL_SECONDS)
-        except Error as error:
-            return "too late to cancel" in str(error)
+            self.cancel(job)
+        except Error:
+            return False
         return True
 
     def _try_to_cancel(self, job: str) -> bool:
@@ -131,7 +175,7 @@ class RunningCluster:
         except Error as error:
             if "its output is committed" not in str(error):
                 raise
-            return json.loads(call("status", self._store, "--json", "--", job))["state"] in ENDED
+            return self.status(job)["state"] in ENDED
         return True
 
 

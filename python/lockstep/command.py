@@ -19,7 +19,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any, Self, cast
 
-from .errors import Error, JobError, UnavailableError, UsageError
+from .errors import Error, JobError, QueueFullError, UnavailableError, UsageError
 from .progress import Progress
 
 WRONG_USAGE = 2
@@ -78,6 +78,8 @@ class Command:
             raise UsageError(complaint)
         if complaint.startswith("no coordinator answers"):
             raise UnavailableError(complaint)
+        if complaint.startswith("the cluster is full, and so is its queue"):
+            raise QueueFullError(complaint)
         raise JobError(complaint or f"the lockstep command ended early, with status {code}", report)
 
     def report(self) -> dict[str, Any]:

@@ -24,3 +24,7 @@ class JobError(Error):
     def __init__(self, message: str, report: dict[str, Any] | None = None) -> None:
         super().__init__(message)
         self.report = report
+
+
+class QueueFullError(JobError):
+    """The cluster's queue has no room, and no job was started. Try later, or pass `wait_for_room=`."""

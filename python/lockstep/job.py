@@ -2,13 +2,13 @@
 
 import os
 import re
-from collections.abc import Iterable, Sequence
-from contextlib import ExitStack
-from typing import Any, Literal, NamedTuple, TypedDict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from typing import Literal, NamedTuple, TypedDict
 
 from . import graphs, inputs, tables
 from .arguments import check_columns_of_file, column_names, flag, flag_words, option_words
-from .cluster import Cluster
+from .cluster import Cluster, Request
 from .errors import JobError, UsageError
 from .progress import Progress
 from .result import PreparedGraph
@@ -45,6 +45,8 @@ class LoadOptions(TypedDict, total=False):
 
     Only a call that has files and `output=` can be the same job as an earlier one.
     """
+    wait_for_room: float
+    """Seconds to wait, or `math.inf`, if a cluster's queue is full. Then `QueueFullError` is raised."""
     # Outside a terminal or a notebook this is off; no reason is recorded, and there is no measured gain. Turn
     # it on to follow a script's job in its log. journal/python-package.md says how progress is drawn.
     ignore_fstab: bool
@@ -84,15 +86,19 @@ class OwnTable(NamedTuple):
     columns: Sequence[str | int] | str | int | None
 
 
-def run(
+@contextmanager
+def staged(
     cluster: Cluster,
     words: list[str],
     edges: Data,
     options: Options,
     result: Scratch | None = None,
     own_tables: Sequence[OwnTable] = (),
-) -> dict[str, Any]:
-    """Adds the input and the options to `words`, and gives the report of a job that is done.
+) -> Iterator[tuple[Request, Callable[[JobError], None]]]:
+    """Writes the tables, and adds the input and the options to `words`.
+
+    It yields the request, and a function that rewords the job's errors for Python. That is applied to any
+    that the block raises. The tables are removed at the end of the block, unless they have been kept.
 
     `result` is the folder that holds the output, if that is temporary.
     """
@@ -158,12 +164,16 @@ def run(
             quotes=quotes,
             no_quotes=quotes is False,
         )
-        progress = Progress(options.get("progress"))
-        try:
-            words = [*words, *option_words(values), *flags]
-            job_id = options.get("job_id")
-            return cluster.run(words, None if job_id is None else str(job_id), progress, folders)
-        except JobError as error:
+        job_id = options.get("job_id")
+        request = Request(
+            [*words, *option_words(values), *flags],
+            None if job_id is None else str(job_id),
+            Progress(options.get("progress")),
+            folders,
+            _seconds("wait_for_room", options.get("wait_for_room") or 0),
+        )
+
+        def reword(error: JobError) -> None:
             message = str(error)
             for url, name in table_names.items():
                 message = message.replace(url, name)
@@ -173,7 +183,18 @@ def run(
                     "to follow the earlier one, use `lockstep wait`"
                 )
             error.args = (_in_python(message, chosen),)
+
+        try:
+            yield request, reword
+        except JobError as error:
+            reword(error)
             raise
+
+
+def _seconds(name: str, given: object) -> float:
+    if isinstance(given, bool) or not isinstance(given, int | float) or not given >= 0:
+        raise UsageError(f"`{name}` must be a number of seconds, or `math.inf`, and not {given!r}")
+    return given
 
 
 def _in_python(message: str, roles: Iterable[inputs.Role]) -> str:

@@ -2,30 +2,29 @@
 
 from __future__ import annotations
 
+import html
 import math
 import tempfile
-from collections.abc import Iterator
+import warnings
+from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from pyarrow import fs
 
 from .errors import Error, UnavailableError, UsageError
-from .storage import Scratch, locate
+from .storage import Scratch, Version, reading, versions
 
 if TYPE_CHECKING:
     import pandas
     import polars
 
-REQUESTS_AT_ONCE = 32
-
-Stamp = tuple[int, int]
-"""A file's size, and when it was written."""
+PARTS_AT_ONCE = 16
+SHOWN_ROWS = 10
 
 
 class Result:
@@ -43,13 +42,11 @@ class Result:
         self.url = url
         self.report = report
         self._scratch = scratch
-        self._stamps: dict[str, Stamp] = {}
+        self._versions: dict[str, Version] = {}
         """Of the job's files, by name, from the first time that this process saw them."""
-        self._tags: dict[str, bytes | None] = {}
-        """In a bucket, whose times may be whole seconds, the ETag of each part."""
         # An output may lie where only the workers can reach it.
-        with suppress(Error, OSError, pa.ArrowException):
-            self._check_folder(*locate(url))
+        with suppress(Error, OSError):
+            self._check_folder()
 
     @property
     def aggregators(self) -> dict[str, Any]:
@@ -64,25 +61,48 @@ class Result:
 
     @property
     def schema(self) -> pa.Schema:
-        with self._reading() as (files, parts):
-            return pq.read_schema(parts[0], filesystem=files)
+        with self._reading() as parts, self._open(parts[0]) as file:
+            return pq.read_schema(file)
 
-    def batches(self) -> Iterator[pa.RecordBatch]:
+    def batches(self) -> Generator[pa.RecordBatch, None, None]:
         """Reads the rows a batch at a time."""
         rows = 0
-        with self._reading() as (files, parts):
+        with self._reading() as parts:
             for part in parts:
-                with pq.ParquetFile(part, filesystem=files) as file:
-                    # The caller may take long over a batch, and need not ask for the last.
-                    self._check(info := files.get_file_info(part), info.base_name)
-                    self._check_tags(files, [part])
-                    rows += file.metadata.num_rows
-                    yield from file.iter_batches()
+                with self._open(part) as file:
+                    for batch in pq.ParquetFile(file).iter_batches():
+                        rows += batch.num_rows
+                        yield batch
         self._check_count(rows)
 
+    def top(self, k: int = 10, *, by: str | None = None, ascending: bool = False) -> pa.Table:
+        """Returns the `k` rows with the greatest or least values, in order. It holds one batch at a time.
+
+        `by` names the column, which by default is the first after `id`. Ties go to the smaller id.
+        """
+        # Importing this takes longer than many a job does.
+        import pyarrow.compute as pc
+
+        best = self.schema.empty_table()
+        by = by or best.column_names[1]
+        if by not in best.column_names or k < 0:
+            raise UsageError(f"`k` must be 0 or more, and `by` one of {best.column_names}")
+        order = [(by, "ascending" if ascending else "descending"), ("id", "ascending")]
+        for batch in self.batches():
+            rows = pa.concat_tables([best, pa.Table.from_batches([batch])]).combine_chunks()
+            try:
+                best = rows.take(pc.select_k_unstable(rows, k, order))
+            except (pa.ArrowNotImplementedError, pa.ArrowTypeError) as error:
+                raise UsageError(f"the column {by!r} has no order: {error}") from None
+        return best
+
     def to_arrow(self) -> pa.Table:
-        with self._reading() as (files, parts):
-            table = pq.read_table(parts, filesystem=files, partitioning=None)
+        def read(part: str) -> pa.Table:
+            with self._open(part) as file:
+                return pq.ParquetFile(file).read()
+
+        with self._reading() as parts, ThreadPoolExecutor(PARTS_AT_ONCE) as pool:
+            table = pa.concat_tables(pool.map(read, parts))
         self._check_count(table.num_rows)
         return table
 
@@ -144,10 +164,10 @@ class Result:
         if self._scratch is None:
             return object.__new__, (Result,), vars(self)
         contents = {}
-        with self._reading() as (files, parts):
+        with self._reading() as parts:
             for part in parts:
-                with files.open_input_stream(part) as file:
-                    contents[Path(part).name] = file.read()
+                with self._open(part) as file:
+                    contents[part] = file.read()
         return _from_contents, (self.report, contents)
 
     def __enter__(self) -> Self:
@@ -163,67 +183,70 @@ class Result:
     def __repr__(self) -> str:
         return f"<lockstep.Result of {self.report['program']}: {len(self):,} rows at {self.url}>"
 
-    @contextmanager
-    def _reading(self) -> Iterator[tuple[fs.FileSystem, list[str]]]:
-        """Gives the parts, which must be the job's own both before and after they are read."""
-        files, path = locate(self.url)
+    def _repr_html_(self) -> str:
+        """A notebook shows the first rows, or why they cannot be read."""
+        caption = f"{self.report['program']}: {len(self):,} rows at {self.url}"
         try:
-            self._check_folder(files, path)
+            with closing(self.batches()) as batches:
+                first = next(batches, None)
+        except Error as error:
+            first, caption = None, f"{caption} ({error})"
+        rows = ""
+        if first is not None:
+            rows = _html_row("th", first.schema.names)
+            rows += "".join(_html_row("td", it.values()) for it in first.slice(0, SHOWN_ROWS).to_pylist())
+        return f"<table><caption>{html.escape(caption)}</caption>{rows}</table>"
+
+    def _open(self, part: str) -> AbstractContextManager[pa.NativeFile]:
+        return reading(f"{self.url}/{part}", self._versions[part])
+
+    @contextmanager
+    def _reading(self) -> Iterator[list[str]]:
+        """Returns the names of the parts, which must be the job's own both before and after they are read."""
+        try:
+            self._check_folder()
             try:
-                yield files, [f"{path}/{name}" for name in sorted(self._stamps) if name != "_SUCCESS"]
+                yield [name for name in sorted(self._versions) if name != "_SUCCESS"]
             except (OSError, pa.ArrowException):
-                self._check_folder(files, path)
+                self._check_folder()
                 raise
-            self._check_folder(files, path)
+            self._check_folder()
         except (OSError, pa.ArrowException) as error:
             raise UnavailableError(f"cannot read the result at {self.url}: {error}") from error
 
-    def _check_folder(self, files: fs.FileSystem, path: str) -> None:
-        found = {it.base_name: it for it in files.get_file_info(fs.FileSelector(path, allow_not_found=True))}
+    def _check_folder(self) -> None:
+        found = versions(self.url)
         if "_SUCCESS" not in found:
             raise UsageError(f"the result at {self.url} was closed or removed; give `output=` to keep one")
-        if not self._stamps:
+        if not self._versions:
             parts = [name for name in found if name.startswith("part-") and name.endswith(".parquet")]
             if not parts:
                 self._check_count(0)
-            self._stamps = {name: (found[name].size, found[name].mtime_ns) for name in ("_SUCCESS", *parts)}
-        for name in self._stamps:
-            self._check(found.get(name), name)
-        self._check_tags(files, [f"{path}/{name}" for name in self._stamps if name != "_SUCCESS"])
-
-    def _check_tags(self, files: fs.FileSystem, parts: list[str]) -> None:
-        def tag_of(part: str) -> bytes | None:
-            with files.open_input_file(part) as file:
-                return next((tag for key, tag in file.metadata().items() if key.lower() == "etag"), None)
-
-        if files.type_name == "local":
-            return
-        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
-            for part, tag in zip(parts, pool.map(tag_of, parts), strict=True):
-                if self._tags.setdefault(Path(part).name, tag) != tag:
-                    raise self._replaced(Path(part).name)
-
-    def _check(self, file: fs.FileInfo | None, name: str) -> None:
-        size, written_ns = self._stamps[name]
-        # A bucket may give the time in whole seconds for one file, and more finely in a listing.
-        is_same = (
-            file is not None
-            and file.size == size
-            and file.mtime_ns in (written_ns, written_ns - written_ns % 10**9)
-        )
-        if not is_same:
-            raise self._replaced(name)
-
-    def _replaced(self, name: str) -> UsageError:
-        return UsageError(
-            f"{name} of the result at {self.url} was removed or replaced after its job; run the job again"
-        )
+            self._versions = {name: found[name] for name in ("_SUCCESS", *parts)}
+        for name, version in self._versions.items():
+            if found.get(name) != version:
+                raise UsageError(
+                    f"{name} of the result at {self.url} was removed or replaced after its job; "
+                    "run the job again"
+                )
 
     def _check_count(self, rows: int) -> None:
         if rows != len(self):
             raise UsageError(
                 f"the result at {self.url} has {rows:,} rows, and not {len(self):,}; run the job again"
             )
+
+
+def finished(url: str, report: dict[str, Any], scratch: Scratch | None, depth: int = 1) -> Result:
+    """Returns the result of a job that has just ended. A warning names the line `depth` calls out."""
+    if report["converged"] is False:
+        warning = f"{report['program']} has not reached its tolerance"
+        warnings.warn(warning, RuntimeWarning, stacklevel=2 + depth)
+    return Result(url, report, scratch)
+
+
+def _html_row(tag: str, cells: Iterable[object]) -> str:
+    return "<tr>" + "".join(f"<{tag}>{html.escape(str(cell))}</{tag}>" for cell in cells) + "</tr>"
 
 
 def _with_floats(value: Any) -> Any:

@@ -1,20 +1,24 @@
-"""Folders and buckets, by the same URLs and environment variables as the command's."""
+"""Files in folders and buckets. The command reaches a bucket, so its settings are the only ones."""
 
 import functools
+import json
 import logging
 import os
 import posixpath
+import shutil
+import subprocess
 import threading
 import time
 import warnings
 import weakref
-from contextlib import suppress
-from datetime import datetime, timedelta
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from urllib.parse import urlsplit
+from typing import IO, NamedTuple
 
-from pyarrow import fs
+import pyarrow as pa
 
+from .command import executable
 from .errors import Error, UsageError
 
 Location = str | os.PathLike[str]
@@ -22,17 +26,13 @@ Location = str | os.PathLike[str]
 RENEWAL_SECONDS = 3600.0
 """A cluster's retention spares a client's folder for at least a day after anything was written to it."""
 
-UNKNOWN_TO_ARROW = {
-    "s3": ["AWS_REQUEST_PAYER", "AWS_SSE_CUSTOMER_KEY_BASE64", "AWS_PROXY_CA_CERTIFICATE"],
-    "gs": ["GOOGLE_SERVICE_ACCOUNT_KEY", "GOOGLE_PROXY_URL"],
-    "az": [
-        "AZURE_STORAGE_TOKEN",
-        "AZURE_STORAGE_ENCRYPTION_KEY",
-        "AZURE_USE_FABRIC_ENDPOINT",
-        "AZURE_PROXY_URL",
-    ],
-}
-"""The command's settings without which Arrow would turn to another server or identity, or be denied."""
+
+class Version(NamedTuple):
+    """What tells a file from another that has taken its place."""
+
+    bytes: int
+    tag: str
+    """An ETag, or when the file was written."""
 
 
 class Scratch:
@@ -42,8 +42,6 @@ class Scratch:
     """
 
     def __init__(self, url: str, *, expires: bool = False) -> None:
-        # Settings with which the folder could not be read are refused before any job fills it.
-        locate(url)
         self.url = url
         self._is_removed = False
         self._finalizer = weakref.finalize(self, _remove_folder, url, os.getpid())
@@ -66,9 +64,9 @@ class Scratch:
         if self._is_removed:
             return
         try:
-            files, path = locate(self.url)
-            with suppress(FileNotFoundError):
-                files.open_output_stream(f"{path}/in-use").close()
+            if (path := local_path(self.url)) is None or os.path.isdir(path):
+                with creating(f"{self.url}/in-use"):
+                    pass
         except (OSError, Error) as error:
             logging.getLogger("lockstep").warning(f"warning: cannot renew the folder {self.url}: {error}")
         if self._is_removed:
@@ -111,7 +109,7 @@ def absolute_url(location: Location) -> str:
 def output_url(location: Location) -> str:
     """Gives the real name of an output folder, which stays right if a link to it is pointed elsewhere."""
     url = absolute_url(location)
-    if "://" in url.removeprefix("file://"):
+    if local_path(url) is None:
         return url
     path = os.path.expanduser(os.fspath(location).removeprefix("file://"))
     # A link such as /proc/PID/root leads into another set of mounts, which its text does not name.
@@ -122,130 +120,83 @@ def output_url(location: Location) -> str:
     return url
 
 
-def locate(url: str, *, to_write: bool = False) -> tuple[fs.FileSystem, str]:
-    """Gives the file system of an absolute URL, and the path within it."""
-    scheme, _, path = url.partition("://") if "://" in url else ("file", "", url)
-    for name in UNKNOWN_TO_ARROW.get(scheme, ()):
-        _refuse_setting(name)
-    match scheme:
-        case "file":
-            return fs.LocalFileSystem(), path
-        case "s3":
-            if to_write:
-                _refuse_setting("AWS_SERVER_SIDE_ENCRYPTION")
-            return _amazon(), path
-        case "gs":
-            return _google(), path
-        case "az":
-            return _azure(), path
-    raise UsageError(f"{url} is no folder, and does not begin with s3://, gs:// or az://")
+def local_path(url: str) -> str | None:
+    """Returns the path of an absolute URL, or None if that is in a bucket."""
+    path = url.removeprefix("file://")
+    return None if "://" in path else path
 
 
-def _setting(*names: str) -> str | None:
-    """The first of these environment variables that is set."""
-    return next(filter(None, map(os.environ.get, names)), None)
+def versions(url: str) -> dict[str, Version]:
+    """Returns the files that lie directly in a folder, by name. A missing folder has none."""
+    if (path := local_path(url)) is None:
+        files = json.loads(_ask("list", url))
+        return {it["path"]: Version(it["bytes"], it["version"]) for it in files if "/" not in it["path"]}
+    found = {}
+    with suppress(FileNotFoundError):
+        for name in os.listdir(path):
+            with suppress(FileNotFoundError):
+                found[name] = _version(os.stat(f"{path}/{name}"))
+    return found
 
 
-def _is_on(name: str) -> bool:
-    return (_setting(name) or "no").lower() not in ("0", "false", "off", "no", "n")
+@contextmanager
+def reading(url: str, version: Version) -> Iterator[pa.NativeFile]:
+    """Opens that very version of a file, or raises `OSError`. One in a bucket is held in memory."""
+    if (path := local_path(url)) is None:
+        yield pa.BufferReader(_ask("get", "--", url, str(version.bytes), version.tag))
+        return
+    with pa.OSFile(path) as file:
+        if _version(os.fstat(file.fileno())) != version:
+            raise OSError(f"{url} has changed since it was listed")
+        yield file
 
 
-def _refuse_setting(name: str) -> None:
-    if _is_on(name):
-        raise UsageError(
-            f"Python reads and writes buckets with Arrow, which cannot follow {name}; give the job files "
-            "and `output=`, and read its output with a tool that can"
-        )
+@contextmanager
+def creating(url: str) -> Iterator[IO[bytes]]:
+    """Opens a new file to write, and makes its folder. It raises `OSError` unless all is written."""
+    if (path := local_path(url)) is not None:
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        with open(path, "wb") as file:
+            yield file
+        return
+    with _command("put", url) as process:
+        assert process.stdin is not None
+        # The command's own error says why it has stopped reading.
+        with suppress(BrokenPipeError):
+            yield process.stdin
+        _finish(process)
 
 
-def _amazon() -> fs.FileSystem:
-    endpoint = _setting("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
-    if endpoint:
-        # Such an endpoint has the bucket in its name already, and Arrow would add it again.
-        _refuse_setting("AWS_VIRTUAL_HOSTED_STYLE_REQUEST")
-    # Arrow finds the usual keys by itself, and reads them again when they expire.
-    token = None if _setting("AWS_SESSION_TOKEN") else _setting("AWS_TOKEN")
-    return fs.S3FileSystem(
-        access_key=token and _setting("AWS_ACCESS_KEY_ID"),
-        secret_key=token and _setting("AWS_SECRET_ACCESS_KEY"),
-        session_token=token,
-        anonymous=_is_on("AWS_SKIP_SIGNATURE"),
-        region=_setting("AWS_REGION", "AWS_DEFAULT_REGION") or "us-east-1",
-        endpoint_override=endpoint,
-        proxy_options=_setting("AWS_PROXY_URL"),
-    )
+def _version(status: os.stat_result) -> Version:
+    return Version(status.st_size, str(status.st_mtime_ns))
 
 
-def _google() -> fs.FileSystem:
-    for name in "GOOGLE_SERVICE_ACCOUNT", "GOOGLE_SERVICE_ACCOUNT_PATH", "SERVICE_ACCOUNT":
-        if _setting(name) not in (None, _setting("GOOGLE_APPLICATION_CREDENTIALS")):
-            raise UsageError(
-                f"Python reads and writes buckets with Arrow, which cannot follow {name}; "
-                "set GOOGLE_APPLICATION_CREDENTIALS to the same file"
-            )
-    base, is_anonymous = urlsplit(_setting("GOOGLE_BASE_URL") or ""), _is_on("GOOGLE_SKIP_SIGNATURE")
-    token = None if is_anonymous else _setting("GOOGLE_BEARER_TOKEN")
-    return fs.GcsFileSystem(
-        anonymous=is_anonymous,
-        access_token=token,
-        credential_token_expiration=datetime.now() + timedelta(days=1) if token else None,
-        scheme=base.scheme or None,
-        endpoint_override=base.netloc + base.path.rstrip("/") or None,
-        retry_time_limit=timedelta(seconds=30),
-    )
+def _ask(*words: str) -> bytes:
+    with _command(*words) as process:
+        return _finish(process)
 
 
-def _usual_azure_settings() -> dict[str, str | None]:
-    """The fields of a connection string, in lower case, from the variables of Azure's own tools."""
-    named, usual = _setting("AZURE_STORAGE_ACCOUNT_NAME"), _setting("AZURE_STORAGE_ACCOUNT")
-    text = _setting("AZURE_STORAGE_CONNECTION_STRING")
-    if named or not text:
-        is_other_account = named and usual and named != usual
-        return {} if is_other_account else {"accountname": usual, "accountkey": _setting("AZURE_STORAGE_KEY")}
-    pairs = (field.partition("=") for field in text.split(";"))
-    fields = {name.strip().lower(): value.strip() for name, _, value in pairs}
-    if "blobendpoint" not in fields and {"accountname", "endpointsuffix"} <= fields.keys():
-        scheme = fields.get("defaultendpointsprotocol", "https")
-        fields["blobendpoint"] = f"{scheme}://{fields['accountname']}.blob.{fields['endpointsuffix']}"
-    return {"accountname": urlsplit(fields.get("blobendpoint", "")).netloc.partition(".")[0], **fields}
+@contextmanager
+def _command(*words: str) -> Iterator["subprocess.Popen[bytes]"]:
+    """Runs `lockstep files`. An exception kills it before its input ends, so it stores no partial file."""
+    pipe = subprocess.PIPE
+    line = [executable(), "files", *words]
+    process = subprocess.Popen(line, stdin=pipe, stdout=pipe, stderr=pipe, start_new_session=True)
+    try:
+        yield process
+    finally:
+        process.kill()
+        with suppress(BrokenPipeError), process:
+            pass
 
 
-def _azure() -> fs.FileSystem:
-    usual = _usual_azure_settings()
-    account = _setting("AZURE_STORAGE_ACCOUNT_NAME") or usual.get("accountname") or ""
-    key = _setting("AZURE_STORAGE_ACCOUNT_KEY", "AZURE_STORAGE_ACCESS_KEY", "AZURE_STORAGE_MASTER_KEY")
-    key = key or usual.get("accountkey")
-    principal = {
-        name: _setting(f"AZURE_STORAGE_{name.upper()}", f"AZURE_{name.upper()}")
-        for name in ("client_id", "client_secret", "tenant_id")
-    }
-    signature = _setting("AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_SAS_KEY")
-    signature = signature or usual.get("sharedaccesssignature")
-    options: dict[str, str | None] = {}
-    if key:
-        options = {"account_key": key}
-    elif all(principal.values()):
-        options = principal
-    elif signature:
-        options = {"sas_token": "?" + signature.removeprefix("?")}
-    endpoint = _setting("AZURE_STORAGE_ENDPOINT", "AZURE_ENDPOINT") or usual.get("blobendpoint")
-    if _is_on("AZURE_STORAGE_USE_EMULATOR") or usual.get("usedevelopmentstorage") == "true":
-        account = account or "devstoreaccount1"
-        endpoint = (
-            f"{(_setting('AZURITE_BLOB_STORAGE_URL') or 'http://127.0.0.1:10000').rstrip('/')}/{account}"
-        )
-        if not options:
-            raise UsageError("for Python to use Azure's emulator, set AZURE_STORAGE_ACCOUNT_KEY to its key")
-    if endpoint:
-        # Arrow puts the account before an authority that begins with a dot, and after any other.
-        place = urlsplit(endpoint)
-        is_in_host = place.netloc.startswith(f"{account}.") and not place.path.strip("/")
-        if not is_in_host and place.path.strip("/") != account:
-            raise UsageError(f"Python cannot use the endpoint {endpoint}, which does not name its account")
-        blob = place.netloc.removeprefix(account) if is_in_host else place.netloc
-        for service, authority in ("blob", blob), ("dfs", blob.replace(".blob.", ".dfs.")):
-            options |= {f"{service}_storage_authority": authority, f"{service}_storage_scheme": place.scheme}
-    return fs.AzureFileSystem(account, **options)
+def _finish(process: "subprocess.Popen[bytes]") -> bytes:
+    output, log = process.communicate()
+    # In a process that ignores SIGCHLD every status is 0, so the complaint counts too.
+    _, has_failed, complaint = ("\n" + log.decode(errors="replace")).partition("\nerror: ")
+    if has_failed or process.returncode:
+        raise OSError(complaint.strip() or f"the lockstep command ended with status {process.returncode}")
+    return output
 
 
 def _remove_folder(url: str, owner_pid: int) -> None:
@@ -253,8 +204,10 @@ def _remove_folder(url: str, owner_pid: int) -> None:
     if os.getpid() != owner_pid:
         return
     try:
-        with suppress(FileNotFoundError):
-            files, path = locate(url)
-            files.delete_dir(path)
+        if (path := local_path(url)) is None:
+            _ask("remove", url)
+        else:
+            with suppress(FileNotFoundError):
+                shutil.rmtree(path)
     except (OSError, Error) as error:
         warnings.warn(f"the temporary folder {url} is left behind: {error}", stacklevel=1)

@@ -11,11 +11,10 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from pyarrow import fs
 
 from .errors import UnavailableError, UsageError
 from .inputs import Columns, Role, Table, as_reader, as_stream, check_names
-from .storage import locate
+from .storage import creating
 
 # Workers share a file by its row groups, and hold one at a time.
 ROW_GROUP_ROWS = 1 << 18
@@ -23,7 +22,6 @@ ROW_GROUP_ROWS = 1 << 18
 
 def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
     """Holds one row group at a time beyond what `table` does. With `columns`, it writes no others."""
-    files, path = locate(url, to_write=True)
     with _reading(table, role):
         reader = _open(table, role, columns)
         schema = pa.schema(map(_plain, reader.schema))
@@ -31,10 +29,8 @@ def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
             # pandas keeps an index that is a range only here, and it could hold the ids.
             schema = schema.with_metadata({b"pandas": of_pandas})
         try:
-            if isinstance(files, fs.LocalFileSystem):
-                files.create_dir(path.rpartition("/")[0])
             # Ids are too varied for a dictionary to pay.
-            with pq.ParquetWriter(path, schema, filesystem=files, use_dictionary=False) as writer:
+            with creating(url) as file, pq.ParquetWriter(file, schema, use_dictionary=False) as writer:
                 for rows in _row_groups(reader):
                     writer.write_table(rows.cast(schema), ROW_GROUP_ROWS)
         except OSError as error:

@@ -1,27 +1,25 @@
 """A running cluster. The Rust tests run this file again, with its store in a bucket."""
 
+import json
 import os
 import subprocess
 import sys
 
 import polars
 import pytest
-from pyarrow import fs
 from support import await_progress, endless_job, interrupt, wait_until
 
 import lockstep
 from lockstep import Messages, Vertex, VertexId
-from lockstep.command import Command
-from lockstep.storage import locate
+from lockstep.command import Command, call
+from lockstep.storage import creating, versions
 
 EDGES = polars.DataFrame({"src": [1, 2, 5], "dst": [2, 3, 4]})
 COMPONENTS = {1: 1, 2: 1, 3: 1, 4: 4, 5: 4}
 
 
 def files_of_clients(store):
-    files, path = locate(f"{store}/clients")
-    found = files.get_file_info(fs.FileSelector(path, recursive=True, allow_not_found=True))
-    return [file.base_name for file in found if file.is_file]
+    return [it["path"].rpartition("/")[2] for it in json.loads(call("files", "list", f"{store}/clients"))]
 
 
 def state_of(job, cluster):
@@ -62,8 +60,9 @@ def test_an_earlier_job_is_announced_and_is_an_error_once_its_output_is_gone(sto
         assert caplog.messages == []
         assert cluster.wcc(**job).to_dict() == first
         assert "job nightly is an earlier job" in caplog.text
-        files, path = locate(job["output"])
-        files.delete_file(f"{path}/_SUCCESS")
+        call("files", "remove", job["output"])
+        with creating(f"{job['output']}/part-00000.parquet"):
+            pass
         with pytest.raises(lockstep.JobError, match="_SUCCESS is gone"):
             cluster.wcc(**job)
 
@@ -127,11 +126,45 @@ def test_a_result_is_renewed_for_as_long_as_it_is_held(store):
     )
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen([sys.executable, "-uc", script], text=True, **pipes) as python:
-        files, mark = locate(python.stdout.readline().replace("/result\n", "/in-use"))
-        wait_until(lambda: files.get_file_info(mark).is_file)
-        first = files.get_file_info(mark).mtime_ns
-        wait_until(lambda: files.get_file_info(mark).mtime_ns > first)
+        clients, folder, _ = python.stdout.readline().rsplit("/", 2)
+        wait_until(lambda: "in-use" in versions(f"{clients}/{folder}"))
+
+        def written_at():
+            files = json.loads(call("files", "list", f"{clients}/{folder}"))
+            return max(it["modified_unix_seconds"] for it in files if it["path"] == "in-use")
+
+        first = written_at()
+        wait_until(lambda: written_at() > first)
         python.communicate("\n")
+    assert files_of_clients(store) == []
+
+
+def test_a_submitted_job_is_looked_at_and_waited_for_by_its_handle_or_its_id(store: str) -> None:
+    with lockstep.connect(store) as cluster:
+        job = cluster.submit("bfs", EDGES, 1)
+        wait_until(job.has_ended)
+        assert "edges.parquet" not in files_of_clients(store) and not job.cancel()
+        with job.wait() as hops:
+            assert hops.to_dict()[3] == cluster.job(job.id).wait(0).to_dict()[3] == 2
+        with cluster.submit(mark, EDGES, source={1}, workers=7).wait() as marks:
+            assert marks.to_dict()[2] == 7
+        with pytest.raises(lockstep.JobError, match="the table `edges`"):
+            cluster.submit("wcc", {"src": [1, None], "dst": [2, 3]}).wait()
+        with pytest.raises(lockstep.JobError, match="no job"):
+            cluster.job("unknown")
+    assert files_of_clients(store) == []
+
+
+def test_a_submitted_job_outlasts_a_timeout_and_keeps_its_table_until_it_is_cancelled(store: str) -> None:
+    with lockstep.connect(store) as cluster:
+        job = cluster.submit("pagerank", EDGES, iterations=10**9)
+        wait_until(lambda: job.status()["state"] == "running")
+        with pytest.raises(TimeoutError):
+            job.wait(0.3)
+        assert not job.has_ended() and "edges.parquet" in files_of_clients(store)
+        assert job.cancel()
+        with pytest.raises(lockstep.JobError, match="cancelled"):
+            job.wait()
     assert files_of_clients(store) == []
 
 

@@ -1,10 +1,13 @@
 """Ctrl-C, SIGTERM and SIGKILL, and the progress that shows until then."""
 
 import json
+import math
 import os
 import signal
 import subprocess
 import sys
+import threading
+from pathlib import Path
 
 import pytest
 from support import PRELUDE, await_progress, endless_job, interrupt, processes_using, wait_until
@@ -73,6 +76,24 @@ def test_a_python_that_ends_without_ctrl_c_leaves_its_job_and_its_table(ending, 
         python.terminate() if ending == "SIGTERM" else python.communicate(b"\n")
     assert states_in(idle_store) == {"nightly": "queued"}
     assert len(list(tmp_path.glob("store/clients/*/edges.parquet"))) == 1
+
+
+def test_a_full_queue_is_an_error_of_its_own_kind_unless_the_call_waits_for_room(tmp_path: Path) -> None:
+    store = str(tmp_path / "store")
+    with subprocess.Popen(["lockstep", "coordinator", "--store", store, "--max-queued-jobs=1"]) as leader:
+        try:
+            with lockstep.connect(store) as cluster:
+                first = cluster.submit("wcc", [(1, 2)], job_id="first")
+                for seconds in 0, 0.2:
+                    with pytest.raises(lockstep.QueueFullError):
+                        cluster.wcc([(1, 2)], wait_for_room=seconds)
+                assert len(list(tmp_path.glob("store/clients/*"))) == 2
+                (canceller := threading.Timer(1.5, first.cancel)).start()
+                cluster.submit("wcc", [(1, 2)], job_id="second", wait_for_room=math.inf)
+                canceller.join()
+            assert states_in(store) == {"first": "cancelled", "second": "queued"}
+        finally:
+            leader.kill()
 
 
 def interrupt_as_it_starts(verb, monkeypatch):

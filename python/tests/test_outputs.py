@@ -5,7 +5,10 @@ import os
 import pickle
 import shutil
 import signal
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 import polars
 import pyarrow as pa
@@ -72,6 +75,37 @@ def test_a_copy_of_a_temporary_result_outlives_it(store, temporary):
     with copied, pickle.loads(pickled) as unpickled:
         assert copied.to_dict() == unpickled.to_dict() == dict.fromkeys(range(401), 0)
     assert not any(temporary.iterdir())
+
+
+def test_the_top_rows_are_those_of_the_whole_table_sorted_and_only_a_batch_is_held(temporary: Path) -> None:
+    with lockstep.pagerank("generated:web?scale=21", iterations=2, workers=2) as ranks:
+        before, held = pa.total_allocated_bytes(), []
+
+        def watched(batches: Any = ranks.batches) -> Iterator[pa.RecordBatch]:
+            for batch in batches():
+                held.append(pa.total_allocated_bytes() - before)
+                yield batch
+
+        with mock.patch.object(ranks, "batches", watched):
+            top = ranks.top(100)
+        table = ranks.to_arrow()
+        assert max(held) < table.nbytes / 2
+        assert top == table.sort_by([("value", "descending"), ("id", "ascending")])[:100]
+        assert (
+            ranks.top(7, ascending=True) == table.sort_by([("value", "ascending"), ("id", "ascending")])[:7]
+        )
+    with lockstep.wcc([("b", "a"), ("c", "d")], workers=1) as labels:
+        assert labels.top(9)["id"].to_pylist() == ["c", "d", "a", "b"] and len(labels.top(0)) == 0
+        with pytest.raises(lockstep.UsageError, match="one of"):
+            labels.top(by="rank")
+
+
+def test_a_notebook_shows_a_results_first_rows_as_text_or_why_it_cannot(temporary: Path) -> None:
+    with lockstep.wcc([(f"<{n:02}>", "a") for n in range(30)], workers=1) as labels:
+        shown = labels._repr_html_()
+    assert "31 rows" in shown and "<th>value</th>" in shown and "<td>&lt;00&gt;</td>" in shown
+    assert 1 < shown.count("<tr>") <= 11
+    assert "was closed or removed" in labels._repr_html_()
 
 
 def test_a_failed_job_raises_in_a_python_that_ignores_sigchld(store, temporary):

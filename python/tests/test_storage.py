@@ -1,77 +1,73 @@
-"""Python reaches a bucket at the command's server and as the command's identity, or refuses."""
+"""Files in a store's folder or bucket. The Rust tests run this file again, with its store in a bucket."""
 
 import os
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 import lockstep
 from lockstep import storage
 
-ACCOUNT = {"AZURE_STORAGE_ACCOUNT_NAME": "me"}
+
+def test_a_file_is_read_only_in_the_version_that_was_listed(store: str) -> None:
+    folder = f"{store}/versions"
+    assert storage.versions(folder) == {}
+    for content in b"first", os.urandom(40 << 20):
+        before = storage.versions(folder)
+        with storage.creating(f"{folder}/a") as file:
+            file.write(content)
+        with storage.reading(f"{folder}/a", storage.versions(folder)["a"]) as file:
+            assert file.read() == content
+    with (
+        pytest.raises(OSError, match="changed since it was listed"),
+        storage.reading(f"{folder}/a", before["a"]),
+    ):
+        pass
+    storage.Scratch(folder).remove()
+    assert storage.versions(folder) == {}
 
 
-@pytest.fixture
-def settings(monkeypatch):
+def test_a_table_goes_to_the_commands_server_with_settings_that_only_the_command_knows(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    requests = []
+
+    class Denier(BaseHTTPRequestHandler):
+        def do_PUT(self) -> None:
+            requests.append((self.command, self.path, self.headers))
+            self.rfile.read(int(self.headers.get("content-length", 0)))
+            self.send_error(403)
+
+        do_GET = do_POST = do_PUT
+
     for name in os.environ:
-        if name.startswith(("AWS_", "AZURE_", "GOOGLE_")):
+        if name.startswith("AWS_") or name.lower().endswith("_proxy"):
             monkeypatch.delenv(name)
-    return lambda given: [monkeypatch.setenv(*setting) for setting in given.items()]
-
-
-@pytest.mark.parametrize(
-    "scheme, given, expected",
-    [
-        (
-            "s3",
-            {"AWS_ENDPOINT_URL_S3": "http://a", "AWS_ENDPOINT": "http://b"},
-            {"endpoint_override": "http://a"},
-        ),
-        ("s3", {"AWS_SKIP_SIGNATURE": "true", "AWS_REQUEST_PAYER": "false"}, {"anonymous": True}),
-        ("gs", {"GOOGLE_BASE_URL": "http://a:1"}, {"endpoint_override": "a:1", "scheme": "http"}),
-        ("gs", {"GOOGLE_BEARER_TOKEN": "secret"}, {"access_token": "secret"}),
-        ("az", ACCOUNT | {"AZURE_STORAGE_ACCESS_KEY": "a2V5"}, {"account_key": "a2V5"}),
-        (
-            "az",
-            {"AZURE_STORAGE_ACCOUNT": "me", "AZURE_STORAGE_KEY": "a2V5"},
-            {"account_name": "me", "account_key": "a2V5"},
-        ),
-        (
-            "az",
-            {"AZURE_STORAGE_CONNECTION_STRING": "AccountName=me;AccountKey=a2U=;EndpointSuffix=cn"},
-            {"account_name": "me", "account_key": "a2U=", "blob_storage_authority": ".blob.cn"},
-        ),
-        (
-            "az",
-            {
-                "AZURE_STORAGE_CONNECTION_STRING": "BlobEndpoint=https://me.blob.cn/;SharedAccessSignature=sig=x"
-            },
-            {"account_name": "me", "sas_token": "?sig=x"},
-        ),
-        ("az", ACCOUNT | {"AZURE_STORAGE_SAS_TOKEN": "sig=x"}, {"sas_token": "?sig=x"}),
-        ("az", ACCOUNT | {"AZURE_STORAGE_ENDPOINT": "http://a:1/me"}, {"blob_storage_authority": "a:1"}),
-        ("az", ACCOUNT | {"AZURE_ENDPOINT": "https://me.blob.cn"}, {"blob_storage_authority": ".blob.cn"}),
-    ],
-)
-def test_a_setting_of_the_command_reaches_arrow(scheme, given, expected, settings):
-    settings(given)
-    files, _ = storage.locate(f"{scheme}://bucket/path")
-    _, (arguments,) = files.__reduce__()
-    assert {name: arguments[name] for name in expected} == expected
-
-
-@pytest.mark.parametrize(
-    "scheme, name",
-    [
-        ("s3", "AWS_REQUEST_PAYER"),
-        ("s3", "AWS_SERVER_SIDE_ENCRYPTION"),
-        ("gs", "GOOGLE_SERVICE_ACCOUNT"),
-        ("gs", "GOOGLE_SERVICE_ACCOUNT_KEY"),
-        ("az", "AZURE_STORAGE_TOKEN"),
-    ],
-)
-@pytest.mark.filterwarnings("ignore:the temporary folder")
-def test_a_setting_that_arrow_cannot_follow_is_refused_before_any_job(scheme, name, settings):
-    settings({name: "true", "AWS_ENDPOINT_URL": "http://127.0.0.1:1"})
-    client = lockstep.Connection(lockstep.cluster.RunningCluster(f"{scheme}://bucket/cluster"))
-    with pytest.raises(lockstep.UsageError, match=f"cannot follow {name};"):
-        client.wcc([(1, 2)], output=f"{scheme}://bucket/out")
+    with ThreadingHTTPServer(("127.0.0.1", 0), Denier) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        for name, value in {
+            "AWS_ENDPOINT_URL_S3": f"http://127.0.0.1:{server.server_port}",
+            "AWS_ACCESS_KEY_ID": "ann",
+            "AWS_SECRET_ACCESS_KEY": "secret",
+            "AWS_REQUEST_PAYER": "true",
+            "AWS_SERVER_SIDE_ENCRYPTION": "AES256",
+        }.items():
+            monkeypatch.setenv(name, value)
+        client = lockstep.Connection(lockstep.cluster.RunningCluster("s3://bucket/cluster"))
+        with (
+            pytest.warns(UserWarning, match="left behind"),
+            pytest.raises(
+                lockstep.UnavailableError, match="(?s)cannot write the table.*check the credentials"
+            ),
+        ):
+            client.wcc([(1, 2)], output="s3://bucket/out")
+        server.shutdown()
+    method, path, headers = requests[0]
+    assert (
+        method == "PUT" and path.endswith("/edges.parquet") and "Credential=ann/" in headers["authorization"]
+    )
+    assert (headers["x-amz-request-payer"], headers["x-amz-server-side-encryption"]) == (
+        "requester",
+        "AES256",
+    )

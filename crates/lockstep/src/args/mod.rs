@@ -85,12 +85,27 @@ pub enum Command {
     /// Run one job for the worker on standard input
     #[command(hide = true)]
     Execute,
+    /// Reach a bucket for the Python package
+    #[command(hide = true, subcommand)]
+    Files(FilesArgs),
     /// Make a temporary folder, print its path, and remove it once standard input closes
     #[command(hide = true)]
     Sweep,
     /// Look at a job's input for the coordinator that started this process
     #[command(hide = true)]
     Inspect,
+}
+
+#[derive(clap::Subcommand)]
+pub enum FilesArgs {
+    /// Print the files under a folder as JSON
+    List { url: String },
+    /// Copy a file that has been listed to standard output, unless it has changed
+    Get { url: String, bytes: u64, version: String },
+    /// Copy standard input to a file
+    Put { url: String },
+    /// Delete a folder and all that it holds
+    Remove { url: String },
 }
 
 #[derive(Args)]

@@ -6,6 +6,7 @@
 mod completions;
 mod demo;
 mod doctor;
+mod files;
 mod graphs;
 pub mod job;
 mod prepare;
@@ -51,6 +52,7 @@ pub fn command() -> ExitCode {
         Command::VerifyShares(args) => graphs::verify_shares(args),
         Command::Completions(args) => completions::print(args),
         Command::Execute => return builtin::execute(),
+        Command::Files(args) => files::files(args),
         Command::Sweep => local::sweep(),
         Command::Inspect => lockstep_node::inspect().map_err(Into::into),
     };

@@ -103,6 +103,7 @@ fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), St
     // One that is being cancelled is shown as queued until it has ended, so it counts.
     let queued = ledger.open_records().filter(|job| job.start.is_none()).count();
     if queued >= config.max_queued_jobs as usize && !ledger.open_jobs.is_empty() {
+        // The Python package knows this refusal by its first words.
         return Err(format!("the cluster is full, and so is its queue of {queued} jobs; try again later"));
     }
     Ok(())

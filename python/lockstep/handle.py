@@ -1,0 +1,85 @@
+"""A job on a running cluster that Python does not wait for until it is asked to."""
+
+import time
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from .cluster import ENDED, RunningCluster
+from .errors import JobError
+from .progress import Progress
+from .result import Result, finished
+from .storage import Scratch
+
+POLL_SECONDS = 0.25
+
+
+class Job:
+    """A job that a cluster has accepted. It runs on if this object is forgotten, or if Python ends.
+
+    Its temporary files are removed once this object has seen its end, or else by the cluster's retention.
+    """
+
+    def __init__(
+        self,
+        cluster: RunningCluster,
+        id: str,
+        tables: Sequence[Scratch] = (),
+        output: Scratch | None = None,
+        reword: Callable[[JobError], None] | None = None,
+    ) -> None:
+        self.id = id
+        self._cluster, self._tables, self._output, self._reword = cluster, tables, output, reword
+        self._result: Result | None = None
+        self._has_ended = False
+
+    def status(self) -> dict[str, Any]:
+        """Returns the job's status now, as `lockstep status JOB --json` gives it."""
+        status = self._cluster.status(self.id)
+        self._note(status)
+        return status
+
+    def has_ended(self) -> bool:
+        """Whether the job is done, has failed or was cancelled."""
+        return self.status()["state"] in ENDED
+
+    def wait(self, timeout: float | None = None, *, progress: bool | None = None) -> Result:
+        """Returns the job's result, or raises `JobError`.
+
+        It raises `TimeoutError` after `timeout` seconds. Neither that nor Ctrl-C cancels the job.
+        """
+        if self._result is not None:
+            return self._result
+        if timeout is not None:
+            deadline = time.monotonic() + timeout
+            while not self.has_ended():
+                if (seconds_left := deadline - time.monotonic()) <= 0:
+                    raise TimeoutError(f"job {self.id} has not ended after {timeout} s")
+                time.sleep(min(POLL_SECONDS, seconds_left))
+        try:
+            report = self._cluster.wait(self.id, Progress(progress))
+        except JobError as error:
+            if error.report:
+                self._note(error.report)
+            if self._reword:
+                self._reword(error)
+            raise
+        self._note(report)
+        self._result = finished(report["output"], report, self._output)
+        return self._result
+
+    def cancel(self) -> bool:
+        """Returns once the job has ended, and tells whether it is cancelled. A committed one is not."""
+        self._cluster.cancel(self.id)
+        return bool(self.status()["state"] == "cancelled")
+
+    def __repr__(self) -> str:
+        return f"<lockstep.Job {self.id}>"
+
+    def _note(self, status: dict[str, Any]) -> None:
+        if self._has_ended or status["state"] not in ENDED:
+            return
+        self._has_ended = True
+        for folder in filter(None, [*self._tables, self._output]):
+            folder.release()
+            if folder is not self._output or status["state"] != "done":
+                folder.remove()
