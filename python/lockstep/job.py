@@ -32,6 +32,10 @@ class LoadOptions(TypedDict, total=False):
     """The column of `vertices` that holds the ids."""
     ids: Literal["number", "string"]
     """What the ids are. By default, numbers, unless the edges are a table of strings."""
+    delimiter: str
+    """What separates the cells of text. By default, that is judged by the first rows."""
+    min_weight: float
+    """Leave out the edges that weigh less than this, and keep their vertices."""
     header: bool
     """Whether text files begin with a header. By default, that is judged by the line."""
     quotes: bool
@@ -47,10 +51,10 @@ class LoadOptions(TypedDict, total=False):
     """
     wait_for_room: float
     """Seconds to wait, or `math.inf`, if a cluster's queue is full. Then `QueueFullError` is raised."""
-    # Outside a terminal or a notebook this is off; no reason is recorded, and there is no measured gain. Turn
-    # it on to follow a script's job in its log. journal/python-package.md says how progress is drawn.
     ignore_fstab: bool
     """Accept a path on a disk that `/etc/fstab` lists, although it is not mounted."""
+    # Outside a terminal or a notebook this is off; no reason is recorded, and there is no measured gain. Turn
+    # it on to follow a script's job in its log. journal/python-package.md says how progress is drawn.
     progress: bool
     """Whether to show progress. By default, in a terminal or a notebook."""
 
@@ -146,6 +150,8 @@ def staged(
                 "max_supersteps",
                 "missing_seeds",
                 "compress",
+                "delimiter",
+                "min_weight",
             )
         } | {
             "input": urls.pop("edges", None),
