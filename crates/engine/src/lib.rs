@@ -26,6 +26,7 @@ mod snapshot;
 mod spill;
 mod strict;
 mod supersteps;
+mod weights;
 
 pub use barrier::Spent;
 pub use calls::{CallId, Caller, Chore, Watched};

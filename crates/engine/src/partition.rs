@@ -9,6 +9,7 @@ use lockstep_graph::{
     Strings, words,
 };
 
+use crate::weights::WeightWidth;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
 pub struct PagedPartition {
@@ -16,7 +17,7 @@ pub struct PagedPartition {
     table: Page,
     pub(crate) sender_count: usize,
     pub(crate) listed_count: usize,
-    pub(crate) has_weights: bool,
+    pub(crate) weight_width: WeightWidth,
     /// These are the edges of the partition's own senders.
     pub(crate) own: Blocks,
     /// These are the edges from hubs to the partition's vertices, with the hubs' numbers for senders.
@@ -80,7 +81,12 @@ impl PagedPartition {
             table: pager.keep(PageKind::Partition, table)?,
             sender_count: senders.len(),
             listed_count: listed.len(),
-            has_weights: blocks.iter().chain(&hub_blocks).any(|block| !block.view().weights.is_empty()),
+            weight_width: blocks
+                .iter()
+                .chain(&hub_blocks)
+                .map(|block| WeightWidth::of(block.view().weights))
+                .max()
+                .unwrap_or_default(),
             own: Blocks::new(blocks, pager, PageKind::Partition)?,
             // Busy supersteps read these as they are.
             from_hubs: Blocks::new(hub_blocks, pager, PageKind::Tape)?,

@@ -7,6 +7,7 @@ use lockstep_graph::{BLOCK_SENDERS, BlockView, Numbering, Packed, RowShape, Rows
 use crate::cache::scattered;
 use crate::plan::shard::HUB;
 use crate::slots::rows::{RowMap, by_partition};
+use crate::weights::EdgeWeights;
 use crate::{PageBuffer, Plan, Result, Shard};
 
 pub struct Adjacency {
@@ -19,7 +20,7 @@ pub struct Adjacency {
     /// For each edge: a vertex, or the number of vertices plus an exit.
     pub targets: Vec<u32>,
     /// For each edge, or none.
-    pub weights: Vec<f64>,
+    pub weights: EdgeWeights,
     /// The ids outside the district that its edges lead to, ascending.
     pub exits: Packed,
     /// Those among the vertices, ascending.
@@ -61,8 +62,8 @@ impl Adjacency {
         }
         add_up(hub_degrees.into_iter(), &mut bounds[vertices..]);
         let edges = bounds[bounds.len() - 1] as usize;
-        let weights =
-            scattered(0.0, if own.iter().any(|shard| shard.partition.has_weights) { edges } else { 0 });
+        let width = own.iter().map(|shard| shard.partition.weight_width).max();
+        let weights = EdgeWeights::new(width.unwrap_or_default(), edges);
         let (hubs, targets, exits) = (hubs.collect(), scattered(0, edges), Packed::new(&[]));
         let mut adjacency = Adjacency { shards, firsts, bounds, targets, weights, exits, hubs };
 
@@ -224,7 +225,7 @@ impl Adjacency {
         places: impl Iterator<Item = u32>,
         cursors: &mut [u32],
     ) {
-        let (targets, weights) = (&mut self.targets[..], &mut self.weights[..]);
+        let (targets, weights) = (&mut self.targets[..], &mut self.weights);
         let (senders, given_weights) = (block.senders(), block.weights);
         let mut add = |edges: Range<usize>, place| {
             for edge in edges {
@@ -232,7 +233,7 @@ impl Adjacency {
                 let at = std::mem::replace(cursor, *cursor + 1) as usize;
                 targets[at] = place;
                 if let Some(&weight) = given_weights.get(edge) {
-                    weights[at] = weight;
+                    weights.set(at, weight);
                 }
             }
         };

@@ -116,7 +116,7 @@ impl<P: Program> District<P> {
             for entry in &batch {
                 let edge = self.adjacency.bounds[entry.vertex as usize] as usize;
                 prefetch_past(&self.adjacency.targets[..], edge * 4);
-                prefetch_past(&self.adjacency.weights[..], edge * 8);
+                self.adjacency.weights.prefetch(edge);
             }
             for entry in &batch {
                 let vertex = entry.vertex as usize;

@@ -16,6 +16,9 @@ use crate::cache::{prefetch_past, scattered};
 use crate::slots::totals::along;
 use crate::{Caller, Error, Plan, Result, bits, frames, parallel_chores};
 
+/// The queue has an entry for each vertex at most, and one that was overtaken for each so many.
+const OVERTAKEN_SHARE: usize = 4;
+
 pub struct Mail<P: Program> {
     /// For each vertex, combined. The identity for one that has none.
     waiting: Vec<P::Message>,
@@ -54,7 +57,7 @@ impl<P: Program> Mail<P> {
         values: &[P::Value],
     ) {
         for (edge, &target) in edges.clone().zip(&adjacency.targets[edges]) {
-            let message = along(program, message, &adjacency.weights, edge);
+            let message = along(program, message, || adjacency.weights.get(edge));
             let Some(exit) = (target as usize).checked_sub(self.waiting.len()) else {
                 self.received += 1;
                 if values.get(target as usize).is_some_and(|value| program.is_superseded(&message, value)) {
@@ -81,7 +84,7 @@ impl<P: Program> Mail<P> {
             self.queue.push(key, vertex as u32);
         }
         P::Combiner::combine(waiting, message);
-        if self.queue.len() > 2 * self.waiting.len() {
+        if self.queue.len() > self.waiting.len() + self.waiting.len() / OVERTAKEN_SHARE {
             self.requeue(program);
         }
     }

@@ -113,7 +113,7 @@ impl<P: Program> Pass<P> for Masked {
             && (needs_drop::<P::Message>() || uses_weights(program))
         {
             let term = move |edge, sender| match sent_by(sender) {
-                (message, true) => (along(program, message, block.weights, edge), 1),
+                (message, true) => (along(program, message, || block.weights[edge]), 1),
                 (_, false) => Counting::<P>::identity(),
             };
             total::<_, Counting<P>>(block, rows, out, term);
@@ -130,8 +130,8 @@ impl<P: Program> Pass<P> for Masked {
 
 /// What a message to all neighbours is on one edge.
 #[inline(always)]
-pub fn along<P: Program>(program: &P, message: &P::Message, weights: &[f64], edge: usize) -> P::Message {
-    if uses_weights(program) { program.along_edge(message.clone(), weights[edge]) } else { message.clone() }
+pub fn along<P: Program>(program: &P, message: &P::Message, weight: impl FnOnce() -> f64) -> P::Message {
+    if uses_weights(program) { program.along_edge(message.clone(), weight()) } else { message.clone() }
 }
 
 #[inline(always)]

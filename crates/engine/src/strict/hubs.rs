@@ -141,7 +141,7 @@ impl<M: Datum> FromHubs<M> {
             while maps.next_if(|&(block, _)| block < hub / BLOCK_SENDERS).is_some() {}
             let mut vertices = maps.peek().expect("the hub's block has rows").1.slots_of(rows).enumerate();
             vertices.try_for_each(|(nth, vertex)| {
-                take(vertex, along(program, &layer.messages[hub], weights, nth))
+                take(vertex, along(program, &layer.messages[hub], || weights[nth]))
             })
         };
         let finding = shard.partition.from_hubs.find_edges(&hubs, self.may_index, send)?;

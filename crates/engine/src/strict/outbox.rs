@@ -94,7 +94,7 @@ impl<'a, P: Program> Outbox<'a, P> {
         let found = blocks.find_edges(senders, may_index, |OutEdges { sender, rows, weights, targets }| {
             let message = message_of(sender);
             for (nth, &row) in rows.iter().enumerate() {
-                self.send(targets.get(row as usize), along(self.program, message, weights, nth));
+                self.send(targets.get(row as usize), along(self.program, message, || weights[nth]));
             }
             Ok(())
         });
