@@ -29,13 +29,15 @@ struct SlotList {
 pub(crate) struct Inflows {
     /// These are in the order of their ranks.
     inflows: Vec<Inflow>,
-    /// This holds a `u32` for each slot, which is a shard's vertex or a relay's own slot. They ascend within an inflow.
+    /// This holds the low 16 bits of each slot's *place*, which is a shard's vertex or a relay's own slot. Places ascend within an inflow.
     places: Page,
 }
 
 struct Inflow {
     from: Rank,
     slots: Range<usize>,
+    /// For each value of a place's high bits, this counts the inflow's slots whose places have that value or a lower one.
+    ends: Vec<u32>,
     history: Mutex<History>,
 }
 
@@ -92,11 +94,14 @@ impl Inflows {
         let mut end = 0;
         let inflow = |list: &SlotList| {
             end += list.len;
-            Inflow { from: list.from, slots: end - list.len..end, history: Mutex::default() }
+            let own = &places[end - list.len..end];
+            let highs = 0..own.last().map_or(0, |last| (last >> 16) + 1);
+            let ends = highs.map(|high| own.partition_point(|place| place >> 16 <= high) as u32).collect();
+            Inflow { from: list.from, slots: end - list.len..end, ends, history: Mutex::default() }
         };
         Ok(Inflows {
             inflows: lists.0.iter().map(inflow).collect(),
-            places: pager.keep(PageKind::Tape, places.to_vec())?,
+            places: pager.keep(PageKind::Tape, Vec::from_iter(places.iter().map(|&place| place as u16)))?,
         })
     }
 
@@ -131,7 +136,7 @@ impl Inflows {
         let is_full =
             |(delivered, inflow): (&Delivered, &Inflow)| delivered.parcel.entries == inflow.slots.len();
         let all_full = parcels.len() == self.inflows.len() && parcels.iter().zip(&self.inflows).all(is_full);
-        let all_places: &[u32] = if parcels.is_empty() { &[] } else { self.places.read_as(places_buffer)? };
+        let all_places: &[u16] = if parcels.is_empty() { &[] } else { self.places.read_as(places_buffer)? };
         let (mut inflows, mut messages, mut decoder) = (self.inflows.iter(), 0, Decoder::default());
         for Delivered { from, parcel, body } in parcels {
             let inflow = inflows.find(|inflow| inflow.from == from).ok_or_else(Error::malformed_frame)?;
@@ -142,7 +147,13 @@ impl Inflows {
             let (places, mut history) = (&all_places[inflow.slots.clone()], inflow.history.lock());
             open_body::<P::Message>(body, (parcel.entries, places.len()), &mut history, &mut decoder)
                 .and_then(|input| {
-                    fold_body::<P>(input, parcel.entries, places, combined, (!all_full).then_some(mail))
+                    fold_body::<P>(
+                        input,
+                        parcel.entries,
+                        (places, &inflow.ends),
+                        combined,
+                        (!all_full).then_some(mail),
+                    )
                 })
                 .ok_or_else(Error::malformed_frame)?;
             messages += parcel.messages;
@@ -156,26 +167,35 @@ impl Inflows {
 fn fold_body<P: Program>(
     mut input: &[u8],
     entries: usize,
-    places: &[u32],
+    (places, ends): (&[u16], &[u32]),
     combined: &mut [P::Message],
-    mail: Option<&mut Set>,
+    mut mail: Option<&mut Set>,
 ) -> Option<()> {
     if entries == places.len() {
-        for places in places.chunks(32) {
-            prefetch_all(places, STREAM_AHEAD_BYTES);
-            prefetch_all(&input[..input.len().min(32 * size_of::<P::Message>())], STREAM_AHEAD_BYTES);
-            for &place in places {
-                P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
+        let mut start = 0;
+        for (first, &end) in (0..).step_by(1 << 16).zip(ends) {
+            let (places, combined) = (&places[start..end as usize], &mut combined[first..]);
+            for places in places.chunks(32) {
+                prefetch_all(places, STREAM_AHEAD_BYTES);
+                prefetch_all(&input[..input.len().min(32 * size_of::<P::Message>())], STREAM_AHEAD_BYTES);
+                for &place in places {
+                    P::Combiner::combine(&mut combined[usize::from(place)], Datum::decode(&mut input)?);
+                }
             }
-        }
-        if let Some(mail) = mail {
-            places.iter().for_each(|&place| mail.insert(place as usize));
+            if let Some(mail) = &mut mail {
+                places.iter().for_each(|&place| mail.insert(first + usize::from(place)));
+            }
+            start = end as usize;
         }
         return Some(());
     }
-    let mail = mail?;
+    let (mail, mut high, mut last) = (mail?, 0, 0);
     for slot in input.split_off(..entries.checked_mul(4)?)?.as_chunks().0 {
-        let place = *places.get(u32::from_le_bytes(*slot) as usize)? as usize;
+        last = Some(u32::from_le_bytes(*slot)).filter(|&slot| slot >= last)?;
+        while *ends.get(high)? <= last {
+            high += 1;
+        }
+        let place = high << 16 | usize::from(places[last as usize]);
         P::Combiner::combine(&mut combined[place], Datum::decode(&mut input)?);
         mail.insert(place);
     }
@@ -211,5 +231,42 @@ impl Parcels {
     fn by_rank(mut self) -> Vec<Delivered> {
         self.0.sort_by_key(|parcel| parcel.from);
         self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_programs::Checksum;
+    use lockstep_protocol::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn full_and_listed_parcels_reach_places_beyond_16_bits_from_memory_and_from_scratch() {
+        let places = [3, 65_535, 65_536, 200_000, 200_001];
+        for (listed, allowance_bytes) in [(&[][..], u64::MAX), (&[], 0), (&[1, 3, 4], 0), (&[2], u64::MAX)] {
+            let (pager, mut lists) = (Pager::new(std::env::temp_dir()), SlotLists::default());
+            pager.allow(allowance_bytes).unwrap();
+            lists.push(Rank(0), places.len(), pager.keep(PageKind::Temporary, vec![0u8]).unwrap());
+            let reached = match listed {
+                [] => places.to_vec(),
+                _ => Vec::from_iter(listed.iter().map(|&slot: &u32| places[slot as usize])),
+            };
+            let mut frame = vec![frames::BY_SLOT];
+            let put_plain = |body: &mut Vec<u8>| {
+                body.push(0);
+                u32::encode_all(listed, body);
+                reached.iter().for_each(|&place| u64::from(place).encode(body));
+                Ok(())
+            };
+            frames::put_parcel(&mut frame, PartitionId(0), 9, reached.len(), put_plain).unwrap();
+            let parcels = Parcels(Delivered::all(Rank(0), frame, &pager).unwrap());
+            let (inflows, mut combined) = (Inflows::new(&lists, &places, &pager).unwrap(), vec![0; 200_002]);
+            inflows
+                .fold::<Checksum>(parcels, &mut combined, &mut Set::none(200_002), &mut Default::default())
+                .unwrap();
+            let filled = (0..).zip(combined).filter(|&(_, total)| total != 0);
+            assert!(filled.eq(reached.iter().map(|&place| (place, u64::from(place)))), "{listed:?}");
+        }
     }
 }
