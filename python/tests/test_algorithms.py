@@ -1,5 +1,6 @@
 """Each function reaches its program with its parameters. The Rust tests check the programs themselves."""
 
+import math
 from pathlib import Path
 
 import networkx
@@ -65,3 +66,21 @@ def test_harmonic_centrality_is_near_that_of_networkx():
     graph = networkx.gnm_random_graph(400, 900, seed=1, directed=True)
     estimates = lockstep.harmonic(graph, registers=1024, seed=3, workers=2).to_dict()
     assert estimates == pytest.approx(networkx.harmonic_centrality(graph), rel=0.1, abs=1e-9)
+
+
+def test_light_edges_are_left_out_of_a_prepared_graph_too(store, tmp_path):
+    edges = [(1, 2, 0.5), (2, 3, 2.0), (1, 3, 4.0), (3, 4, 0.1)]
+    with lockstep.connect(store) as cluster:
+        whole = cluster.prepare(edges, tmp_path / "whole")
+        heavy = cluster.prepare(edges, tmp_path / "heavy", min_weight=1)
+        for graph, options in (edges, {"min_weight": 1}), (whole, {"min_weight": 1}), (heavy, {}):
+            assert cluster.sssp(graph, 1, **options).to_dict() == {1: 0, 2: math.inf, 3: 4, 4: math.inf}
+            assert cluster.wcc(graph, **options).to_dict() == {1: 1, 2: 1, 3: 1, 4: 4}
+
+
+def test_a_delimiter_is_passed_on_and_advised(store, tmp_path):
+    (file := tmp_path / "edges.csv").write_text("src|dst\n1|2\n")
+    with lockstep.connect(store) as cluster:
+        with pytest.raises(lockstep.Error, match="delimiter"):
+            cluster.wcc(file)
+        assert cluster.wcc(file, delimiter="|").to_dict() == {1: 1, 2: 1}
