@@ -22,7 +22,9 @@ def run_page(page, store, check=""):
     subprocess.run([sys.executable, "page.py"], check=True)
 
 
-@pytest.mark.parametrize("page", ["docs/python.md", "docs/programs.md", "docs/deduplicate.md", "docs/paths.md"])
+@pytest.mark.parametrize(
+    "page", ["docs/python.md", "docs/programs.md", "docs/deduplicate.md", "docs/paths.md"]
+)
 def test_the_examples_of_a_page_run(page, store, temporary):
     run_page(page, store)
 
