@@ -83,7 +83,9 @@ pub fn seal(staging: &Store, path: String, bytes: u64, checksum: u64) -> lockste
     }
     // The origin comes second, so that it vouches for this version.
     let (part, origin) = (staging.head(&path)?, staging.origin(&path)?);
-    if !origin.as_deref().is_some_and(outputs::is_written_here) && staging.checksum(&part)? != checksum {
+    let differs = || staging.checksum(&part).map(|found| found != checksum);
+    // One bad reading may be the reader's fault.
+    if !origin.as_deref().is_some_and(outputs::is_written_here) && differs()? && differs()? {
         return Err(lockstep_store::Error::Corrupt(format!(
             "{}/{path} is not as it was written",
             staging.url()

@@ -44,6 +44,7 @@ impl<'a> StoreTrial<'a> {
     pub fn reach(assignment: &'a Assignment, job: &JobSetup, store_url: &str) -> StoreTrial<'a> {
         let path = format!("{}/trials/{}", job.folder, assignment.mesh.rank());
         let store = Store::open(store_url)
+            .map(|store| lockstep_store::cluster::in_use(&store))
             .inspect_err(|error| note(assignment, |findings| findings.store = Some(Err(error.to_string()))));
         let mut trial = StoreTrial { assignment, patience: Self::patience(job), path, store: store.ok() };
         let listing = job.listing.clone();

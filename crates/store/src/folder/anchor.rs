@@ -22,12 +22,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Folder;
 use crate::backend::{Backend, Existing, Upload};
-use crate::url::join;
+use crate::url::{join, split_url};
 use crate::{Error, Object, Owned, Result};
 
 /// What tells a root from any other directory at its path.
 pub(crate) enum Anchor {
-    /// The root's own name is unique, so it is enough that the root exists.
+    /// The root's own name is unique, so it is a token in the directory above, and that is the one to open.
     Name,
     /// The root holds a file at one of these paths, each of which is unique. The first is the one that users are told of.
     Tokens(Vec<String>),
@@ -47,7 +47,7 @@ impl Anchor {
 
     fn find_in(&self, root: &Path) -> io::Result<()> {
         match self {
-            Anchor::Name => Ok(()),
+            Anchor::Name => fs::metadata(root).map(drop),
             Anchor::Tokens(tokens) => {
                 let mut looks = tokens.iter().map(|token| fs::symlink_metadata(root.join(token)).map(drop));
                 let first = looks.next().unwrap_or(Ok(()));
@@ -101,9 +101,11 @@ impl Anchored {
 
     fn open(&self) -> Result<OpenRoot> {
         let open = || {
+            let above = split_url(&self.url).filter(|_| matches!(*self.anchor, Anchor::Name));
+            let (directory, name) = above.unwrap_or_else(|| (self.url.to_string(), String::new()));
             let flags = (OFlags::PATH | OFlags::DIRECTORY).bits() as i32;
-            let descriptor = File::options().read(true).custom_flags(flags).open(&*self.url)?;
-            let link = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
+            let descriptor = File::options().read(true).custom_flags(flags).open(directory)?;
+            let link = join(&format!("/proc/self/fd/{}", descriptor.as_raw_fd()), &name);
             self.anchor.find_in(link.as_ref())?;
             let is_closed_to_others = matches!(*self.anchor, Anchor::Marks { .. });
             Ok(OpenRoot { folder: Folder::existing(link, is_closed_to_others), _descriptor: descriptor })

@@ -63,6 +63,9 @@ impl Directories {
             let (Some(outer), Some(name)) = (directory.parent(), directory.file_name()) else { continue };
             let outer = open_in(CWD, outer)?;
             if self.root.path.starts_with(directory) {
+                if !self.root.may_be_made {
+                    return Err(ErrorKind::NotFound.into());
+                }
                 self.root.is_synced.store(false, Ordering::SeqCst);
             }
             let is_private = self.is_parent_private && directory == self.parent;

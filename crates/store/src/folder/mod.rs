@@ -46,6 +46,8 @@ pub(crate) struct Folder {
 /// The directory that is the store.
 struct Root {
     path: PathBuf,
+    /// Whether a write makes it if it is missing.
+    may_be_made: bool,
     /// Whether the directories above it are known to be durable.
     is_synced: AtomicBool,
     /// Set for a cluster's store, which is not trusted if all users can write to it.
@@ -54,7 +56,7 @@ struct Root {
 
 impl Root {
     fn new(path: PathBuf) -> Arc<Root> {
-        Arc::new(Root { path, is_synced: false.into(), is_closed_to_others: false })
+        Arc::new(Root { path, may_be_made: true, is_synced: false.into(), is_closed_to_others: false })
     }
 
     /// Returns the mode for a new file or directory, before the umask.
@@ -69,10 +71,15 @@ impl Folder {
         Folder { root: Root::new(url.clone().into()), url }
     }
 
-    /// The directory at `url` exists and is durable.
+    /// The directory at `url` exists and is durable, and no write makes it again.
     fn existing(url: String, is_closed_to_others: bool) -> Folder {
         Folder {
-            root: Arc::new(Root { path: url.clone().into(), is_synced: true.into(), is_closed_to_others }),
+            root: Arc::new(Root {
+                path: url.clone().into(),
+                may_be_made: false,
+                is_synced: true.into(),
+                is_closed_to_others,
+            }),
             url,
         }
     }

@@ -163,6 +163,21 @@ fn a_staging_folder_is_no_more_open_than_its_output_and_no_write_makes_it_again(
 }
 
 #[test]
+fn a_write_that_races_with_the_deletion_of_its_staging_folder_never_makes_that_again() {
+    for _ in 0..100 {
+        let (folder, parent) = folder();
+        let staging = staging_in(&parent);
+        thread::scope(|scope| {
+            scope.spawn(|| (0..).find(|nth| staging.put(&format!("{nth}/a/part"), "".into()).is_err()));
+            while names_in(staging.url().as_ref()).is_empty() {}
+            // Unlike a deletion, a rename cannot be held up by new files.
+            fs::rename(staging.url(), folder.path().join("deleted")).unwrap();
+        });
+        assert_eq!(names_in(&folder.path().join(".out.lockstep")), ["claim-1"]);
+    }
+}
+
+#[test]
 fn in_a_bucket_a_part_that_is_staged_too_late_is_taken_back_and_the_next_is_not_begun() {
     let staging = bucket();
     staging.make_staging("", "").unwrap();

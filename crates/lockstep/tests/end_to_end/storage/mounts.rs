@@ -188,3 +188,32 @@ fn an_input_is_the_submitters_unless_only_the_cluster_has_one() {
     submit_after("true", "no-files").exited_with(0, &["cannot list the input, so the coordinator will"]);
     assert_eq!(cluster.await_done("no-files").vertices, 2);
 }
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn jobs_write_whole_outputs_and_nothing_else_while_their_disk_is_remounted_all_the_time() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::chain(100).tsv());
+    // The bare point has the outputs' parent too, as an earlier accident would leave it.
+    let script = r#"
+        mkdir -p disk/results point/results && mount --bind disk point
+        setpriv --pdeathsig KILL $0 cluster --store store --workers 2 --threads 1 &
+        cluster=$!
+        for job in 1 2 3 4; do
+            $0 submit wcc --store store --input edges.tsv --output point/results/$job --job-id $job
+            rm -f calm
+            until [ -e calm ]; do umount -l point; sleep 0.003; mount --bind disk point; sleep 0.02; done &
+            until [ -e disk/results/$job/_SUCCESS ]; do $0 status $job --store store | grep -qvz failed; sleep 0.05; done
+            touch calm && wait $!
+            $0 wait $job --store store
+        done
+        kill $cluster && wait
+    "#;
+    let mut unshare = site.program("unshare");
+    unshare.args(["--map-root-user", "--mount", "sh", "-ec", script, env!("CARGO_BIN_EXE_lockstep")]);
+    Process::spawn(unshare).finish_in_steps().succeeded();
+    assert_eq!(site.names_in("point/results"), [""; 0]);
+    for job in 1..=4 {
+        site.lockstep(&format!("verify wcc --input edges.tsv --output disk/results/{job}")).succeeded();
+    }
+}
