@@ -17,7 +17,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [One machine's misread can still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
 - [A job of one worker fails on that worker's refusals while the cluster's other workers are down](lone-member-is-refused-while-others-are-down.md)
 - [A job that cannot spare a member keeps single copies for the rest of its write](job-without-a-spare-writes-with-single-copies.md)
-- [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
 - [SIGTERM to a member that has written its part can have all parts written again](drained-writer-has-the-parts-written-again.md)
 - [One faulty machine can still fail a job while the other machines serve another](one-machine-still-fails-a-job-beside-busy-workers.md)
 
@@ -418,6 +417,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Other broken promises
 
+- [A glob with a slash and a class between braces is held up by a disk that it cannot reach](intricate-glob-waits-for-an-unrelated-disk.md)
 - [A job failed, and could lose `_SUCCESS`, if a reader had worked in its whole output before it was done](marker-taken-from-a-whole-output.md)
 - [An input that was named through a link was refused although all of its disks were mounted](input-through-a-link-waits-for-a-mounted-disk.md)
 - [Writers that got SIGTERM together were broken off after 7 seconds](writers-with-notice-are-broken-off.md)

@@ -18,9 +18,9 @@ use support::{assert_bad_input, edges, encode, read};
 
 type Objects = BTreeMap<&'static str, Vec<u8>>;
 
-/// Gives the status and the body. Under `shared/`, only `shared/links/*` may be read or listed.
+/// Gives the status and the body. Under `shared/`, only `shared/links/*` may be read or listed. No listing of `table/` may reach its first day.
 fn answer(objects: &Objects, target: &str) -> (u16, Vec<u8>) {
-    let target = target.replace("%2F", "/");
+    let target = target.replace("%2F", "/").replace("%3D", "=");
     let prefix = target.split(['?', '&']).find_map(|pair| pair.strip_prefix("prefix="));
     let key = prefix.unwrap_or(target.strip_prefix("/box/").unwrap_or_default());
     if key.starts_with("shared/") && !key.starts_with("shared/links/") {
@@ -28,6 +28,11 @@ fn answer(objects: &Objects, target: &str) -> (u16, Vec<u8>) {
     }
     if !target.contains("list-type") {
         return objects.get(key).map_or((404, Vec::new()), |content| (200, content.clone()));
+    }
+    if objects.keys().any(|name| name.starts_with(key) && name.contains("unlistable"))
+        && key.starts_with("table/")
+    {
+        return (403, "<Error><Code>AccessDenied</Code></Error>".into());
     }
     let listed = objects.iter().filter(|(name, _)| name.starts_with(key)).map(|(name, content)| {
         let (size, time) = (content.len(), "<LastModified>2020-01-01T00:00:00Z</LastModified>");
@@ -62,12 +67,21 @@ fn markers_of_folders_are_not_files_and_the_right_to_read_a_folder_is_enough() {
         ("days/monday.parquet/a.parquet", encode(OutputFormat::Parquet, &[(1, 2, 1.0)])),
         ("days/sunday.gz", Vec::new()),
         ("days/sunday.gz/a.tsv", "3 4\n".into()),
+        ("delta/_delta_log/0.json", "{}".into()),
+        ("delta/part-0.tsv", "1 2\n".into()),
+        ("iceberg/data/a.tsv", "1 2\n".into()),
+        ("iceberg/metadata/v1.metadata.json", "{}".into()),
         ("links", Vec::new()),
         ("links/a.tsv", "1 2\n".into()),
         ("none", Vec::new()),
         ("pages", Vec::new()),
         ("pages/a.tsv", "7\n".into()),
         ("shared/links/a.tsv", "1 2\n".into()),
+        ("spark/_temporary/0/a.tsv", "3 4\n".into()),
+        ("spark/part-0.tsv", "1 2\n".into()),
+        ("table/day=1/unlistable.tsv", "8 9\n".into()),
+        ("table/day=21//odd.txt", "8 9\n".into()),
+        ("table/day=21/a.tsv", "1 2\n".into()),
         ("torn/a.tsv", "1 2\n".into()),
         ("torn/b.parquet", Vec::new()),
         ("unfinished", Vec::new()),
@@ -100,6 +114,14 @@ fn markers_of_folders_are_not_files_and_the_right_to_read_a_folder_is_enough() {
     assert_eq!(edges(&input("days")), [(1, 2, 1.0), (3, 4, 1.0)]);
     assert_eq!(edges(&input("days/*.parquet")), [(1, 2, 1.0)]);
     assert_bad_input(Listing::list(&input("torn")), &["b.parquet", "it is empty"]);
+
+    // A glob lists no more than its prefix, and still sees the markers and logs beside what it matches.
+    assert_eq!(edges(&input("table/day=2*/*.tsv")), [(1, 2, 1.0)]);
+    assert_bad_input(Listing::list(&input("table/day=2*")), &["day=21//odd.txt", "rename it"]);
+    for (glob, phrase) in [("spark/part*", "_temporary"), ("delta/part*", "Delta"), ("iceberg/d*", "Iceberg")]
+    {
+        assert_bad_input(Listing::list(&input(glob)), &[phrase]);
+    }
 
     assert_eq!(edges(&input("shared/links")), [(1, 2, 1.0)]);
     let refusal = Listing::list(&input("shared/other")).unwrap_err();

@@ -211,6 +211,14 @@ impl Store {
         Ok(objects)
     }
 
+    /// Lists the objects whose paths begin with `prefix`, which may end within a name, sorted by path. A key in a bucket
+    /// that is no valid path, such as `a//b`, is [`Error::Corrupt`], but only if it `is_wanted`.
+    pub fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
+        let mut objects = self.call().list_from(prefix, is_wanted)?;
+        objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+        Ok(objects)
+    }
+
     /// Gives the names of some files or folders that lie directly in a folder, and of all if it holds at most
     /// `most` objects and folders. Unlike [`Store::list`], this takes no longer for a huge folder.
     pub fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {

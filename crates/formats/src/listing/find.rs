@@ -1,20 +1,16 @@
 //! The files that a URL stands for: one file, all under a folder, or all that match a glob.
 
-use std::collections::{HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use globset::GlobBuilder;
-use lockstep_store::{Object, Store, leads_into_a_loop, real_url, split_url};
-use regex::{Captures, Regex};
+use lockstep_store::{Object, Store, leads_into_a_loop, split_url};
 use serde::{Deserialize, Serialize};
 
+use super::glob::{GLOB_CHARACTERS, Glob, is_visible};
 use crate::file::encoding::Encoding;
+use crate::output::marker::MARKER;
 use crate::{Error, Result};
-
-/// A URL that has one of these may be a glob.
-pub const GLOB_CHARACTERS: [char; 4] = ['*', '?', '[', '{'];
 
 const LOOP_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -34,7 +30,7 @@ impl FileSet {
         FileSet::find_among(url).map(|(set, _)| set)
     }
 
-    /// Also gives the objects from which the set was chosen: all under its root, or none if `url` is a file.
+    /// Also gives the objects from which the set was chosen: those under its root that bear on it, or none if `url` is a file.
     pub(super) fn find_among(url: &str) -> Result<(FileSet, Vec<Object>)> {
         let set = |root: &str, files| FileSet { url: url.to_owned(), root: root.to_owned(), files };
         let file = match head(url)? {
@@ -52,8 +48,9 @@ impl FileSet {
                 let Some((root, pattern)) = split_glob(url)? else {
                     return file.map(|_| (set(url, files), all));
                 };
-                let (is_match, all) = (matcher(root, pattern)?, list(root)?);
-                let files = all.iter().filter(|file| is_match(&file.path)).cloned().collect();
+                let glob = Glob::new(root, pattern)?;
+                let all = list_for(root, &glob)?;
+                let files = all.iter().filter(|file| glob.matches(&file.path)).cloned().collect();
                 Ok((set(root, files).without_other_objects(&all)?, all))
             }
         }
@@ -105,8 +102,8 @@ impl FileSet {
     /// Gives a test of whether a visible file would be in the set if it were at some path under the root.
     pub(super) fn would_read(&self) -> Result<impl Fn(&str) -> bool> {
         let glob = if self.url == self.root { None } else { split_glob(&self.url)? };
-        let is_match = glob.map(|(root, pattern)| matcher(root, pattern)).transpose()?;
-        Ok(move |path: &str| is_match.as_ref().is_none_or(|is_match| is_match(path)))
+        let glob = glob.map(|(root, pattern)| Glob::new(root, pattern)).transpose()?;
+        Ok(move |path: &str| glob.as_ref().is_none_or(|glob| glob.matches(path)))
     }
 
     pub(crate) fn url_of(&self, file: &Object) -> String {
@@ -185,101 +182,37 @@ fn list(url: &str) -> Result<Vec<Object>> {
     open(url)?.list("").map_err(|error| Error::from_store(url, error))
 }
 
-/// Whether a new file at `real_file_url`, which has no links in it, would be part of the input `url`.
-pub fn would_include(url: &str, real_file_url: &str) -> bool {
-    let path_under = |root| path_under(root, real_file_url);
-    path_under(url).is_some_and(|path| is_visible(path, ""))
-        || split_glob(url).ok().flatten().is_some_and(|(root, pattern)| {
-            path_under(root).is_some_and(|path| matcher(root, pattern).is_ok_and(|is_match| is_match(path)))
-        })
-}
-
-/// Whether the input `url` begins above this folder, which has no links in its name, and could have files in it.
-pub fn reaches_into(url: &str, real_folder_url: &str) -> bool {
-    let by_glob = |(root, pattern): (&str, &str)| {
-        let path = path_under(root, real_folder_url)?;
-        Some(folder_matcher(root, pattern, path.split('/').count())(path))
-    };
-    path_under(url, real_folder_url).is_some_and(|path| is_visible(path, ""))
-        || split_glob(url).ok().flatten().and_then(by_glob) == Some(true)
-}
-
-/// Gives a test of whether a glob could match files in a folder that lies so many names below its root.
-fn folder_matcher(root: &str, pattern: &str, depth: usize) -> Box<dyn Fn(&str) -> bool> {
-    let mut names = Vec::from_iter(pattern.split_terminator('/').take(depth));
-    names.truncate(names.iter().position(|name| name.contains("**")).map_or(usize::MAX, |index| index + 1));
-    if let Ok(is_match) = matcher(root, &names.join("/")) {
-        return Box::new(is_match);
+/// Lists what a glob may match, and the hidden markers beside that, by which a folder is known to be whole.
+fn list_for(root: &str, glob: &Glob) -> Result<Vec<Object>> {
+    let store = open(root)?;
+    if store.is_local() {
+        return list(root);
     }
-    // A pattern cannot be cut between braces, but its alternatives can. If they are unknown, it may reach anywhere.
-    let alternatives = expand_first_braces(pattern)
-        .map(|patterns| Vec::from_iter(patterns.iter().map(|it| folder_matcher(root, it, depth))));
-    let (is_valid, pattern) = (matcher(root, pattern).is_ok(), pattern.to_owned());
-    Box::new(move |path| {
-        // Only the whole pattern says which hidden names it takes.
-        let alternatives = alternatives.as_ref().filter(|_| is_visible(path, ""));
-        is_valid && is_visible(path, &pattern) && alternatives.is_none_or(|all| all.iter().any(|it| it(path)))
-    })
-}
-
-/// Gives a pattern for each alternative, unless a class, an escape, inner braces or `**` could change what they mean.
-fn expand_first_braces(pattern: &str) -> Option<Vec<String>> {
-    let (before, rest) = pattern.split_once('{')?;
-    let (choices, after) = rest.split_once('}')?;
-    let is_plain = |part: &str| !part.contains(['[', '\\', '{']) && !part.contains("**");
-    (is_plain(before) && is_plain(choices))
-        .then(|| choices.split(',').map(|choice| format!("{before}{choice}{after}")).collect())
-}
-
-/// Gives the real target of each link, at any depth in an input's folder or its glob's root, by which it could have files.
-pub fn linked_from(url: &str) -> Vec<String> {
-    let call_on = |path: &str| lockstep_store::calls::begin_if_folder(&path.into());
-    let find_root = || {
-        let _call = call_on(url);
-        let glob = if Path::new(url).is_dir() { None } else { split_glob(url).ok().flatten() };
-        Some((glob, real_url(glob.map_or(url, |(root, _)| root)).ok()?))
+    let list_from = |prefix| {
+        store.list_from(prefix, &|path| glob.matches(path)).map_err(|it| Error::from_store(root, it))
     };
-    let Some((glob, root)) = url.starts_with('/').then(find_root).flatten() else { return Vec::new() };
-    let mut matchers = HashMap::new();
-    let mut is_reached = |path: &str| {
-        let Some((root, pattern)) = glob else { return is_visible(path, "") };
-        let depth = path.split('/').count();
-        matchers.entry(depth).or_insert_with(|| folder_matcher(root, pattern, depth))(path)
-    };
-    let (mut targets, mut folders) = (HashSet::new(), vec![PathBuf::new()]);
-    while let Some(folder) = folders.pop() {
-        let place = Path::new(&root).join(&folder);
-        let entries = {
-            let _call = call_on(&place.to_string_lossy());
-            let entries = fs::read_dir(&place).into_iter().flatten().map_while(|it| it.ok());
-            Vec::from_iter(entries.filter(|it| it.file_type().is_ok_and(|it| !it.is_file())))
-        };
-        for entry in entries {
-            let _call = call_on(&entry.path().to_string_lossy());
-            let Ok(kind) = entry.file_type() else { continue };
-            let path = folder.join(entry.file_name());
-            // Each target is entered once, since links may form a loop.
-            let mut is_new_folder = || {
-                let target = entry.path().to_str().and_then(|it| real_url(it).ok());
-                target.is_some_and(|it| targets.insert(it)) && entry.path().is_dir()
-            };
-            if path.to_str().is_some_and(&mut is_reached)
-                && (kind.is_dir() || kind.is_symlink() && is_new_folder())
-            {
-                folders.push(path);
+    let prefix = glob.literal_prefix();
+    if !prefix.is_empty() {
+        match list_from(prefix) {
+            // S3's directory buckets take only prefixes that end in a slash.
+            Err(Error::Inaccessible { .. }) => {}
+            Err(error) => return Err(error),
+            // The marker of `lockstep generate` names files that the glob may leave out.
+            Ok(_) if !unless_refused(list_from(MARKER))?.is_empty() => {}
+            Ok(mut objects) => {
+                objects.extend(unless_refused(list_from("_"))?);
+                objects.sort_by(|a, b| a.path.cmp(&b.path));
+                objects.dedup_by(|a, b| a.path == b.path);
+                return Ok(objects);
             }
         }
     }
-    Vec::from_iter(targets)
-}
-
-fn path_under<'a>(root: &str, real: &'a str) -> Option<&'a str> {
-    real.strip_prefix(real_url(root).ok()?.trim_end_matches('/'))?.strip_prefix('/')
+    list_from("")
 }
 
 /// Gives the folder before the first wildcard, and the pattern for the paths under it. The name of a folder that
 /// exists has no wildcards, so a working directory such as `run[1]` is not taken for a pattern.
-fn split_glob(url: &str) -> Result<Option<(&str, &str)>> {
+pub(super) fn split_glob(url: &str) -> Result<Option<(&str, &str)>> {
     let mut start = 0;
     for name in url.split_inclusive('/') {
         let (root, end) = (if start == 0 { "." } else { &url[..start] }, start + name.len());
@@ -297,48 +230,4 @@ fn is_a_folder(url: &str) -> Result<bool> {
         return Ok(Path::new(folder.url()).is_dir());
     }
     holds_anything(url)
-}
-
-/// Accepts the paths under `root` that match `pattern`, or lie in a folder that does. As in a shell, a pattern that
-/// ends in a slash matches only folders, of which `**/` includes the one that it stands in.
-fn matcher(root: &str, pattern: &str) -> Result<impl Fn(&str) -> bool + use<>> {
-    let invalid = |why: String| Error::BadInput(format!("{root}{pattern} is not a valid glob: {why}"));
-    let glob = GlobBuilder::new(pattern.trim_end_matches('/'))
-        .literal_separator(true)
-        .empty_alternates(true)
-        .build()
-        .map_err(|error| invalid(error.kind().to_string()))?;
-    let glob = Regex::new(&by_characters(glob.regex())).map_err(|error| invalid(error.to_string()))?;
-    let matches_files = !pattern.ends_with('/') || pattern.ends_with("**/");
-    let pattern = pattern.to_owned();
-    Ok(move |path: &str| {
-        let mut folders = path.match_indices('/').map(|(slash, _)| &path[..slash]);
-        is_visible(path, &pattern)
-            && (matches_files && glob.is_match(path) || folders.any(|folder| glob.is_match(folder)))
-    })
-}
-
-/// globset's regular expressions match bytes, so that `?` and `[é]` would match only half of a letter. This gives
-/// one that matches characters.
-fn by_characters(regex: &str) -> String {
-    let escapes = Regex::new(r"\\\\|(\\x[0-9a-f]{2})+").expect("the expression is valid");
-    let decoded = escapes.replace_all(regex.trim_start_matches("(?-u)"), |found: &Captures| {
-        let bytes =
-            found[0].split(r"\x").skip(1).map(|hex| u8::from_str_radix(hex, 16).expect("two hex digits"));
-        match found.get(1) {
-            Some(_) => String::from_utf8_lossy(&Vec::from_iter(bytes)).into_owned(),
-            None => found[0].to_owned(),
-        }
-    });
-    format!("(?s){decoded}")
-}
-
-/// Names that start with `_` or `.` are markers, checksums and unfinished files, unless the pattern
-/// itself starts that name so.
-fn is_visible(path: &str, pattern: &str) -> bool {
-    let mut pattern = pattern.split('/');
-    path.split('/').all(|name| {
-        let wanted = pattern.next().unwrap_or("");
-        ['_', '.'].iter().all(|&mark| !name.starts_with(mark) || wanted.starts_with(mark))
-    })
 }

@@ -3,7 +3,9 @@
 mod bare;
 mod checks;
 pub(crate) mod find;
+pub(crate) mod glob;
 mod look;
+pub(crate) mod reach;
 mod split;
 mod stamp;
 

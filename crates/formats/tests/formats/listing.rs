@@ -198,12 +198,11 @@ fn a_glob_with_a_slash_between_braces_reaches_only_where_an_alternative_does() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the glob is taken to reach anywhere")]
 fn a_glob_with_a_slash_and_a_class_between_braces_reaches_only_where_an_alternative_does() {
     let site = tempfile::tempdir().unwrap();
     let root = site.path().canonicalize().unwrap().display().to_string();
     let glob = format!("{root}/{{a/x,b/[yz]}}/e.tsv");
     let reaches = |folder: &str| lockstep_formats::reaches_into(&glob, &format!("{root}/{folder}"));
     assert!(reaches("b"));
-    assert!(!reaches("usb"), "known bug: the glob is taken to reach anywhere");
+    assert!(!reaches("usb"));
 }

@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use object_store::aws::{AmazonS3, AmazonS3Builder, S3CopyIfNotExists};
 use object_store::azure::{AzureConfigKey, AzureCredentialProvider, MicrosoftAzureBuilder};
 use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::list::PaginatedListStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
@@ -25,6 +26,8 @@ static OPEN: Mutex<BTreeMap<Identity, Weak<Client>>> = Mutex::new(BTreeMap::new(
 
 pub(super) struct Client {
     pub api: Box<dyn ObjectStore>,
+    /// The same client, for listings by any prefix.
+    pub pages: Box<dyn PaginatedListStore>,
     /// The same client, if the provider is S3. Only its uploads can be left [pending](super::pending).
     pub s3: Option<AmazonS3>,
     /// These are set if the provider is Azure.
@@ -64,7 +67,7 @@ fn build(
     let retry = RetryConfig { max_retries: 2, retry_timeout: RETRY_LIMIT, ..Default::default() };
 
     let (manners, mut s3, mut azure_credentials) = (Manners::new(provider), None, None);
-    let api: Box<dyn ObjectStore> = match provider {
+    let (api, pages) = match provider {
         Provider::Amazon => {
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "AWS_", overrides, AmazonS3Builder::with_config)?;
@@ -72,13 +75,13 @@ fn build(
             // commits in another, so a process that slept between them could publish a deleted source.
             let one_request = S3CopyIfNotExists::Header("if-none-match".to_owned(), "*".to_owned());
             let builder = builder.with_copy_if_not_exists(one_request).with_http_connector(manners.clone());
-            Box::new(s3.insert(builder.with_url(bucket_url).build()?).clone())
+            in_both_roles(s3.insert(builder.with_url(bucket_url).build()?).clone())
         }
         Provider::Google => {
             let builder =
                 GoogleCloudStorageBuilder::from_env().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config)?;
-            Box::new(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
+            in_both_roles(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
         }
         Provider::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
@@ -94,12 +97,18 @@ fn build(
             }
             let client = builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?;
             azure_credentials = Some(client.credentials().clone());
-            Box::new(client)
+            in_both_roles(client)
         }
     };
     let has_fixed_token =
         settings(overrides).any(|(name, _)| name == "AWS_SESSION_TOKEN" || name == "AWS_TOKEN");
-    Ok(Client { api, s3, azure_credentials, manners, has_fixed_token })
+    Ok(Client { api, pages, s3, azure_credentials, manners, has_fixed_token })
+}
+
+fn in_both_roles(
+    client: impl ObjectStore + PaginatedListStore + Clone,
+) -> (Box<dyn ObjectStore>, Box<dyn PaginatedListStore>) {
+    (Box::new(client.clone()), Box::new(client))
 }
 
 /// Applies the provider's environment variables, then the overrides, on top of our defaults.

@@ -19,6 +19,7 @@ use object_store::{Attribute, ClientOptions, GetResult, HeaderValue};
 use parking_lot::Mutex;
 
 use super::erasure::Deletion;
+use super::prefix_listing::OddKeys;
 use super::upload_listing::PageRequest;
 use crate::url::Provider;
 
@@ -132,6 +133,9 @@ impl HttpService for Polite {
         if let Some(deletion) = request.extensions_mut().remove::<Deletion>() {
             deletion.rewrite(&mut request).await?;
             return Ok(Deletion::take_reply(self.send(request).await?));
+        }
+        if let Some(odd_keys) = request.extensions_mut().remove::<OddKeys>() {
+            return odd_keys.take_from(self.send(request).await?).await;
         }
         let Some(page) = request.extensions_mut().remove::<PageRequest>() else {
             let mut reply = self.send(request).await?;

@@ -9,6 +9,7 @@ mod erasure;
 mod errors;
 mod manners;
 mod pending;
+mod prefix_listing;
 mod remote;
 mod upload;
 mod upload_listing;
@@ -171,6 +172,23 @@ impl Backend for Bucket {
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
         self.list_at_most(folder, usize::MAX)
+    }
+
+    fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>> {
+        let folder = key_prefix(&self.root);
+        let (objects, odd_keys) =
+            runtime()?.block_on(prefix_listing::list(&self.root, &format!("{folder}{prefix}")))?;
+        if let Some(path) =
+            odd_keys.iter().filter_map(|key| key.strip_prefix(&folder)).find(|path| is_wanted(path))
+        {
+            let url = self.root.url.trim_end_matches('/');
+            return Err(Error::Corrupt(format!(
+                "{url}/{path} has an empty or odd name in its key; rename it"
+            )));
+        }
+        let under_root =
+            |meta: &ObjectMeta| Some(describe(meta.location.as_ref().strip_prefix(&folder)?.into(), meta));
+        Ok(objects.iter().filter_map(under_root).collect())
     }
 
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {

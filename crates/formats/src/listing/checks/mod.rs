@@ -27,7 +27,7 @@ pub(super) enum Role {
 
 pub(super) use self::mixtures::check_apart;
 
-/// `all` holds every object under the set's root, sorted by path, and is empty if the URL named one file.
+/// `all` holds the objects under the set's root that bear on it, sorted by path, and is empty if the URL named one file.
 pub(super) fn check(set: &FileSet, all: &[Object], role: Role, input: &InputSpec) -> Result<()> {
     if all.is_empty() {
         return Ok(());

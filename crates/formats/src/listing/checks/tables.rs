@@ -120,7 +120,12 @@ pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {
     if find::open(&root)?.is_local() {
         return ancestors(&real_folders(set, &root)).iter().try_for_each(check_folder);
     }
-    let above = ancestors(&[root]);
+    // A glob's listing leaves out the logs beside what it matches, so the root is asked like the folders above it.
+    let tops = BTreeSet::from_iter(set.files.iter().filter_map(|file| file.path.split('/').next()));
+    let mut above = ancestors(std::slice::from_ref(&root));
+    if set.url != set.root {
+        above.insert(root, tops.into_iter().map(str::to_owned).collect());
+    }
     // Each request to a bucket waits for a round trip, so the folders above the root are asked at once.
     thread::scope(|scope| {
         let ask = |folder| (folder, thread::Builder::new().spawn_scoped(scope, move || check_folder(folder)));
