@@ -76,6 +76,7 @@ Earlier runs are kept, of [one machine](runs-on-one-machine.md) and of [separate
 - [handover](handover.md): When SIGTERM takes more workers than a job can spare, it orders a checkpoint, and the job waits for it no longer than a rollback would cost.
 - [log-and-leadership](log-and-leadership.md): Safety rests on a create-only log alone, with no lease; beacons only decide when to take over.
 - [store-identity](store-identity.md): A store lists its URLs, and a copy is refused until it is adopted, which holds its open jobs.
+- [retries](retries.md): A retry is a new job that takes the id of one that has failed, with a key and a folder of its own.
 - [migrations](migrations.md): An old store is converted by appending one object to its log, and real builds of each release wrote the fixtures.
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
 - [pinned-input](pinned-input.md): The submitter lists the input once, and one check without memory refuses a path whose listed disk is missing.

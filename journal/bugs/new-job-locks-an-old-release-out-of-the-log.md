@@ -18,8 +18,9 @@ The releases that exist cannot be taught the fields, and these ways were rejecte
 - `FORMAT` could be raised with each new field, so that the newer release left the store alone. Every such upgrade would then need a new store, and forget which ids have run. It stays 2 because it says what a
   newer release can read. An older one refuses an unknown field by name, whatever the number.
 
-**Test.** `a_release_whose_job_is_open_can_still_read_the_log_after_a_newer_one_has_been_offered_a_job`, `new_jobs_run_once_the_job_of_another_protocol_is_cancelled`
-and `a_paused_job_of_another_build_with_the_same_protocol_holds_up_no_other`.
+That refusal has since been removed. [Every change to a stored type now raises the format](../migrations.md), so builds that share a format read each other's entries,
+and a job of another build holds up no other.
 
-**Cost.** A job that is left open across a change of protocol holds up all others until somebody decides about it. [The steps for an upgrade](../../docs/operations.md#upgrading) avoid the case.
-The protocol is itself a new field, so earlier releases refuse a store once this one has started a job in it.
+**Test.** `a_paused_job_of_another_build_holds_up_no_other_and_resumes_once_its_build_is_back`.
+
+**Cost.** None.

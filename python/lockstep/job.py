@@ -78,6 +78,8 @@ class Options(LoadOptions, total=False):
     """Keep to strict supersteps, even if the program takes its messages in any order."""
     compress: Literal["auto", "always", "never"]
     """When to compress the values that workers send each other. By default, where that saves time."""
+    retry: bool
+    """Run the job again if the last one under this `job_id` has failed or was cancelled."""
     repeatable: bool
     """Round no values, so that the same workers give the same bits in every run."""
 
@@ -165,6 +167,7 @@ def staged(
             ignore_fstab=options.get("ignore_fstab"),
             strict=options.get("strict"),
             repeatable=options.get("repeatable"),
+            retry=options.get("retry"),
             header=header,
             no_header=header is False,
             quotes=quotes,

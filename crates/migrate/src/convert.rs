@@ -6,7 +6,7 @@
 use std::time::UNIX_EPOCH;
 
 use lockstep_control::ledger::{Entry, Fingerprint, JobEvent, Tally};
-use lockstep_protocol::{CodeKind, JobKey, JobState, JobStatus};
+use lockstep_protocol::{CodeKind, JobKey, JobState, JobStatus, PinnedInput, SubmittedInput};
 use lockstep_store::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -80,11 +80,14 @@ pub(crate) fn new_key(job: &OldJob) -> JobKey {
 /// Returns the entries that stand for the job, in the object at this position.
 pub(crate) fn entries(job: &OldJob, fate: &Fate, most_workers: u32, position: u64) -> Vec<Entry> {
     let submitted = Entry::Submitted {
-        // No earlier release pinned an input at its submission.
-        input: Default::default(),
+        // A job that runs again must read the same files as before. Without a listing, the coordinator makes one and compares it.
+        input: job.input.map_or_else(SubmittedInput::default, |files| {
+            SubmittedInput::Pinned(Box::new(PinnedInput { files, ..PinnedInput::default() }))
+        }),
         id: job.id.clone(),
         key: new_key(job),
         submission: job.submission,
+        folder: job.id.folder(),
         spec: Box::new(job.spec.clone()),
         unix_seconds: job.status.submitted_unix_seconds,
         cluster_workers: Some(most_workers),

@@ -233,6 +233,15 @@ pub struct Submitter {
     pub key: SubmissionKey,
     /// Whether it has left the token that `key` names beside the output. Otherwise the coordinator does that before it answers.
     pub has_left_token: bool,
+    /// Whether the job is to run again if the last one under its id has failed or was cancelled.
+    pub may_retry: bool,
+}
+
+impl Submitter {
+    /// Returns the folder in the store for the files of the job that this call starts.
+    pub fn folder(self, job: &JobId) -> String {
+        if self.may_retry { job.folder_of_retry(self.key) } else { job.folder() }
+    }
 }
 
 /// Every request may be repeated, to the same coordinator or another, without harm.

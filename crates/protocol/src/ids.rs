@@ -81,12 +81,12 @@ impl JobId {
     /// An id names a folder in the store.
     pub fn check(&self) -> Result<(), String> {
         let (JobId(id), longest) = (self, Self::LONGEST_BYTES);
-        let is_plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+        let is_plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "._-:+".contains(c));
         if is_plain && !id.starts_with('.') && (1..=longest).contains(&id.len()) {
             return Ok(());
         }
         Err(format!(
-            "{id:?} is not a job id; use 1 to {longest} letters, digits, '.', '_' or '-', and do not start \
+            "{id:?} is not a job id; use 1 to {longest} letters, digits, '.', '_', '-', ':' or '+', and do not start \
              with '.'"
         ))
     }
@@ -94,6 +94,17 @@ impl JobId {
     /// In the store. What the cluster wrote there is deleted when the job has ended.
     pub fn folder(&self) -> String {
         format!("{}/{self}", Self::FOLDER)
+    }
+
+    /// Returns the folder of a submission that may retry the job. It has one of its own, because the folder of the run that
+    /// failed may still be being emptied.
+    pub fn folder_of_retry(&self, submission: SubmissionKey) -> String {
+        format!("{}@{:016x}", self.folder(), submission.0)
+    }
+
+    /// Returns the job that a folder of this name would belong to.
+    pub fn of_folder(name: &str) -> JobId {
+        JobId(name.split_once('@').map_or(name, |(id, _)| id).to_owned())
     }
 
     /// The folder in the store that holds the histories of all jobs.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Build, JobId, PreparedGraph, Reading};
+use crate::{Build, PreparedGraph, Reading};
 
 /// What the submitter found when it listed the input.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,8 +39,8 @@ pub struct PinnedInput {
 
 impl PinnedInput {
     /// Returns a path for a listing. Each writer draws its own `nonce`, so none overwrites the listing that the log names.
-    pub fn listing_path(job: &JobId, nonce: u64) -> String {
-        format!("{}/input-{nonce:016x}.lockstep", job.folder())
+    pub fn listing_path(job_folder: &str, nonce: u64) -> String {
+        format!("{job_folder}/input-{nonce:016x}.lockstep")
     }
 
     /// Returns the path of a listing and that of its second copy. Nothing else records which files are the job's.

@@ -204,6 +204,8 @@ pub struct Seconds {
     pub total: f64,
     /// From submission to the first superstep.
     pub load: f64,
+    /// The part of `load` before the job got its workers.
+    pub queued: f64,
     pub compute: f64,
     /// From noticing a failure after loading to computing again, pauses included.
     pub recovery: f64,

@@ -172,7 +172,8 @@ impl Leader {
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs
             .extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, record.is_resumed)));
-        self.historians.retain_mut(Historian::linger);
+        // The history of a job that is retried gives way to the next run's.
+        self.historians.retain_mut(|it| ledger.jobs[it.job()].stage == Stage::Ended && it.linger());
     }
 
     /// Oldest first, so that older jobs have first call on free workers.
@@ -213,7 +214,6 @@ impl Leader {
             has_several_jobs: self.jobs.len() > 1,
             has_queue: ledger.open_records().any(|job| job.start.is_none() && job.spec.checkup.is_none()),
             unlogged_size: membership.unlogged_size(ledger),
-            why_closed: ledger.why_closed_to(config.protocol),
             log_obstacle: log.obstacle(),
             is_in_doubt: self.in_doubt,
             is_log_ready: log.is_ready(),

@@ -8,7 +8,7 @@
 //!
 //! Only the files that the cluster wrote go, as [`Owned`] names them, so a user's stay wherever they lie.
 //!
-//! The log stays whole, so an expired job keeps its id and its last status. An id is never used again, so
+//! The log stays whole, so an expired job keeps its id and its last status. A retry has a folder of its own, so
 //! however late a deposed leader deletes an ended job's files, it harms no other. Ages are all read from the
 //! store's own clock, so a coordinator's may be wrong.
 
@@ -118,6 +118,7 @@ impl Retention {
     /// its folder may yet come into use.
     fn condemn(&self, survey: Survey, ledger: &Ledger) -> (Vec<OwnFolder>, BTreeMap<String, Folder>) {
         let (mut folders, mut strays) = (Vec::new(), BTreeMap::new());
+        let unended = || ledger.jobs.values().filter(|job| job.ended_at_position.is_none());
         for (path, folder) in survey.folders {
             let (kind, name) = path.split_once('/').expect("a surveyed folder lies in another");
             let mut files = folder.objects.iter().map(|object| &object[path.len() + 1..]);
@@ -125,12 +126,17 @@ impl Retention {
                 (file.starts_with("code/") || file.starts_with("input-"))
                     && Owned::Job { key: 0 }.has_file(file)
             };
-            let due = match (kind, ledger.jobs.get(&JobId(name.to_owned()))) {
-                (JobId::FOLDER, Some(job)) => job.ended_at_position.map(|_| files_of(job)),
+            let job = ledger.jobs.get(&JobId::of_folder(name));
+            let retried = job.and_then(|job| job.earlier_runs.iter().find(|(folder, _)| *folder == path));
+            let due = match (kind, job) {
+                _ if let Some((_, key)) = retried => Some(Owned::Job { key: key.0 }),
+                (JobId::FOLDER, Some(job)) if job.folder() == path => {
+                    job.ended_at_position.map(|_| files_of(job))
+                }
                 (JobId::HISTORY_FOLDER, Some(job)) => self.has_expired(job).then_some(Owned::History),
-                _ if folder.is_spared || ledger.open_records().any(|job| mentions(&job.spec, &path)) => None,
+                _ if folder.is_spared || unended().any(|job| mentions(&job.spec, &path)) => None,
                 (CLIENTS_FOLDER, _) => is_named_by_a_client(name).then_some(Owned::Client),
-                (JobId::FOLDER, None) if files.clone().all(is_submitted) => {
+                (JobId::FOLDER, _) if files.clone().all(is_submitted) => {
                     strays.insert(path, folder);
                     continue;
                 }

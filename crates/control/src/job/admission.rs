@@ -153,7 +153,6 @@ impl Preparation {
                     min_workers,
                     cluster_workers: cluster.most,
                     build,
-                    protocol: context.config.protocol,
                 };
                 let roster = staffing::first_roster(&start, &available);
                 Admission::Start(start, roster)

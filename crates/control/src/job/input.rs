@@ -40,8 +40,8 @@ pub(super) fn partitions(pinned: &PinnedInput, input: &InputSpec, workers: u32) 
 /// Gives a queued job's input, with a listing in the store that this build can read. Usually the submitter has put it there.
 pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<PinnedInput, Error>> {
     let (store_url, build, submitted) = (config.store_url.clone(), config.build, record.input.clone());
-    let (id, input, is_checkup) =
-        (record.id.clone(), record.spec.input.clone(), record.spec.checkup.is_some());
+    let (folder, input, is_checkup) =
+        (record.folder(), record.spec.input.clone(), record.spec.checkup.is_some());
     Task::start(io, |io| async move {
         let (listing, pinned) = match submitted {
             _ if is_checkup => Default::default(),
@@ -55,7 +55,7 @@ pub(super) fn pin(io: &Io, config: &Config, record: &JobRecord) -> Task<Result<P
                 list_again(&io, &store_url, &input, it.files, cause).await?
             }
         };
-        let (store, path) = (io.store(&store_url), PinnedInput::listing_path(&id, io.nonce()));
+        let (store, path) = (io.store(&store_url), PinnedInput::listing_path(&folder, io.nonce()));
         let spell = ReadOnlySpell::default();
         for path in PinnedInput::copies_of(&path).iter().take(if is_checkup { 1 } else { 2 }) {
             let put = || async { store.put(path, listing.clone()).await.map_err(|it| spell.excuse(&io, it)) };

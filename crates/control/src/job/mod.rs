@@ -108,8 +108,6 @@ pub(crate) struct Context<'a> {
     pub has_queue: bool,
     /// See [`Membership::unlogged_size`]. The first queued job that logs it takes it.
     pub unlogged_size: Option<u32>,
-    /// See [`Ledger::why_closed_to`].
-    pub why_closed: Option<String>,
     pub log_obstacle: Option<String>,
     /// Whether this leader has not seen the log lately, and may have been deposed.
     pub is_in_doubt: bool,
@@ -563,10 +561,6 @@ impl Job {
     fn step_queued(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         if let Some(reason) = health::enforce_time_limit(&self.io, record, &mut self.meter) {
             return vec![failure(reason)];
-        }
-        if let Some(reason) = &context.why_closed {
-            self.meter.show(JobState::Queued, Some(reason.clone()));
-            return Vec::new();
         }
         let start = || Preparation::start(&self.io, context.config, record, &self.output);
         match self.preparation.get_or_insert_with(start).admit(record, context) {

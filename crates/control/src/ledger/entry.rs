@@ -20,10 +20,13 @@ use super::status::StoredStatus;
 pub enum Entry {
     /// All entries up to the next of this kind are this coordinator's.
     Leader(Leadership),
+    /// If the id has been used, that job has failed or was cancelled, and this one takes its place.
     Submitted {
         id: JobId,
         key: JobKey,
         submission: SubmissionKey,
+        /// The folder in the store for the job's files.
+        folder: String,
         spec: Box<JobSpec>,
         input: SubmittedInput,
         unix_seconds: f64,
@@ -132,8 +135,6 @@ pub struct Start {
     /// The build of the coordinator that listed the input. Every member of every attempt has it, so the listing, the
     /// saved graph, the checkpoints and the messages are all read by the code that wrote them.
     pub build: Build,
-    /// The protocol of that build.
-    pub protocol: u32,
     /// See [`lockstep_protocol::AttemptPlan::keeps_segments`].
     pub keeps_segments: bool,
 }

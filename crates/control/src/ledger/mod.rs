@@ -35,6 +35,7 @@ pub struct Ledger {
     pub open_jobs: Vec<JobId>,
     /// The most workers that the cluster is on record as having had at once.
     pub most_workers: u32,
+    submissions: usize,
     /// How many positions of the log this covers.
     pub length: u64,
 }
@@ -44,6 +45,9 @@ pub struct JobRecord {
     pub id: JobId,
     pub key: JobKey,
     pub submission: SubmissionKey,
+    folder: String,
+    /// The folder and the key of each job under this id that has been retried.
+    pub earlier_runs: Vec<(String, JobKey)>,
     pub spec: JobSpec,
     pub input: SubmittedInput,
     /// How many jobs were submitted before this one.
@@ -177,22 +181,6 @@ impl Ledger {
         self.open_jobs.iter().map(|id| &self.jobs[id])
     }
 
-    /// Says why no job may be submitted or started under a leader of this protocol, if so.
-    ///
-    /// A job of another protocol can go on only under a coordinator of its own release. That refuses a log with a field which it
-    /// does not know, and the entries of a new job may have one.
-    pub(crate) fn why_closed_to(&self, protocol: u32) -> Option<String> {
-        let mut active =
-            self.open_records().filter(|it| it.stage == Stage::Active && it.spec.checkup.is_none());
-        let (id, build) = active.find_map(|job| {
-            job.start.as_ref().filter(|start| start.protocol != protocol).map(|start| (&job.id, start.build))
-        })?;
-        Some(format!(
-            "job {id} is open and needs a coordinator of build {build}, which might not be able to read this store after \
-             another job; finish job {id} on that build, cancel it, or give new jobs another store"
-        ))
-    }
-
     /// Takes the entries at the log's next position.
     pub fn extend(&mut self, entries: Vec<Entry>) {
         entries.into_iter().for_each(|entry| self.apply(entry));
@@ -210,13 +198,20 @@ impl Ledger {
                 self.predecessors.extend(before.map(|leader| (leader.coordinator, self.length)));
                 self.predecessors.drain(..self.predecessors.len().saturating_sub(PREDECESSORS_KEPT));
             }
-            Entry::Submitted { id, key, submission, spec, input, unix_seconds, cluster_workers } => {
+            Entry::Submitted { id, key, submission, folder, spec, input, unix_seconds, cluster_workers } => {
                 self.most_workers = self.most_workers.max(cluster_workers.unwrap_or(0));
-                let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.jobs.len());
+                let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.submissions);
+                self.submissions += 1;
+                record.folder = folder;
+                if let Some(JobRecord { stage, folder, key, mut earlier_runs, .. }) = self.jobs.remove(&id) {
+                    assert!(stage == Stage::Ended, "job {id} was submitted twice");
+                    earlier_runs.push((folder, key));
+                    record.earlier_runs = earlier_runs;
+                }
                 record.submitted_at_position = self.length;
                 record.input = input;
                 record.tally.status.submitted_unix_seconds = unix_seconds;
-                assert!(self.jobs.insert(id.clone(), record).is_none(), "job {id} was submitted twice");
+                self.jobs.insert(id.clone(), record);
                 self.open_jobs.push(id);
             }
             Entry::Job { id, events, tally } => {
@@ -266,6 +261,8 @@ impl JobRecord {
             ..JobStatus::default()
         };
         JobRecord {
+            folder: id.folder(),
+            earlier_runs: Vec::new(),
             id,
             key,
             submission,
@@ -302,7 +299,7 @@ impl JobRecord {
     }
 
     pub fn folder(&self) -> String {
-        self.id.folder()
+        self.folder.clone()
     }
 
     pub(crate) fn started(&self) -> &Start {

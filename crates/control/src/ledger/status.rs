@@ -71,6 +71,7 @@ pub(super) struct StoredStatus {
 struct StoredSeconds {
     total: f64,
     load: f64,
+    queued: f64,
     compute: f64,
     recovery: f64,
     write: f64,

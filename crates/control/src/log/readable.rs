@@ -49,6 +49,7 @@ mod tests {
             id: id.clone(),
             key,
             submission,
+            folder: id.folder(),
             input: Default::default(),
             spec,
             unix_seconds: 0.0,

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use ciborium::Value;
 use lockstep_control::io::{Answer, StoreCall};
-use lockstep_control::ledger::Entry;
 use lockstep_control::log;
 use lockstep_control::sealed::{FORMAT, seal, unseal};
-use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Queued, Running};
+use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Running};
 use lockstep_protocol::{Build, JobSpec, MOST_WORKERS, Reply, Request};
 use lockstep_store::{Bytes, Error};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -29,56 +28,43 @@ fn log_of(world: &World) -> Vec<(String, Bytes)> {
 }
 
 /// Replaces all processes of a cluster, which has one job running and one queued, by those of a build with this protocol.
-/// Also gives the length of the log that the older build has written.
-fn upgraded_to(protocol: u32) -> (World, u64) {
+fn upgraded_to(protocol: u32) -> World {
     let mut world = World::running(2, spec("out", 2));
     world.checkpoint(4);
     world.submit("queued", spec("queued", 1));
     world.kill_coordinator(0);
     (0..2).for_each(|worker| world.kill_worker(worker));
-    let (older_length, build) = (length(&world), Build { source: 1, dependencies: 1 });
+    let build = Build { source: 1, dependencies: 1 };
     world.add_coordinator_with(|config| (config.build, config.protocol) = (build, protocol));
     (0..3).for_each(|_| _ = world.add_worker_with(|config| config.build = build));
     world.run(6 * TIMEOUT);
-    (world, older_length)
+    world
 }
 
 #[test]
-fn a_release_whose_job_is_open_can_still_read_the_log_after_a_newer_one_has_been_offered_a_job() {
-    let (mut world, older_length) = upgraded_to(!lockstep_protocol::VERSION);
-    let Reply::Refused(reason) = world.submit("newer", spec("newer", 1)) else { panic!("the job was taken") };
-    assert!(reason.contains("job job is open") && reason.contains("cancel it"), "{reason}");
-    world.run(40 * TIMEOUT);
-    let queued = world.status_of("queued");
-    assert_eq!((world.status().state, queued.state, queued.reason), (Paused, Queued, Some(reason)));
-    for position in older_length..length(&world) {
-        let entries = log::decode(position, &world.storage.objects[&url(position)]).unwrap();
-        assert!(entries.iter().all(|entry| matches!(entry, Entry::Leader(_))), "{entries:?}");
+fn a_paused_job_of_another_build_holds_up_no_other_and_resumes_once_its_build_is_back() {
+    for protocol in [lockstep_protocol::VERSION, !lockstep_protocol::VERSION] {
+        let mut world = upgraded_to(protocol);
+        assert_eq!(world.submit("newer", spec("newer", 1)), Reply::Submitted);
+        world.run(40 * TIMEOUT);
+        assert_eq!(
+            ["job", "queued", "newer"].map(|job| world.status_of(job).state),
+            [Paused, Running, Running]
+        );
+
+        world.kill_coordinator(1);
+        world.add_coordinator();
+        (0..2).for_each(|_| world.add_worker());
+        world.run(6 * TIMEOUT);
+        assert_eq!((world.status().state, world.status().checkpoint_superstep), (Running, Some(4)));
     }
-
-    world.kill_coordinator(1);
-    world.add_coordinator();
-    (0..2).for_each(|_| world.add_worker());
-    world.run(6 * TIMEOUT);
-    assert_eq!((world.status().state, world.status().checkpoint_superstep), (Running, Some(4)));
 }
 
 #[test]
-fn new_jobs_run_once_the_job_of_another_protocol_is_cancelled() {
-    let (mut world, _) = upgraded_to(!lockstep_protocol::VERSION);
+fn a_job_of_another_protocol_can_be_cancelled() {
+    let mut world = upgraded_to(!lockstep_protocol::VERSION);
     world.ask(Request::Cancel(id("job")));
-    assert_eq!(world.status().state, Cancelled);
-    assert_eq!(world.submit("newer", spec("newer", 1)), Reply::Submitted);
-    world.run(2 * TIMEOUT);
-    assert_eq!(["queued", "newer"].map(|job| world.status_of(job).state), [Running; 2]);
-}
-
-#[test]
-fn a_paused_job_of_another_build_with_the_same_protocol_holds_up_no_other() {
-    let (mut world, _) = upgraded_to(lockstep_protocol::VERSION);
-    assert_eq!(world.submit("newer", spec("newer", 1)), Reply::Submitted);
-    world.run(2 * TIMEOUT);
-    assert_eq!(["job", "queued", "newer"].map(|job| world.status_of(job).state), [Paused, Running, Running]);
+    assert_eq!(["job", "queued"].map(|job| world.status_of(job).state), [Cancelled, Running]);
 }
 
 fn with_finished_job() -> World {

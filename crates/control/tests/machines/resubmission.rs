@@ -1,6 +1,6 @@
 //! A job that is submitted again, and what has become of its output.
 
-use lockstep_protocol::JobState::{Done, Running};
+use lockstep_protocol::JobState::{Cancelled, Done, Running};
 use lockstep_protocol::OptionValue::{Count, Text};
 use lockstep_protocol::{Finding, Reply, Request, SubmissionKey, Submitter};
 
@@ -64,4 +64,63 @@ fn the_status_shows_no_credentials_and_keeps_a_parameter_apart_from_an_option() 
     assert_eq!((&status.input[..], &status.output[..]), ("az://box/edges?***", "/data/out"));
     assert_eq!(status.options["workers"], Some(Count(1)));
     assert_eq!(status.options["param.workers"], Some(Text("many".into())));
+}
+
+fn retry(world: &mut World, key: u64) -> Reply {
+    let submitter = Submitter { key: SubmissionKey(key), has_left_token: false, may_retry: true };
+    let reply = world.ask(Request::Submit(id("job"), spec("out", 1).into(), submitter, Default::default()));
+    world.run(SECOND);
+    reply
+}
+
+#[test]
+fn a_retry_replaces_only_a_job_that_has_stopped_and_does_so_once() {
+    let mut world = World::running(1, spec("out", 1));
+    assert!(matches!(retry(&mut world, 2), Reply::SubmittedBefore(status) if status.state == Running));
+    world.ask(Request::Cancel(id("job")));
+    assert_eq!((retry(&mut world, 3), world.status().state), (Reply::Submitted, Running));
+
+    // The same request comes again, as after a lost reply.
+    world.ask(Request::Cancel(id("job")));
+    assert_eq!((retry(&mut world, 3), world.status().state), (Reply::Submitted, Cancelled));
+    assert_eq!(retry(&mut world, 4), Reply::Submitted);
+    world.finish();
+    assert!(matches!(retry(&mut world, 5), Reply::SubmittedBefore(status) if status.state == Done));
+}
+
+#[test]
+fn the_files_of_a_retried_run_go_under_any_leader_and_those_of_the_retry_stay() {
+    let mut world = World::running(1, spec("out", 1));
+    world.checkpoint(4);
+    let earlier =
+        world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/store/jobs/job/"));
+    world.ask(Request::Cancel(id("job")));
+    retry(&mut world, 2);
+    world.run(2 * TIMEOUT);
+    let files = world.storage.under("/store/jobs");
+    assert!(!files.is_empty() && files.iter().all(|file| file.starts_with("job@")), "{files:?}");
+
+    // The leader is lost as if it had not yet cleaned up.
+    world.kill_coordinator(0);
+    world.storage.objects.extend(earlier);
+    assert_ne!(world.storage.under("/store/jobs"), files);
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    assert_eq!((world.storage.under("/store/jobs"), world.status().state), (files, Running));
+}
+
+#[test]
+fn the_time_in_the_queue_is_reported_by_itself_across_a_takeover() {
+    let mut world = World::with_workers(0);
+    world.submit("job", spec("out", 1));
+    world.run(60 * SECOND);
+    world.storage.age_by(60 * SECOND);
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(40 * SECOND);
+    world.begins_by_loading = true;
+    world.add_worker();
+    world.run(30 * SECOND);
+    let seconds = world.status().seconds;
+    assert!((99.0..103.0).contains(&seconds.queued) && seconds.load > 129.0, "{seconds:?}");
 }

@@ -77,7 +77,7 @@ struct CoordinatorRoutes {
 impl Routes for CoordinatorRoutes {
     async fn respond(&self, head: &Head, has_token: bool) -> Response {
         let path = head.uri.path();
-        let job = |id: &str| JobId(id.to_owned());
+        let job = |id: &str| JobId(percent_encoding::percent_decode_str(id).decode_utf8_lossy().into_owned());
         match path.split('/').skip(1).collect::<Vec<_>>()[..] {
             ["api", "jobs", id, "cancel"] if head.method == Method::POST => self.cancel(job(id)).await,
             ["api", "jobs", _, "cancel"] => respond::only("POST"),

@@ -155,6 +155,11 @@ pub struct JobArgs<P: Choice> {
     // journal/earlier-jobs.md.
     #[arg(long = "job-id", value_name = "NAME", value_parser = values::job_id)]
     pub id: Option<JobId>,
+    /// Run the job again if the last one under this --job-id has failed or was cancelled
+    // A scheduler can then repeat one command until the job is done, a gain that was not measured. It is off because
+    // it would undo a cancellation. Give it wherever a failed command is run again. See journal/retries.md.
+    #[arg(long, requires = "id")]
+    retry: bool,
     #[command(flatten)]
     fstab: FstabArg,
     #[command(flatten)]
@@ -185,6 +190,6 @@ impl<P: Choice> JobArgs<P> {
             checkup: None,
             prepare: None,
         };
-        Ok(Submission { code, ..self.fstab.submission(self.id.clone(), spec) })
+        Ok(Submission { code, may_retry: self.retry, ..self.fstab.submission(self.id.clone(), spec) })
     }
 }

@@ -37,6 +37,10 @@ pub struct PrepareArgs {
     // See `JobArgs::id` for this switch.
     #[arg(long = "job-id", value_name = "NAME", value_parser = values::job_id)]
     pub id: Option<JobId>,
+    /// Run the job again if the last one under this --job-id has failed or was cancelled
+    // See `JobArgs::retry` for this switch.
+    #[arg(long, requires = "id")]
+    pub retry: bool,
     /// Write the job's final status to this file as JSON, however it ends
     // See `RunArgs::report` for this switch.
     #[arg(long, value_name = "FILE")]

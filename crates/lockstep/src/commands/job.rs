@@ -63,7 +63,7 @@ fn review_earlier(client: &mut Client, status: &JobStatus) -> Result<()> {
                 None => bail!("job {job} is done, but {how}, so its output is out of date; {RUN_ANEW}"),
             },
         },
-        JobState::Failed | JobState::Cancelled => display::note(format_args!("Note that {RUN_ANEW}.")),
+        JobState::Failed | JobState::Cancelled => display::note("To run it again, add --retry."),
         _ => {}
     }
     Ok(())

@@ -1,14 +1,15 @@
 //! `prepare`: a job whose output is the loaded graph, on a local cluster or a running one.
 
 use anyhow::Result;
-use lockstep_node::{Client, Submitted};
+use lockstep_node::{Client, Submission, Submitted};
 
 use crate::args::PrepareArgs;
 use crate::commands::{job, run};
 use crate::{display, driven};
 
 pub fn prepare(args: PrepareArgs) -> Result<()> {
-    let submission = args.fstab.submission(args.id.clone(), args.to_spec()?);
+    let submission =
+        Submission { may_retry: args.retry, ..args.fstab.submission(args.id.clone(), args.to_spec()?) };
     run::check_apart(&submission.spec.output, args.report.as_deref(), &args.resources)?;
     let status = match &args.store {
         None => run::run_locally(submission, None, args.resources, &args.policy)?,

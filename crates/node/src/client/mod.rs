@@ -47,8 +47,9 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 const SHORTEST_RETRY_DELAY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(250);
 
-/// The remedy for a job that has ended without leaving what the user wants.
-pub const RUN_ANEW: &str = "a job runs only once, so to compute it anew, submit it under another --job-id";
+/// The remedy for a job that is done, but has not left what the user wants.
+pub const RUN_ANEW: &str =
+    "a job that is done never runs again, so to compute it anew, submit it under another --job-id";
 
 #[derive(Clone)]
 pub struct Submission {
@@ -62,12 +63,14 @@ pub struct Submission {
     /// This program's build, if it has the command `inspect`, with which the client lists the input. Otherwise the
     /// coordinator lists it.
     pub inspector: Option<Build>,
+    /// Whether to run the job again if the last one under its id has failed or was cancelled.
+    pub may_retry: bool,
 }
 
 impl Submission {
     /// Returns a submission of a built-in program.
     pub fn new(id: Option<JobId>, spec: JobSpec) -> Submission {
-        Submission { id, spec, code: None, ignore_fstab: false, inspector: None }
+        Submission { id, spec, code: None, ignore_fstab: false, inspector: None, may_retry: false }
     }
 
     /// Draws an id for a job that its user has not named.
@@ -110,7 +113,7 @@ impl Client {
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
-        let Submission { id, mut spec, code, ignore_fstab, inspector } = submission;
+        let Submission { id, mut spec, code, ignore_fstab, inspector, may_retry } = submission;
         let id = id.unwrap_or_else(Submission::new_id);
         id.check().map_err(Error::Refused)?;
         let what = format!("the file systems of the output {}, the input and the store", spec.output);
@@ -122,17 +125,18 @@ impl Client {
             places::resolve_output(store_url, &spec)
         })?;
         let key = SubmissionKey(host::random());
+        let submitter = Submitter { key, has_left_token: false, may_retry };
+        let folder = submitter.folder(&id);
         let pin = match inspector {
             Some(build) => announcing(format!("the listing of the input {}", spec.input.edges), || {
-                Pin::take((&id, key), &spec.input, build, ignore_fstab)
+                Pin::take((&folder, key), &spec.input, build, ignore_fstab)
             })?,
             None => Pin::left_to_the_coordinator(ignore_fstab),
         };
-        let submitter = Submitter { key, has_left_token: false };
         let (request, mut token) =
             (Request::Submit(id.clone(), Box::new(spec), submitter, Default::default()), None);
         let prepare = |store: &Store, request: &mut Request| {
-            code.iter().try_for_each(|code| upload_code(store, &id, code))?;
+            code.iter().try_for_each(|code| upload_code(store, &folder, code))?;
             let Request::Submit(_, spec, submitter, input) = request else {
                 unreachable!("it was made above")
             };
@@ -146,7 +150,7 @@ impl Client {
         // After an error the job may yet be in the log, and need its token and its listing.
         if let Ok(Reply::Refused(_) | Reply::SubmittedBefore(_)) = reply {
             token.into_iter().for_each(Token::remove);
-            pin.discard(self.finder.store(), &id);
+            pin.discard(self.finder.store(), &folder);
         }
         match reply {
             Ok(Reply::Refused(reason)) => Err(Error::Refused(reason)),
@@ -445,9 +449,9 @@ pub(crate) fn announcing<T>(what: String, call: impl FnOnce() -> T) -> T {
     call()
 }
 
-fn upload_code(store: &Store, job: &JobId, bytes: &Bytes) -> Result<(), Error> {
+fn upload_code(store: &Store, folder: &str, bytes: &Bytes) -> Result<(), Error> {
     let (store, what) = (cluster::in_use(store), format!("the store {} to take the program", store.url()));
-    outlast_outage(&what, || code::upload(&store, &job.folder(), bytes))
+    outlast_outage(&what, || code::upload(&store, folder, bytes))
 }
 
 /// Repeats a call to storage through an outage of limited length, and says what it is waiting for.

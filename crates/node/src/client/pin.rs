@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use lockstep_control::io::Answer;
-use lockstep_protocol::{Build, InputSpec, JobId, PinnedInput, SubmissionKey, SubmittedInput};
+use lockstep_protocol::{Build, InputSpec, PinnedInput, SubmissionKey, SubmittedInput};
 use lockstep_store::{Bytes, Error, Store, cluster};
 
 use super::{CHANGE_PATIENCE, announcing};
@@ -25,7 +25,7 @@ impl Pin {
 
     /// Lists the input. It fails only if a disk of this machine does not answer, since the coordinator's may hold other files.
     pub fn take(
-        (job, key): (&JobId, SubmissionKey),
+        (folder, key): (&str, SubmissionKey),
         spec: &InputSpec,
         build: Build,
         ignore_fstab: bool,
@@ -38,7 +38,7 @@ impl Pin {
                     let input = SubmittedInput::Pinned(Box::new(PinnedInput { build, ..pinned }));
                     return Ok(Pin {
                         input,
-                        listing: Some((listing, PinnedInput::listing_path(job, key.0))),
+                        listing: Some((listing, PinnedInput::listing_path(folder, key.0))),
                     });
                 }
                 Ok(Answer::Denied(why)) => break why,
@@ -80,11 +80,11 @@ impl Pin {
     }
 
     /// Removes the listing of a submission that has started no job. The cluster's retention removes what this leaves.
-    pub fn discard(&self, store: &Store, job: &JobId) {
+    pub fn discard(&self, store: &Store, folder: &str) {
         if let Some((_, path)) = &self.listing {
             let store = cluster::in_use(store);
             PinnedInput::copies_of(path).iter().for_each(|path| drop(store.delete(path)));
-            store.remove_folder_if_empty(&job.folder()).ok();
+            store.remove_folder_if_empty(folder).ok();
         }
     }
 }

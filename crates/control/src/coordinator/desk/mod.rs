@@ -178,8 +178,11 @@ impl Caller {
                     {
                         Ruling::Wait
                     }
-                    Some(record) => Ruling::Tell(submission::rule_again(view, record, spec, submitter.key)),
-                    None => submission::rule(
+                    Some(record) if !submission::is_retry(record, *submitter) => {
+                        Ruling::Tell(submission::rule_again(view, record, spec, submitter.key))
+                    }
+                    Some(record) if record.stage != Stage::Ended => Ruling::Wait,
+                    _ => submission::rule(
                         io,
                         view,
                         ledger,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    JobId, JobKey, JobSpec, Reply, SubmissionKey, SubmittedInput, Submitter, check_worker_counts,
+    JobId, JobKey, JobSpec, JobState, Reply, SubmissionKey, SubmittedInput, Submitter, check_worker_counts,
 };
 use lockstep_store::Error;
 
@@ -11,7 +11,7 @@ use super::{Ruling, View};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
-use crate::ledger::{Entry, JobRecord, Ledger};
+use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::check_readable;
 use crate::output::{Output, claim};
 
@@ -26,6 +26,16 @@ pub(super) type Vetting = Task<Result<(), Error>>;
 pub(super) fn awaits_pin(view: &View, record: &JobRecord) -> bool {
     let is_held_up = || view.jobs.iter().any(|job| *job.id() == record.id && job.is_held_up_here());
     record.awaits_pin() && !(record.spec.input.urls().all(|url| url.contains("://")) && is_held_up())
+}
+
+/// Whether the submission takes the place of this job, which has failed or was cancelled, or is on its way to such an end.
+pub(super) fn is_retry(record: &JobRecord, submitter: Submitter) -> bool {
+    let has_stopped = match record.stage {
+        Stage::Stopping { .. } => true,
+        Stage::Ended => record.tally.status.state != JobState::Done,
+        _ => false,
+    };
+    submitter.may_retry && submitter.key != record.submission && has_stopped
 }
 
 /// For an id that is in the log already.
@@ -45,12 +55,12 @@ pub(super) fn rule_again(
     }
 }
 
-/// For an id that is not in the log.
+/// For an id that is not in the log, or whose job is [retried](is_retry).
 pub(super) fn rule(
     io: &Io,
     &View { config, membership, .. }: &View,
     ledger: &Ledger,
-    (id, spec, Submitter { key: submission, has_left_token }, input): (
+    (id, spec, submitter @ Submitter { key: submission, has_left_token, .. }, input): (
         &JobId,
         &JobSpec,
         Submitter,
@@ -78,6 +88,7 @@ pub(super) fn rule(
                 id: id.clone(),
                 key: JobKey(io.nonce()),
                 submission,
+                folder: submitter.folder(id),
                 spec: Box::new(spec.clone()),
                 input: input.clone(),
                 unix_seconds: config.unix_seconds(io),
@@ -92,7 +103,6 @@ pub(super) fn rule(
 }
 
 fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), String> {
-    ledger.why_closed_to(config.protocol).map_or(Ok(()), Err)?;
     if let Some(holder) = ledger.open_records().find(|job| job.spec.output == spec.output) {
         return Err(format!(
             "the output {} is in use: it is claimed by job {}; wait for that job, cancel it, or choose \

@@ -63,7 +63,7 @@ impl Shortage {
         let need = match context.membership.describe_others(start.build) {
             Some(others) => format!(
                 "{need}; the job began with build {} and can use no other, but {others}; start workers of the job's \
-                 build, or cancel the job and submit it again",
+                 build, or cancel the job and submit it again with --retry",
                 start.build
             ),
             None => need,

@@ -450,6 +450,9 @@ impl Meter {
         }
         let (seconds, [compute, write]) = (&mut self.tally.status.seconds, &mut self.since_barrier);
         seconds.total += time.as_secs_f64();
+        if self.tally.status.attempt.0 == 0 {
+            seconds.queued += time.as_secs_f64();
+        }
         let (counter, since_barrier) = match self.tally.status.state {
             _ if !self.tally.loaded => (&mut seconds.load, None),
             JobState::Running if !self.has_halted => (&mut seconds.compute, Some(compute)),

@@ -6,4 +6,5 @@ mod local_cluster;
 mod refused_starts;
 mod resubmission;
 mod retention;
+mod retries;
 mod usage;

@@ -117,7 +117,7 @@ fn submitting_again_succeeds_while_a_job_runs_and_fails_once_it_is_cancelled() {
     cluster.lockstep(&line).succeeded();
     cluster.lockstep(&line).exited_with(0, &[EARLIER]);
     cluster.lockstep("cancel nightly").succeeded();
-    cluster.lockstep(&line).exited_with(1, &[EARLIER, "is cancelled", "another --job-id"]);
+    cluster.lockstep(&line).exited_with(1, &[EARLIER, "is cancelled", "add --retry"]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::support::{Cluster, Site, graphs};
 const PAGE: &str = include_str!("../../../../../docs/operations.md");
 
 #[test]
-fn the_nightly_script_gives_one_job_however_often_it_is_run_and_a_second_under_a_new_name() {
+fn the_nightly_script_gives_one_job_however_often_it_is_run_and_retries_a_failed_night() {
     let site = Site::new();
     let cluster = Cluster::start(&site, 1);
     let block = PAGE.split("```").find(|block| block.contains("night=")).unwrap();
@@ -18,12 +18,11 @@ fn the_nightly_script_gives_one_job_however_often_it_is_run_and_a_second_under_a
 
     nightly("monday").finish().exited_with(1, &["no files found"]);
     site.write("links/monday/edges.tsv", graphs::chain(100).tsv());
-    nightly("monday").finish().exited_with(1, &["no files found"]);
-    for run in [nightly("monday -b"), nightly("monday -b")] {
+    for run in [nightly("monday"), nightly("monday")] {
         run.finish().succeeded();
     }
-    nightly("monday -b").finish().succeeded();
-    assert_eq!(site.await_cluster(&cluster.store, |status| Some(status.jobs.len())), 2);
+    nightly("monday").finish().succeeded();
+    assert_eq!(site.await_cluster(&cluster.store, |status| Some(status.jobs.len())), 1);
     site.lockstep("verify pagerank --iterations 50 --input links/monday --output ranks/monday").succeeded();
 }
 

@@ -58,3 +58,16 @@ fn a_link_on_another_machines_loopback_comes_with_a_way_to_reach_it() {
     site.write("edges.tsv", graphs::chain(10).tsv());
     cluster.lockstep("submit wcc --input edges.tsv --output out").exited_with(0, &[&tunnel]);
 }
+
+#[test]
+fn a_job_is_found_however_its_id_is_escaped() {
+    let (site, id) = (Site::new(), "scheduled__2031-05-04T00:00:00+00:00");
+    let cluster = Cluster::start(&site, 0);
+    cluster.submit(&format!("wcc --input generated:web?scale=8 --output out --job-id {id}"));
+    for written in [id.to_owned(), id.replace(':', "%3A").replace('+', "%2B")] {
+        assert_eq!(
+            Caller::of(&cluster.coordinators[0]).get(&format!("/api/jobs/{written}")).json(200)["job"],
+            id
+        );
+    }
+}

@@ -179,6 +179,16 @@ fn a_job_whose_marker_was_published_but_not_logged_is_done() {
 }
 
 #[test]
+fn a_job_that_runs_again_does_not_answer_for_an_input_that_has_changed_since_it_started() {
+    let recording = Recording::of("8565f6d");
+    let site = Site::new();
+    let cluster = Cluster::new(&site, &recording.store);
+    fs::write(format!("{}/small.tsv", recording.root), "1 2\n").unwrap();
+    cluster.lockstep("store migrate").succeeded();
+    cluster.with_processes(3, "--threads 1").lockstep("wait running").exited_with(1, &["changed"]);
+}
+
+#[test]
 fn a_copy_of_an_old_store_is_migrated_only_by_adoption_and_leaves_the_originals_outputs_alone() {
     let recording = Recording::of("8565f6d");
     let site = Site::new();
