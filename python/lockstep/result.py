@@ -120,7 +120,7 @@ class Result:
         With `each_source`, the keys are pairs of a source and an id.
         """
         table = self.to_arrow()
-        if self.report["options"].get("each-source") == "true" and "source" in table.column_names:
+        if "source" in table.column_names and self.report["options"].get("each-source") == "true":
             pairs = zip(table["source"].to_pylist(), table["id"].to_pylist(), strict=True)
             return dict(zip(pairs, table["value"].to_pylist(), strict=True))
         values = table[1] if table.num_columns == 2 else table.drop_columns("id")

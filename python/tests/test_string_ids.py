@@ -85,3 +85,8 @@ def test_ranks_of_strings_start_from_an_earlier_result_and_jump_to_seeds():
     expected = networkx.pagerank(networkx.DiGraph(edges), personalization=seeds, tol=1e-14, max_iter=1000)
     assert second.to_dict() == pytest.approx(expected, rel=1e-9)
     assert second.report["missing_seeds"] == {"count": 1, "examples": ["gone"]}
+
+
+def test_a_prepared_graph_remembers_that_its_ids_are_strings(temporary):
+    graph = lockstep.prepare(pyarrow.table({"src": ["b", "a"], "dst": ["a", "é"]}), output="graph", workers=1)
+    assert lockstep.bfs(graph, source="b", workers=2).to_dict() == {"b": 0, "a": 1, "é": 2}

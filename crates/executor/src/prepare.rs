@@ -9,11 +9,11 @@ use lockstep_engine::{Compression, Plan, Result, parallel_map_on};
 use lockstep_formats::prepared::{Draft, File};
 use lockstep_program::Weights;
 use lockstep_protocol::{
-    Activity, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Totals,
+    Activity, Ids, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Totals,
 };
 use lockstep_store::{Store, outputs};
 
-use crate::load::{self, Loader, Partitions};
+use crate::load::{self, Loader, Partitions, StringNumbers};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
@@ -94,6 +94,9 @@ impl Preparer {
         let threads = rayon::current_num_threads();
         let writers = if self.staging.is_local() { threads } else { threads.min(room.uploads) };
         let mut staged = self.stage_partitions(assignment, plan, writers)?;
+        if self.job.spec.input.ids == Ids::String {
+            staged.extend(self.stage_strings(assignment, plan, writers)?);
+        }
         staged.extend(self.stage_edges(assignment, splits, writers)?);
         let (mut parts, files): (Vec<Part>, Vec<File>) = staged.into_iter().unzip();
         let all_files = assignment.mesh.all_gather(files)?.concat();
@@ -121,8 +124,22 @@ impl Preparer {
         })
     }
 
+    fn stage_strings(&self, assignment: &Assignment, plan: &Plan, writers: usize) -> Result<Vec<Written>> {
+        let own: Vec<_> = plan.shards.iter().map(|shard| (shard.id, &shard.partition.strings)).collect();
+        let bytes = own.iter().map(|(_, strings)| strings.heap_bytes() as u64).sum();
+        parallel_map_on(writers, runs(&own, bytes, writers), |(), run| {
+            self.stage(assignment, |draft| {
+                let file = draft.write_strings(run).map_err(failure::of_store)?;
+                Ok((self.seal(draft.part_of(&file))?, file))
+            })
+        })
+    }
+
+    /// All members call this together.
     fn stage_edges(&self, assignment: &Assignment, splits: &[usize], writers: usize) -> Result<Vec<Written>> {
         let spools = self.loader.spools();
+        // Strings are sorted again, since building has taken the numbers' memory, and a survivor may have new splits.
+        let (numbers, _) = StringNumbers::agree(assignment, &self.loader.budget(), spools, splits)?;
         let by_run =
             parallel_map_on(writers, runs(splits, spools.counts(splits).chunk_bytes, writers), |(), run| {
                 self.stage(assignment, |draft| {
@@ -130,7 +147,7 @@ impl Preparer {
                     for &split in run {
                         spools.replay_as_read(assignment, split, &mut |chunk| {
                             assignment.check()?;
-                            copier.add(chunk).map_err(failure::of_store)
+                            copier.add(numbers.apply(split, chunk)).map_err(failure::of_store)
                         })?;
                     }
                     let files = copier.finish().map_err(failure::of_store)?;

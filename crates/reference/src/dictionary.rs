@@ -22,6 +22,11 @@ impl Dictionary {
             return Ok(None);
         }
         let listing = Listing::list(input)?;
+        if let Some(folder) = listing.prepared_folder() {
+            let mut numbers = HashMap::new();
+            folder.each_string(|number, string| _ = numbers.insert(string.to_owned(), number))?;
+            return Ok(Some(Dictionary(numbers)));
+        }
         let reader = Reader::new(&listing, input, Weights::Ignored)?;
         let strings_of = |split| {
             let found = RefCell::new(HashSet::new());

@@ -36,7 +36,12 @@ pub(crate) struct Graph {
 }
 
 /// Gives numbers, whatever the input's ids are.
-struct NumberReader(Reader, Option<Dictionary>);
+struct NumberReader {
+    reader: Reader,
+    dictionary: Option<Dictionary>,
+    /// If so, its edges are between the strings' numbers already.
+    is_prepared: bool,
+}
 
 impl NumberReader {
     fn read(
@@ -44,9 +49,9 @@ impl NumberReader {
         split: &Split,
         sink: &mut dyn FnMut(Batch) -> ControlFlow<()>,
     ) -> lockstep_formats::Result<()> {
-        match &self.1 {
-            None => self.0.read(split, sink),
-            Some(dictionary) => self.0.read_strings(split, &|id| dictionary.number_of(id), sink),
+        match self.dictionary.as_ref().filter(|_| !self.is_prepared) {
+            None => self.reader.read(split, sink),
+            Some(dictionary) => self.reader.read_strings(split, &|id| dictionary.number_of(id), sink),
         }
     }
 }
@@ -55,14 +60,18 @@ impl Graph {
     /// Takes one pass, to find the vertices.
     pub fn read(input: &InputSpec, weights: Weights) -> Result<Graph, Error> {
         let listing = Listing::list(input)?;
-        let reader = NumberReader(Reader::new(&listing, input, weights)?, Dictionary::read(input)?);
+        let reader = NumberReader {
+            reader: Reader::new(&listing, input, weights)?,
+            dictionary: Dictionary::read(input)?,
+            is_prepared: listing.prepared_folder().is_some(),
+        };
         let splits = listing.splits(SPLITS_PER_THREAD * rayon::current_num_threads());
         let undirected = input.undirected || listing.prepared_graph().is_some_and(|it| it.is_undirected);
         let ids = Mutex::new(IdSet::default());
         let edges: u64 =
             splits.par_iter().map(|split| find_ids(&reader, split, &ids)).sum::<Result<_, _>>()?;
         listing.check_edge_count(edges)?;
-        let id_type = reader.0.ids_seen().decide()?;
+        let id_type = reader.reader.ids_seen().decide()?;
         Ok(Graph {
             vertices: ids.into_inner().into_vertices(id_type.signedness()),
             id_type,
@@ -75,7 +84,7 @@ impl Graph {
     }
 
     pub fn dictionary(&self) -> Option<&Dictionary> {
-        self.reader.1.as_ref()
+        self.reader.dictionary.as_ref()
     }
 
     /// Returns the ascending indices of the sources that are `named`, and of those in the job's table of seeds.

@@ -33,8 +33,9 @@ use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
 
 use self::build::UsersIds;
+use self::read::Spools;
+pub use self::read::StringNumbers;
 pub use self::read::{SpoolMap, evict_spool};
-use self::read::{Spools, StringNumbers};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
 use self::survey::Surveyor;

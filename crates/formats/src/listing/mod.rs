@@ -75,6 +75,15 @@ impl Listing {
                      out --undirected, or give it to `lockstep prepare` with the matrix"
                 )));
             }
+            if folder.has_strings() && input.ids != Ids::String {
+                return Err(Error::BadInput(format!("the ids of {url} are strings; pass --ids string")));
+            }
+            if folder.has_strings() && input.vertices.is_some() {
+                return Err(Error::BadInput(format!(
+                    "{url} was prepared with string ids, so a job cannot add vertices; give --vertices to \
+                     `lockstep prepare` instead"
+                )));
+            }
             if !input.columns.is_empty() || input.header.is_some() {
                 return Err(Error::BadInput(format!(
                     "{url} is a prepared graph, which has no columns or header; give those options to \
@@ -82,7 +91,10 @@ impl Listing {
                 )));
             }
         }
-        let may_hold_strings = recipe.is_none() && matches!(&edges, Edges::Files(_));
+        let may_hold_strings = match &edges {
+            Edges::Prepared(folder) => folder.has_strings(),
+            edges => recipe.is_none() && matches!(edges, Edges::Files(_)),
+        };
         if input.ids == Ids::String && !may_hold_strings {
             let url = &input.edges;
             return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));

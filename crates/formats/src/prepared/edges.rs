@@ -58,14 +58,14 @@ impl Folder {
             return Ok(Batch::Vertices(vertices));
         }
         let weights = if wanted == Weights::Ignored { &[] } else { &weights[..] };
-        let ids = self.manifest.ids.signedness();
         for (edge, &weight) in weights.iter().enumerate() {
-            check_weight(weight, wanted).map_err(|why| {
-                let (url, source, target) = (&self.set.url, ids.number(sources[edge]), ids.number(targets[edge]));
-                Error::BadInput(format!(
+            if let Err(why) = check_weight(weight, wanted) {
+                let (url, source, target) =
+                    (&self.set.url, self.spell(sources[edge])?, self.spell(targets[edge])?);
+                return Err(Error::BadInput(format!(
                     "{url}: the weight {weight} of the edge from {source} to {target} {why}, and prepare again"
-                ))
-            })?;
+                )));
+            }
         }
         Ok(Batch::Edges { sources, targets, weights })
     }

@@ -4,6 +4,7 @@
 //! manifest.prepared        the format's number; the graph's id, layout and type of ids, and what every other file holds
 //! survey.prepared          where the partitions are cut
 //! partitions-*.prepared    each partition, and apart from it its weights if the input had any
+//! strings-*.prepared       if the ids are strings, each partition's run of them
 //! edges-*.prepared         the edges and listed vertices as they were read, for a job that needs another layout
 //! _SUCCESS
 //! ```
@@ -15,6 +16,7 @@
 mod earlier;
 mod edges;
 mod partitions;
+mod strings;
 mod write;
 
 use lockstep_protocol::{InputFault, PartitionId, PreparedGraph};
@@ -23,6 +25,7 @@ use lockstep_store::{Object, Store};
 use serde::{Deserialize, Serialize};
 
 pub use self::partitions::PartitionReader;
+pub use self::strings::StringReader;
 pub use self::write::{Draft, EdgeCopier};
 use crate::listing::find::{self, FileSet};
 use crate::{Error, IdType, Result};
@@ -49,15 +52,16 @@ struct Manifest {
 impl Manifest {
     /// Whether its files could hold what it counts. The coordinator allocates by those counts.
     fn is_sound(&self) -> bool {
-        let mut partitions = 0;
+        let (mut partitions, mut runs) = (0, 0);
         for file in &self.files {
             match &file.holds {
                 Holds::Partitions(held) => partitions += held.len(),
+                Holds::Strings(held) => runs += held.len(),
                 Holds::Edges { sections, rows } if *sections.max(rows) > file.bytes => return false,
                 Holds::Edges { .. } | Holds::Survey => {}
             }
         }
-        partitions == self.graph.partitions as usize
+        partitions == self.graph.partitions as usize && [0, partitions].contains(&runs)
     }
 }
 
@@ -81,6 +85,7 @@ enum Holds {
         sections: u64,
         rows: u64,
     },
+    Strings(Vec<PartitionId>),
 }
 
 /// A complete prepared graph, and the versions of its files.

@@ -8,7 +8,7 @@ use lockstep_protocol::{InputWeights, PartitionId};
 use lockstep_store::Store;
 use lockstep_store::bundle::BundleReader;
 
-use super::{BODY_KEY, Folder, Holds, earlier};
+use super::{BODY_KEY, Folder, Holds, StringReader, earlier};
 use crate::Result;
 use crate::listing::find;
 
@@ -17,6 +17,7 @@ pub struct PartitionReader<'a> {
     folder: &'a Folder,
     store: Store,
     bundles: BTreeMap<PartitionId, Arc<BundleReader>>,
+    strings: StringReader<'a>,
 }
 
 /// The keys of a partition, and of its weights.
@@ -37,7 +38,9 @@ impl<'a> PartitionReader<'a> {
             }
         }
         match wanted.iter().all(|id| bundles.contains_key(id)) {
-            true => Ok(PartitionReader { folder, store, bundles }),
+            true => {
+                Ok(PartitionReader { folder, store, bundles, strings: StringReader::open(folder, wanted)? })
+            }
             false => Err(folder.malformed("the list of partitions")),
         }
     }
@@ -58,7 +61,7 @@ impl<'a> PartitionReader<'a> {
     /// What [`Self::read`] reads. Without weights, that is about what the partition takes in memory.
     pub fn bytes(&self, id: PartitionId, with_weights: bool) -> u64 {
         let [unweighted, weights] = keys(id).map(|key| self.bundles[&id].bytes(key));
-        unweighted + weights * u64::from(with_weights)
+        unweighted + weights * u64::from(with_weights) + self.strings.bytes(id)
     }
 
     pub fn read(&self, id: PartitionId, with_weights: bool, buffer: &mut Vec<u8>) -> Result<Partition> {
@@ -67,7 +70,8 @@ impl<'a> PartitionReader<'a> {
             |key, into: &mut _| self.bundles[&id].read_piece(key, into).map_err(|it| folder.failure(it));
         let malformed = || folder.malformed(&format!("partition {id}"));
         read(unweighted, buffer)?;
-        let partition = Partition::take_unweighted(&mut &buffer[..]).ok_or_else(malformed)?;
+        let mut partition = Partition::take_unweighted(&mut &buffer[..]).ok_or_else(malformed)?;
+        partition.strings = self.strings.read(id, buffer)?;
         match (with_weights, folder.graph().weights) {
             (false, _) => Ok(partition),
             (true, InputWeights::Absent) => Ok(partition.with_unit_weights()),

@@ -1,6 +1,6 @@
 //! Writes the files of a prepared graph, each durably, to wherever they wait to be published.
 
-use lockstep_graph::{Chunk, Partition};
+use lockstep_graph::{Chunk, Partition, Strings};
 use lockstep_protocol::{Part, PartitionId, PreparedGraph, Seal};
 use lockstep_store::bundle::BundleWriter;
 use lockstep_store::{Result, Store};
@@ -53,6 +53,18 @@ impl<'a> Draft<'a> {
     pub fn write_partitions(self, first: PartitionId) -> Result<PartitionWriter> {
         let name = format!("partitions-{:05}{EXTENSION}", first.0);
         Ok(PartitionWriter { bundle: self.create(&name)?, name, ids: Vec::new(), bytes: Vec::new() })
+    }
+
+    /// Writes a file of some partitions' `runs` of string ids, which is named after the first.
+    pub fn write_strings(self, runs: &[(PartitionId, &Strings)]) -> Result<File> {
+        let name = format!("strings-{:05}{EXTENSION}", runs[0].0.0);
+        let (mut bundle, mut bytes) = (self.create(&name)?, Vec::new());
+        for (id, run) in runs {
+            bytes.clear();
+            run.put(&mut bytes);
+            bundle.append(id.0.into(), &bytes)?;
+        }
+        finish(bundle, name, Holds::Strings(runs.iter().map(|&(id, _)| id).collect()))
     }
 
     /// Each copier of a graph needs a `number` of its own.

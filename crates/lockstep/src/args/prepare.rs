@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_protocol::{Ids, JobId, JobSpec, ProgramSpec, check_worker_counts};
+use lockstep_protocol::{JobId, JobSpec, ProgramSpec, check_worker_counts};
 
 use super::{FstabArg, InputArgs, PolicyArgs, ResourceArgs, UsageError, values};
 use crate::choice::builtin;
@@ -66,11 +66,6 @@ impl PrepareArgs {
             checkpoint_every: Some(0),
             ..JobSpec::new(ProgramSpec::named("prepare"), input, output)
         };
-        if spec.input.ids == Ids::String {
-            return Err(UsageError(
-                "a prepared graph cannot hold string ids; run jobs on the edge files".into(),
-            ));
-        }
         let layout = builtin::traits(&self.program).map_err(UsageError)?.layout(&spec);
         Ok(JobSpec { prepare: Some(layout), ..spec })
     }

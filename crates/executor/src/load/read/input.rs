@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use lockstep_engine::{Error, Result};
+use lockstep_formats::prepared::StringReader;
 use lockstep_formats::{Batch, IdsSeen, Listing, Reader, Split, Stamp};
-use lockstep_graph::{Chunk, Sample};
+use lockstep_graph::{Chunk, Sample, Strings};
 use lockstep_program::Weights;
-use lockstep_protocol::{Ids, JobSetup, Trouble};
+use lockstep_protocol::{Ids, JobSetup, PartitionId, Trouble};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
@@ -30,6 +31,7 @@ pub struct Input {
     both_ways: bool,
     /// For each split that this member has read, its digest and the stamp that its file had just before.
     first_reads: Mutex<BTreeMap<usize, (u64, Option<Stamp>)>>,
+    /// Whether the splits hold strings. Those of a prepared graph hold its strings' numbers.
     pub has_string_ids: bool,
     /// For a sample, from the sizes of the files.
     pub guessed_stride: u64,
@@ -57,10 +59,23 @@ impl Input {
             splits: listing.splits(job.partitions as usize),
             both_ways,
             first_reads: Mutex::default(),
-            has_string_ids: job.spec.input.ids == Ids::String,
+            has_string_ids: job.spec.input.ids == Ids::String && job.prepared.is_none(),
             guessed_stride: Sample::stride(listing.estimated_edges() << u32::from(both_ways), job.partitions),
             listing,
         })
+    }
+
+    /// The runs of string ids for this member's partitions, if the input is a prepared graph that has any.
+    pub fn prepared_strings(&self, assignment: &Assignment) -> Result<BTreeMap<PartitionId, Strings>> {
+        let Some(folder) = self.listing.prepared_folder().filter(|folder| folder.has_strings()) else {
+            return Ok(BTreeMap::new());
+        };
+        let own: Vec<PartitionId> = assignment.partitions().collect();
+        let read = || -> lockstep_formats::Result<_> {
+            let (reader, mut buffer) = (StringReader::open(folder, &own)?, Vec::new());
+            own.iter().map(|&id| Ok((id, reader.read(id, &mut buffer)?))).collect()
+        };
+        assignment.retry(Need::Essential, || read().map_err(failure::of_input))
     }
 
     pub fn split_costs(&self) -> Vec<u64> {

@@ -51,7 +51,7 @@ impl StringNumbers {
     ) -> Result<(StringNumbers, BTreeMap<PartitionId, Strings>)> {
         let input = spools.input();
         if !input.has_string_ids {
-            return Ok((StringNumbers(None), BTreeMap::new()));
+            return Ok((StringNumbers(None), input.prepared_strings(assignment)?));
         }
         let count = splits.iter().map(|&split| spools.of(split).strings.count).sum();
         let strings_of = |split| match spools.of(split).strings.read() {

@@ -6,7 +6,7 @@ use crate::support::Storage::Folder;
 use crate::support::graphs::{self, Graph};
 use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
 use crate::support::scripts::python;
-use crate::support::{Cluster, Site, side_by_side};
+use crate::support::{Cluster, Site, built_nothing, side_by_side};
 
 /// Python numbers the strings for itself, and writes the graph both ways.
 const WRITE_INPUTS: &str = r##"
@@ -115,7 +115,53 @@ fn what_does_not_go_with_string_ids_is_refused_with_advice() {
         let job = cluster.submit(&format!("{question} --output out-{case}"));
         cluster.lockstep(&format!("wait {job}")).exited_with(1, &[advice]);
     }
-    site.lockstep("prepare --ids string --input words.tsv --output out").exited_with(2, &["string ids"]);
+}
+
+#[test]
+fn a_prepared_graph_keeps_its_strings_whether_or_not_its_layout_suits_the_job() {
+    let site = Site::new();
+    let name = |id: u64| format!("é{:x}", graphs::scramble(id));
+    let line = |&(from, to): &(u64, u64)| format!("{}\t{}\t0.{}\n", name(from), name(to), from % 9);
+    site.write("edges.tsv", graphs::grid(2, 15_000).0.iter().map(line).collect::<String>());
+    site.write("seeds.tsv", format!("{}\t2\n{}\t1\n", name(7), name(20_000)));
+    site.write("listed.txt", "alone\n");
+    let files = "--ids string --no-header --input edges.tsv --vertices listed.txt --vertex-column 1";
+    site.lockstep(&format!("prepare {files} --output first --workers 1 --threads 1")).succeeded();
+    site.lockstep("prepare --ids string --input first --for wcc --output second --workers 2").succeeded();
+    let paths = format!("sssp --predecessors --source {} --max-distance 20", name(7));
+    let cases = [
+        (&*paths, "first", 3, true),
+        ("pagerank --iterations 5 --seeds seeds.tsv", "first", 2, true),
+        ("wcc", "first", 2, false),
+        ("checksum --iterations 2", "first", 17, false),
+        ("wcc", "second", 3, true),
+    ];
+    for (case, (program, input, workers, is_taken)) in cases.into_iter().enumerate() {
+        let (output, prepared) = (format!("--output out-{case}"), format!("--ids string --input {input}"));
+        let how = format!("--workers {workers} --threads 1 --report {case}.json");
+        site.lockstep(&format!("run {program} {prepared} {output} {how}")).succeeded();
+        assert_eq!(built_nothing(&site.report(&format!("{case}.json"))), is_taken, "{program}");
+        for input in [files, &prepared] {
+            site.lockstep(&format!("verify {program} {input} {output}")).succeeded();
+        }
+    }
+}
+
+#[test]
+fn a_job_on_a_prepared_graph_is_told_what_its_ids_are() {
+    let site = Site::new();
+    site.write("edges.tsv", "10\t9\t-1\n");
+    site.write("listed.txt", "8\n");
+    site.lockstep("prepare --input edges.tsv --output numbers").succeeded();
+    site.lockstep("prepare --input edges.tsv --ids string --output strings").succeeded();
+    for (question, advice) in [
+        ("wcc --input strings", "pass --ids string"),
+        ("wcc --input numbers --ids string", "leave out --ids string"),
+        ("wcc --input strings --ids string --vertices listed.txt", "give --vertices to"),
+        ("sssp --source 10 --input strings --ids string", "from \"10\" to \"9\""),
+    ] {
+        site.lockstep(&format!("run {question} --output out")).exited_with(1, &[advice]);
+    }
 }
 
 #[test]

@@ -37,6 +37,26 @@ fn verify_against_edge_files(rig: &NetworkRig, (program, _): (&str, &str)) {
 }
 
 #[test]
+fn a_worker_is_killed_while_strings_are_prepared_and_another_while_they_are_used() {
+    let mut rig = NetworkRig::start(Bucket, 4);
+    let [input, url] = ["edges", "prepared"].map(|name| rig.place.url(name));
+    rig.network().set_gate_open(true);
+    rig.hold_writes("w1", "/strings-");
+    let preparing =
+        rig.place.spawn(&format!("prepare --ids string --input {input} --output {url} --workers 4"));
+    rig.await_write("w1", "/strings-");
+    rig.kill("w1", Target::Both);
+    preparing.finish().succeeded();
+
+    let question = ("checksum --iterations 40 --ids string", "");
+    let mut job = submit_on_prepared(&rig, question, 3);
+    let before = job.advance_past_checkpoint(10);
+    rig.kill("w2", Target::Both);
+    assert!(job.finish().attempt > before.attempt);
+    verify_against_edge_files(&rig, question);
+}
+
+#[test]
 fn a_worker_is_killed_while_a_graph_is_prepared() {
     side_by_side([(Folder, JobState::Loading), (Bucket, JobState::Writing)], |(storage, state)| {
         let mut rig = NetworkRig::start(storage, 3);
