@@ -5,12 +5,12 @@
 use std::collections::BTreeMap;
 
 use lockstep_engine::{Error, Result, parallel_map_on};
-use lockstep_graph::{BuildError, Builder, Cuts, Names, Partition, Strings};
+use lockstep_graph::{BuildError, Builder, Cuts, Names, Pages, Partition, Strings};
 use lockstep_protocol::PartitionId;
 
-use super::arrivals::{Arrivals, Unbuilt};
 use super::progress::{BUILDING, Stretch};
 use crate::member::Assignment;
+use crate::memory::PagedRecords;
 
 /// What some partitions keep so that the output has the user's ids.
 pub struct UsersIds {
@@ -20,12 +20,42 @@ pub struct UsersIds {
     pub strings: BTreeMap<PartitionId, Strings>,
 }
 
+/// Why a partition could not be built.
+pub enum Unbuilt {
+    Edges(BuildError),
+    Scratch(Error),
+}
+
+impl From<BuildError> for Unbuilt {
+    fn from(error: BuildError) -> Unbuilt {
+        Unbuilt::Edges(error)
+    }
+}
+
+impl From<Error> for Unbuilt {
+    fn from(error: Error) -> Unbuilt {
+        Unbuilt::Scratch(error)
+    }
+}
+
+impl Pages for PagedRecords {
+    type Error = Unbuilt;
+
+    fn bytes(&self) -> u64 {
+        self.bytes()
+    }
+
+    fn drain(self, mut take: impl FnMut(&[u8]) -> Result<(), BuildError>) -> Result<(), Unbuilt> {
+        self.drain(|page| Ok(take(page)?))
+    }
+}
+
 /// Works on so many `builders` at once, and hands each partition to `keep` as soon as it is whole.
 pub fn run(
     assignment: &Assignment,
     cuts: &Cuts,
     builders: usize,
-    pages: Vec<(PartitionId, [Arrivals; 2])>,
+    pages: Vec<(PartitionId, [PagedRecords; 2])>,
     UsersIds { mut names, mut strings }: UsersIds,
     keep: impl Fn(PartitionId, Partition) -> Result<()> + Sync,
 ) -> Result<()> {

@@ -8,7 +8,6 @@
 //! Invariant: once the partitions are loaded, all members have the same survey. The state machine is told whenever
 //! a member's survey changes, and drops the partitions of another numbering.
 
-mod arrivals;
 mod build;
 mod prepared;
 mod progress;
@@ -209,6 +208,7 @@ impl Loader {
     /// All members call this together, even those that lack nothing, since they have edges for the others.
     fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
         assignment.begin(Activity::Read);
+        self.budget.lend_free_memory_to_pages()?;
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits = self.spools.fill(assignment, &spooled)?;
 
@@ -217,7 +217,8 @@ impl Loader {
         let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
         let (numbers, strings) = StringNumbers::agree(assignment, budget, spools, &splits)?;
         let replay = |split, take: TakeChunk| {
-            spools.replay(assignment, split, None, &mut |chunk| take(numbers.apply(split, chunk)))
+            let numbers = numbers.of(split)?;
+            spools.replay(assignment, split, None, &mut |chunk| take(numbers.apply(chunk)))
         };
         let share = Share { splits: &splits, replay: &replay };
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };

@@ -12,10 +12,9 @@ use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
 use super::Share;
-use super::arrivals::Arrivals;
 use super::progress::{SHUFFLING, Stretch};
 use crate::member::Assignment;
-use crate::memory::LoadingRoom;
+use crate::memory::{LoadingRoom, PagedRecords};
 use crate::post::Frames;
 
 /// Returns the edges of each of this member's `missing` partitions.
@@ -27,8 +26,8 @@ pub fn run(
     cuts: &Cuts,
     wanted: &[bool],
     missing: &[PartitionId],
-) -> Result<Vec<(PartitionId, [Arrivals; 2])>> {
-    let received: Vec<Mutex<[Arrivals; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
+) -> Result<Vec<(PartitionId, [PagedRecords; 2])>> {
+    let received: Vec<Mutex<[PagedRecords; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
     let receive = |_, _, frame: Vec<u8>| -> Result<()> {
         let mut input = &frame[..];
         while !input.is_empty() {

@@ -30,6 +30,14 @@ const LINK_SHARE_OF_SPARE: u64 = 16;
 /// What the same work holds differs between runs, with the order in which frames come and the holes that they leave in the
 /// heap. This share of the limit is for that, and for the survey and the heads of states, which a survivor keeps.
 const RECOVERY_SHARE_OF_LIMIT: u64 = 32;
+/// Smaller pages would make reading them back mostly seeking.
+pub(super) const LEAST_PAGE_BYTES: u64 = 64 << 10;
+const MOST_PAGE_BYTES: u64 = 4 << 20;
+/// When pages must give way, this share of the limit is evicted besides, so that the next request need not evict again.
+const EVICTED_SHARE_OF_LIMIT: u64 = 32;
+/// The pages that are being filled take this share of the limit together, within bounds on their size.
+const OPEN_PAGES_SHARE_OF_LIMIT: u64 = 16;
+
 pub fn threads(resources: &Resources) -> u64 {
     Footprint::threads_used(resources.memory_bytes, resources.threads)
 }
@@ -210,12 +218,25 @@ impl Budget {
         match self.pager.held_bytes().checked_sub(over_bytes) {
             Some(allowance_bytes) => {
                 // Pages that scratch cannot take stay where they are, and then count as any other memory does.
-                let _not_evicted = self.pager.allow(allowance_bytes);
+                let _not_evicted = self
+                    .pager
+                    .allow(allowance_bytes.saturating_sub(self.limit_bytes / EVICTED_SHARE_OF_LIMIT));
                 free_eagerly();
                 excess()
             }
             None => Some(self.unpaged_bytes() + bytes),
         }
+    }
+
+    /// Begins stages that ask for memory as they go. Pages may take all that is free until then.
+    pub fn lend_free_memory_to_pages(&self) -> Result<()> {
+        self.pager.allow(self.limit_bytes.saturating_sub(self.fixed_bytes() + self.unpaged_bytes()))
+    }
+
+    /// Returns the size for pages of which so many are filled side by side.
+    pub fn page_bytes(&self, open_pages: usize) -> usize {
+        let bytes = self.limit_bytes / OPEN_PAGES_SHARE_OF_LIMIT / open_pages.max(1) as u64;
+        bytes.clamp(LEAST_PAGE_BYTES, MOST_PAGE_BYTES) as usize
     }
 
     /// Returns what the process holds now besides pages.

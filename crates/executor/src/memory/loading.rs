@@ -7,7 +7,7 @@ use lockstep_engine::Result;
 use lockstep_graph::{Cuts, Router};
 use lockstep_protocol::Footprint;
 
-use super::budget::{BASE_BYTES, THREAD_BYTES};
+use super::budget::{BASE_BYTES, LEAST_PAGE_BYTES, THREAD_BYTES};
 use super::need::{HUB_BYTES, Sizes};
 use super::{Budget, lend_to_links};
 use crate::load::Survey;
@@ -18,12 +18,6 @@ const BUILDER_BYTES: u64 = 76;
 
 /// A sampled edge takes this much while the members sort their samples, at worst.
 const SAMPLED_EDGE_BYTES: u64 = 64;
-
-/// Smaller pages would make reading them back mostly seeking.
-const LEAST_PAGE_BYTES: u64 = 64 << 10;
-const MOST_PAGE_BYTES: u64 = 4 << 20;
-/// The pages that are being filled take up to this share of what the shuffle leaves over.
-const OPEN_PAGES_SHARE: u64 = 4;
 
 /// What a survey leaves room for.
 pub struct LoadingRoom {
@@ -81,7 +75,7 @@ impl Budget {
         let more_bytes = spare_bytes.saturating_sub(owned * loading.page_bytes).max(spare_bytes / 2);
         let builders = (1 + more_bytes / builder_bytes).min(self.threads);
         let working_bytes = least_working_bytes + more_bytes;
-        let page_bytes = (working_bytes / OPEN_PAGES_SHARE / bins).clamp(LEAST_PAGE_BYTES, MOST_PAGE_BYTES);
+        let page_bytes = (self.page_bytes(bins as usize) as u64).min(working_bytes / bins);
         let more_router_bytes =
             ((working_bytes - bins * page_bytes) / self.threads).min(most_router_bytes - least_router_bytes);
         let used_bytes = (builders * builder_bytes).max(bins * page_bytes + self.threads * more_router_bytes);

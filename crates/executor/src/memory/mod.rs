@@ -7,6 +7,7 @@ mod computing;
 mod decoders;
 mod loading;
 mod need;
+mod records;
 mod stranded;
 mod system;
 
@@ -15,6 +16,7 @@ pub use self::budget::{Budget, lend_to_links, threads};
 pub use self::computing::Room;
 pub use self::decoders::Decoders;
 pub use self::loading::LoadingRoom;
+pub use self::records::PagedRecords;
 pub use self::stranded::{Stranded, no_room_for_messages};
 pub use self::system::{
     allowing_huge_pages, decline_huge_pages, free_eagerly, keep_freed_memory, private_resident_bytes,

@@ -1,16 +1,16 @@
-//! One round of the mesh, in which every member keeps what it is sent, as far as its memory allows.
+//! One round of the mesh, in which every member keeps what it is sent: in memory, as far as that allows, or in pages.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use lockstep_engine::{Error, Result, parallel_map};
-use lockstep_graph::bytes::{put_count, take_count};
+use lockstep_graph::bytes::{put_count, take_bytes, take_count};
 use lockstep_graph::{Packed, Strings};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 use crate::member::Assignment;
-use crate::memory::Budget;
+use crate::memory::{Budget, PagedRecords};
 
 /// Asking for room takes a system call, so it is asked for this much at a time.
 const ASKING_BYTES: u64 = 2 << 20;
@@ -36,35 +36,111 @@ pub fn exchange<T: Send>(
     items: Vec<T>,
     work: impl Fn(T, SendLetter) -> Result<()> + Sync,
 ) -> Result<Mail> {
-    let (mail, received_bytes) = (Mutex::new(Mail::new()), AtomicU64::new(0));
+    let mail = Mutex::new(Mail::new());
+    run_round(assignment, budget, items, work, |from, address, body| {
+        let letter = open(body).ok_or_else(Error::malformed_frame)?;
+        mail.lock().entry(address).or_default().push((from, letter));
+        Ok(())
+    })?;
+    Ok(mail.into_inner())
+}
+
+/// As [`exchange`], for more letters than memory may hold. This member has about so many `addresses`.
+pub fn exchange_in_pages<T: Send>(
+    assignment: &Assignment,
+    budget: &Budget,
+    addresses: usize,
+    items: Vec<T>,
+    work: impl Fn(T, SendLetter) -> Result<()> + Sync,
+) -> Result<BTreeMap<usize, Letters>> {
+    let (mail, page_bytes) = (Mutex::new(BTreeMap::<usize, Letters>::new()), budget.page_bytes(addresses));
+    run_round(assignment, budget, items, work, |from, address, body| {
+        mail.lock().entry(address).or_default().add_sealed(budget, page_bytes, from, body)
+    })?;
+    let mut mail = mail.into_inner();
+    mail.values_mut().try_for_each(|letters| letters.close(budget))?;
+    Ok(mail)
+}
+
+/// Some letters in pages, each with a member that it is from or for.
+#[derive(Default)]
+pub struct Letters(PagedRecords);
+
+impl Letters {
+    pub fn add(&mut self, budget: &Budget, member: Rank, letter: &Letter) -> Result<()> {
+        let mut body = Vec::new();
+        seal(letter, &mut body);
+        self.add_sealed(budget, budget.page_bytes(1), member, &body)
+    }
+
+    fn add_sealed(&mut self, budget: &Budget, page_bytes: usize, member: Rank, body: &[u8]) -> Result<()> {
+        let mut record = Vec::new();
+        [member.0.into(), body.len() as u64].into_iter().for_each(|count| put_count(&mut record, count));
+        record.extend_from_slice(body);
+        self.0.append(&record, budget.pager, page_bytes)
+    }
+
+    /// Lets all letters so far go to scratch.
+    pub fn close(&mut self, budget: &Budget) -> Result<()> {
+        self.0.close_page(budget.pager)
+    }
+
+    /// Hands the letters to `take`, in no order.
+    pub fn drain(self, mut take: impl FnMut(Rank, Letter) -> Result<()>) -> Result<()> {
+        let take_record = |page: &mut &[u8]| {
+            let (member, length) = (Rank(take_count(page)? as u32), take_count(page)? as usize);
+            Some((member, open(take_bytes(page, length)?)?))
+        };
+        self.0.drain(|mut page| {
+            while !page.is_empty() {
+                let (member, letter) = take_record(&mut page).ok_or_else(Error::malformed_frame)?;
+                take(member, letter)?;
+            }
+            Ok(())
+        })
+    }
+}
+
+/// `keep` is given the sender, the address and the body of each letter that arrives.
+fn run_round<T: Send>(
+    assignment: &Assignment,
+    budget: &Budget,
+    items: Vec<T>,
+    work: impl Fn(T, SendLetter) -> Result<()> + Sync,
+    keep: impl Fn(Rank, usize, &[u8]) -> Result<()> + Sync,
+) -> Result<()> {
+    let received_bytes = AtomicU64::new(0);
     let receive = |from, _, frame: Vec<u8>| {
         let bytes = (frame.len() + size_of::<Letter>()) as u64;
         if received_bytes.fetch_add(bytes, Relaxed) % ASKING_BYTES + bytes >= ASKING_BYTES {
             budget.admit_more(assignment, ASKING_BYTES)?;
         }
-        let (address, letter) = open(&frame).ok_or_else(Error::malformed_frame)?;
-        mail.lock().entry(address).or_default().push((from, letter));
-        Ok(())
+        let mut body = &frame[..];
+        let address = take_count(&mut body).ok_or_else(Error::malformed_frame)?;
+        keep(from, address as usize, body)
     };
     let round = assignment.mesh.round(&receive);
-    parallel_map(items, |(), item| {
-        assignment.check()?;
-        work(item, &|member, address, letter| round.send(member, 1, seal(address, &letter)))
-    })?;
-    round.finish()?;
-    Ok(mail.into_inner())
+    let send = |member, address: usize, letter: Letter| {
+        let mut frame = Vec::new();
+        put_count(&mut frame, address as u64);
+        seal(&letter, &mut frame);
+        round.send(member, 1, frame)
+    };
+    parallel_map(items, |(), item| assignment.check().and_then(|()| work(item, &send)))?;
+    round.finish().map(drop)
 }
 
-fn seal(address: usize, letter: &Letter) -> Vec<u8> {
-    let mut frame = Vec::new();
-    [address, letter.reply_to].into_iter().for_each(|count| put_count(&mut frame, count as u64));
-    letter.numbers.put(&mut frame);
-    letter.strings.put(&mut frame);
-    frame
+fn seal(letter: &Letter, out: &mut Vec<u8>) {
+    put_count(out, letter.reply_to as u64);
+    letter.numbers.put(out);
+    letter.strings.put(out);
 }
 
-fn open(mut frame: &[u8]) -> Option<(usize, Letter)> {
-    let input = &mut frame;
-    let (address, reply_to) = (take_count(input)? as usize, take_count(input)? as usize);
-    Some((address, Letter { reply_to, numbers: Packed::take(input)?, strings: Strings::take(input)? }))
+fn open(mut body: &[u8]) -> Option<Letter> {
+    let input = &mut body;
+    Some(Letter {
+        reply_to: take_count(input)? as usize,
+        numbers: Packed::take(input)?,
+        strings: Strings::take(input)?,
+    })
 }

@@ -3,16 +3,17 @@
 //! Invariant: the runs depend on the splits alone, not on who has which. So a run that is found again after
 //! a loss fits between those that survived.
 //!
-//! A split sends each of its strings once, so the commonest string costs its run one entry for each split.
+//! A split sends each of its strings once, so the commonest string costs its run one entry for each split. All that
+//! grows with the splits' strings waits in pages, and only the runs must fit in memory.
 
 use std::collections::BTreeMap;
 
-use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_engine::{Error, Page, PageKind, Result, parallel_map};
 use lockstep_graph::{Packed, Strings};
-use lockstep_protocol::{PartitionId, Rank};
+use lockstep_protocol::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::exchange::{Letter, exchange};
+use super::exchange::{Letter, Letters, exchange_in_pages};
 use super::{Bounds, Sorted, Table};
 use crate::member::Assignment;
 use crate::memory::{Budget, return_code_pages};
@@ -23,8 +24,9 @@ const SAMPLES_A_RUN: u64 = 24;
 pub struct Numbered {
     /// Of this member's partitions.
     pub runs: BTreeMap<PartitionId, Strings>,
-    /// For each of this member's splits, the number of each string, by the number that it was read with.
-    pub by_split: BTreeMap<usize, Packed>,
+    /// For each of this member's splits, the number of each string, by the number that it was read with. A page holds
+    /// one [`Packed`] list.
+    pub by_split: BTreeMap<usize, Page>,
 }
 
 type StringsOf<'a> = &'a (dyn Fn(usize) -> Result<Sorted> + Sync);
@@ -41,20 +43,27 @@ pub fn sort(
     // The sort may fill the limit, which has no room for the code that has read the input.
     return_code_pages();
     let splitters = splitters(assignment, splits, count, strings_of)?;
-    let mut asked = exchange(assignment, budget, splits.to_vec(), |split, send| {
-        let (strings, mut start) = (strings_of(split)?.strings, 0);
-        let ends = splitters.iter().map(|splitter| strings.search(splitter).unwrap_or_else(|place| place));
-        for (run, end) in ends.chain([strings.len()]).enumerate() {
-            for strings in strings.pieces(std::mem::replace(&mut start, end)..end) {
-                send(
-                    assignment.plan.owners[run],
-                    run,
-                    Letter { reply_to: split, strings, ..Letter::default() },
-                )?;
+    let mut asked = exchange_in_pages(
+        assignment,
+        budget,
+        assignment.partitions().count(),
+        splits.to_vec(),
+        |split, send| {
+            let (strings, mut start) = (strings_of(split)?.strings, 0);
+            let ends =
+                splitters.iter().map(|splitter| strings.search(splitter).unwrap_or_else(|place| place));
+            for (run, end) in ends.chain([strings.len()]).enumerate() {
+                for strings in strings.pieces(std::mem::replace(&mut start, end)..end) {
+                    send(
+                        assignment.plan.owners[run],
+                        run,
+                        Letter { reply_to: split, strings, ..Letter::default() },
+                    )?;
+                }
             }
-        }
-        Ok(())
-    })?;
+            Ok(())
+        },
+    )?;
 
     let asked: Vec<_> = assignment.partitions().map(|id| (id, asked.remove(&id.index()))).collect();
     let merged = parallel_map(asked, |(), (id, letters)| {
@@ -63,25 +72,33 @@ pub fn sort(
     })?;
     let (runs, answers): (BTreeMap<_, _>, Vec<_>) = merged.into_iter().unzip();
     let bounds = Bounds::agree(&assignment.mesh, runs.iter().map(|(&id, run)| (id, run)))?;
-    let mut answered = exchange(assignment, budget, answers, |(id, answers), send| {
-        answers.into_iter().try_for_each(|Answer { member, split, places }| {
-            let numbers: Vec<u64> = places.iter().map(|&it| bounds.first_of(id) + u64::from(it)).collect();
-            send(member, split, Letter { numbers: Packed::new(&numbers), ..Letter::default() })
-        })
-    })?;
+    let mut answered =
+        exchange_in_pages(assignment, budget, splits.len(), answers, |(id, answers), send| {
+            answers.drain(|member, Letter { reply_to: split, numbers: places, .. }| {
+                let numbers: Vec<u64> = places.iter().map(|place| bounds.first_of(id) + place).collect();
+                send(member, split, Letter { numbers: Packed::new(&numbers), ..Letter::default() })
+            })
+        })?;
 
     let answered: Vec<_> = splits.iter().map(|&split| (split, answered.remove(&split))).collect();
     let by_split = parallel_map(answered, |(), (split, letters)| {
-        // Numbers ascend with their strings, so the answers need not say which piece they are for.
-        let mut letters = letters.unwrap_or_default();
-        letters.sort_unstable_by_key(|(_, letter)| letter.numbers.get(0));
         let places = strings_of(split)?.places;
         budget.admit_on_each_thread(assignment, places.len() as u64 * 24)?;
-        let by_place: Vec<u64> = letters.iter().flat_map(|(_, letter)| letter.numbers.iter()).collect();
+        let mut pieces = Vec::new();
+        letters.unwrap_or_default().drain(|_, letter| {
+            pieces.push(letter.numbers);
+            Ok(())
+        })?;
+        // Numbers ascend with their strings, so the answers need not say which piece they are for.
+        pieces.sort_unstable_by_key(|numbers| numbers.get(0));
+        let by_place: Vec<u64> = pieces.iter().flat_map(|numbers| numbers.iter()).collect();
         if by_place.len() != places.len() {
             return Err(Error::malformed_frame());
         }
-        Ok((split, Packed::new(&places.iter().map(|&place| by_place[place as usize]).collect::<Vec<_>>())))
+        drop(pieces);
+        let mut bytes = Vec::new();
+        Packed::put_ids(&Vec::from_iter(places.iter().map(|&place| by_place[place as usize])), &mut bytes);
+        Ok((split, budget.pager.keep(PageKind::Temporary, bytes)?))
     })?;
     Ok(Numbered { runs, by_split: by_split.into_iter().collect() })
 }
@@ -107,27 +124,25 @@ fn splitters(
     Ok((1..runs).filter_map(|run| samples.get(run * samples.len() / runs).cloned()).collect())
 }
 
-/// For one piece of a split's strings, the place of each in its run.
-struct Answer {
-    member: Rank,
-    split: usize,
-    places: Vec<u32>,
-}
-
-fn merge(
-    assignment: &Assignment,
-    budget: &Budget,
-    letters: Vec<(Rank, Letter)>,
-) -> Result<(Strings, Vec<Answer>)> {
-    let (mut table, mut answers) = (Table::default(), Vec::new());
-    for (member, Letter { reply_to: split, strings, .. }) in letters {
+/// Returns the run of the strings in the `letters`, and an answer to each letter, with the place of each of its strings.
+fn merge(assignment: &Assignment, budget: &Budget, letters: Letters) -> Result<(Strings, Letters)> {
+    let (mut table, mut unsorted) = (Table::default(), Vec::new());
+    letters.drain(|member, Letter { reply_to: split, strings, .. }| {
         assignment.check()?;
         let mut cursor = strings.cursor();
-        let places = (0..strings.len()).map(|place| table.number_of(cursor.get(place))).collect();
-        answers.push(Answer { member, split, places });
-        table.admit_growth(|bytes| budget.admit_on_each_thread(assignment, bytes))?;
+        let numbers = Vec::from_iter((0..strings.len()).map(|place| table.number_of(cursor.get(place))));
+        unsorted.push((member, split, numbers));
+        table.admit_growth(|bytes| budget.admit_on_each_thread(assignment, bytes))
+    })?;
+    let (Sorted { strings, places }, mut answers) = (table.into_sorted(), Letters::default());
+    for (member, split, numbers) in unsorted {
+        let places = Vec::from_iter(numbers.iter().map(|&number| u64::from(places[number as usize])));
+        answers.add(
+            budget,
+            member,
+            &Letter { reply_to: split, numbers: Packed::new(&places), ..Letter::default() },
+        )?;
     }
-    let Sorted { strings, places } = table.into_sorted();
-    answers.iter_mut().flat_map(|answer| &mut answer.places).for_each(|it| *it = places[*it as usize]);
+    answers.close(budget)?;
     Ok((strings, answers))
 }

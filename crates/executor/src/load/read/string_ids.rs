@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_engine::{Extent, Result, Scratch};
+use lockstep_engine::{Extent, Page, PageBuffer, Result, Scratch};
 use lockstep_graph::{Chunk, Packed, Strings};
 use lockstep_protocol::PartitionId;
 
@@ -38,7 +38,10 @@ impl SpooledStrings {
 }
 
 /// By split, the job's number for each number in its spool. `None` if the input's ids are numbers already.
-pub struct StringNumbers(Option<BTreeMap<usize, Packed>>);
+pub struct StringNumbers(Option<BTreeMap<usize, Page>>);
+
+/// The same for one split, in memory.
+pub struct SplitNumbers(Option<Vec<u64>>);
 
 impl StringNumbers {
     /// Also gives the runs of strings that this member's partitions keep. All members call this together,
@@ -64,12 +67,23 @@ impl StringNumbers {
         Ok((StringNumbers(Some(numbered.by_split)), numbered.runs))
     }
 
-    /// Gives a replayed `chunk` of `split` the job's numbers.
-    pub fn apply<'a>(&self, split: usize, chunk: &'a mut Chunk) -> &'a Chunk {
-        if let Some(by_split) = &self.0 {
-            let numbers = &by_split[&split];
+    pub fn of(&self, split: usize) -> Result<SplitNumbers> {
+        let read = |page: &Page| -> Result<_> {
+            let mut numbers = Vec::new();
+            Packed::take_ids(&mut page.read(&mut PageBuffer::default())?, &mut numbers)
+                .expect("they were packed here");
+            Ok(numbers)
+        };
+        self.0.as_ref().map(|by_split| read(&by_split[&split])).transpose().map(SplitNumbers)
+    }
+}
+
+impl SplitNumbers {
+    /// Gives a replayed `chunk` of the split the job's numbers.
+    pub fn apply<'a>(&self, chunk: &'a mut Chunk) -> &'a Chunk {
+        if let Some(numbers) = &self.0 {
             for ids in [&mut chunk.sources, &mut chunk.targets, &mut chunk.vertices] {
-                ids.iter_mut().for_each(|id| *id = numbers.get(*id as usize));
+                ids.iter_mut().for_each(|id| *id = numbers[*id as usize]);
             }
         }
         chunk
