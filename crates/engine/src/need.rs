@@ -3,12 +3,10 @@
 //! Only the vertices' state must be in memory. The rest is in pages, which the member's [`Pager`](crate::Pager) keeps in
 //! whatever memory it is allowed, and otherwise on scratch. Snapshots, initial values, addressed messages and the links are not counted here.
 
-use lockstep_program::{Edges, Weights};
-
 use crate::plan::shard::Outlet;
 use crate::plan::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
 use crate::slots::stripe::STRIPE_SLOTS;
-use crate::{PagedPartition, Plan, Traits, history_bytes};
+use crate::{PagedPartition, Plan, history_bytes};
 
 /// A wave may have this many rows however short memory is, or the tape's pages would become too many and too small.
 const LEAST_WAVE_ROWS: u64 = 1 << 20;
@@ -56,8 +54,14 @@ pub struct Counts {
 
 /// How a job's supersteps run.
 #[derive(Clone, Copy)]
-pub struct Mode<'a> {
-    pub traits: &'a Traits,
+pub struct Mode {
+    pub value_bytes: u64,
+    pub message_bytes: u64,
+    /// It is 0 if the edges have no weights.
+    pub weight_bytes: u64,
+    /// Whether the program reads its vertices' own edges.
+    pub reads_edges: bool,
+    pub requests: bool,
     pub threads: u64,
     pub combine: bool,
     pub settle: bool,
@@ -65,8 +69,10 @@ pub struct Mode<'a> {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Need {
-    /// This memory is needed whatever the number of partitions.
-    pub fixed_bytes: u64,
+    /// Each thread needs this memory, whatever the number of partitions.
+    pub thread_bytes: u64,
+    /// The graph's hubs take this memory on every member, from the survey on.
+    pub hub_bytes: u64,
     /// This memory is needed too, and grows with the share.
     pub share_bytes: u64,
     /// An index by sender would take this much more. It is 0 for a job that cannot do without one, whose share includes it.
@@ -121,8 +127,7 @@ pub fn wave_rows(page_bytes: u64, message_bytes: u64) -> u64 {
 impl Need {
     pub fn of(counts: Counts, mode: Mode) -> Need {
         let Counts { partitions, vertices, edges, rows, hubs, .. } = counts;
-        let Traits { value_bytes, message_bytes, .. } = *mode.traits;
-        let weight_bytes = if mode.traits.weights == Weights::Ignored { 0 } else { 8 };
+        let Mode { value_bytes, message_bytes, weight_bytes, .. } = mode;
         let by_slot = mode.combine && !mode.settle;
 
         let mut share_bytes = counts.resident_bytes + vertices * (value_bytes + FLAG_BYTES);
@@ -135,7 +140,7 @@ impl Need {
         } else {
             share_bytes += (counts.senders + hubs.min(vertices)) * message_bytes;
         }
-        if mode.traits.requests {
+        if mode.requests {
             // A response has its asker and place. The last superstep's memory may not be reusable for this one's. A request has an id in a frame.
             let merging_bytes = (REQUEST_MERGING_BYTES * mode.threads).div_ceil(partitions.max(mode.threads));
             share_bytes += vertices * (2 * (8 + value_bytes) + 8 + merging_bytes);
@@ -149,7 +154,7 @@ impl Need {
             ),
         };
         let index_bytes = edges * (4 + weight_bytes) + (vertices + hub_indexes * hubs) * 4 + target_bytes;
-        let needs_index = !by_slot || mode.traits.edges == Edges::Own;
+        let needs_index = !by_slot || mode.reads_edges;
 
         let outlet_bytes = vertices * size_of::<Outlet>() as u64;
         let stripe_slots = counts.largest_partition_vertices.max(rows.min(STRIPE_SLOTS));
@@ -166,7 +171,8 @@ impl Need {
         };
         let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
         Need {
-            fixed_bytes: mode.threads * stripe_bytes + hubs * HUB_BYTES,
+            thread_bytes: stripe_bytes,
+            hub_bytes: hubs * HUB_BYTES,
             share_bytes: share_bytes + if needs_index { index_bytes } else { 0 },
             index_bytes: if needs_index { 0 } else { index_bytes },
             least_page_bytes,

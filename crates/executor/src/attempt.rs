@@ -232,7 +232,7 @@ impl Executor {
             may_round: !self.job.spec.repeatable,
             with_history: true,
         };
-        let room = self.budget.admit_planned(assignment, &plan, compression)?;
+        let room = self.budget.admit_planned(assignment, self.loader.survey(), &plan, compression)?;
         Ok((Arc::new(plan), room))
     }
 

@@ -73,7 +73,7 @@ impl Preparer {
         let (budget, copies) = (self.loader.budget(), self.loader.copies_of_edge());
         let purpose = load::Purpose::Supersteps { by_slot: false };
         let plan = load::agree_on_plan(assignment, &budget, self.loader.survey(), partitions, purpose)?;
-        let room = budget.admit_planned(assignment, &plan, Compression::NONE)?;
+        let room = budget.admit_planned(assignment, self.loader.survey(), &plan, Compression::NONE)?;
         assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) = (plan.own_vertices(), plan.own_edges() / copies);
             progress.totals =

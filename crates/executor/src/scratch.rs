@@ -44,20 +44,19 @@ pub fn has_room_for_spools(folder: &Path) -> bool {
     !Scratch::disk_bytes(folder).is_ok_and(|(free, all)| free < margin_bytes(all))
 }
 
-/// Refuses a stage whose pages need more `bytes` than the disk has for this process. All that it has there now can give way.
-pub fn admit(folder: &Path, bytes: u64) -> Result<()> {
-    if bytes == 0 {
-        return Ok(());
+/// Returns how much room the disk has for this process's pages, unless they need `least_bytes` and that is more. All else
+/// that it has there now can give way. A refusal advises what is `enough`.
+pub fn admit(folder: &Path, least_bytes: u64, enough_bytes: u64) -> Result<u64> {
+    let room_bytes = Scratch::disk_bytes(folder).map_or(u64::MAX, |(free, _)| free + SCRATCH_USAGE.bytes());
+    if least_bytes <= room_bytes {
+        return Ok(room_bytes);
     }
-    match Scratch::disk_bytes(folder).map(|(free, _)| free + SCRATCH_USAGE.bytes()) {
-        Ok(room_bytes) if room_bytes < bytes => Err(Error::Trouble(Trouble::Overflow(format!(
-            "the graph needs {}MiB in {}, which has room for {}MiB; make room, or raise --memory by the difference",
-            bytes.div_ceil(1 << 20),
-            folder.display(),
-            room_bytes >> 20
-        )))),
-        _ => Ok(()),
-    }
+    Err(Error::Trouble(Trouble::Overflow(format!(
+        "the graph needs {}MiB in {}, which has room for {}MiB; make room, or raise --memory by the difference",
+        enough_bytes.max(least_bytes).div_ceil(1 << 20),
+        folder.display(),
+        room_bytes >> 20
+    ))))
 }
 
 /// Makes room for pages by evicting spools.

@@ -243,8 +243,10 @@ pub struct Footprint {
     pub fixed_bytes: u64,
     pub partition_bytes: u64,
     pub page_bytes: u64,
-    /// A later stage may find that `partition_bytes` is up to this much too low. Only advice to the user counts it.
+    /// A later stage may find that it needs up to this much more memory for each partition. Only advice counts it.
     pub doubt_bytes: u64,
+    /// The same for the pages.
+    pub page_doubt_bytes: u64,
 }
 
 impl Footprint {
@@ -252,7 +254,7 @@ impl Footprint {
     pub const THREAD_BYTES: u64 = 8 << 20;
 
     pub const fn in_memory(fixed_bytes: u64, partition_bytes: u64) -> Footprint {
-        Footprint { fixed_bytes, partition_bytes, page_bytes: 0, doubt_bytes: 0 }
+        Footprint { fixed_bytes, partition_bytes, page_bytes: 0, doubt_bytes: 0, page_doubt_bytes: 0 }
     }
 
     /// Returns the least memory for so many `partitions`.
@@ -269,24 +271,45 @@ impl Footprint {
     /// Returns the most partitions that a worker with so much memory and scratch space can hold.
     pub fn capacity(self, memory_bytes: u64, scratch_bytes: u64) -> u64 {
         let room_bytes = memory_bytes.saturating_sub(self.fixed_bytes);
-        let all_bytes = self.partition_bytes.saturating_add(self.page_bytes);
         (room_bytes / self.partition_bytes.max(1))
-            .min(room_bytes.saturating_add(scratch_bytes) / all_bytes.max(1))
+            .min(room_bytes.saturating_add(scratch_bytes) / self.all_partition_bytes().max(1))
     }
 
     /// Returns a footprint that is enough for both.
     pub fn max(self, other: Footprint) -> Footprint {
+        self.max_without_doubt(other)
+            .in_doubt_up_to(self.beyond_doubt().max_without_doubt(other.beyond_doubt()))
+    }
+
+    fn max_without_doubt(self, other: Footprint) -> Footprint {
         let partition_bytes = self.partition_bytes.max(other.partition_bytes);
-        let with = |more: fn(Footprint) -> u64| {
-            [self, other].map(|it| it.partition_bytes.saturating_add(more(it))).into_iter().fold(0, u64::max)
-                - partition_bytes
-        };
         Footprint {
-            fixed_bytes: self.fixed_bytes.max(other.fixed_bytes),
-            partition_bytes,
-            page_bytes: with(|it| it.page_bytes),
-            doubt_bytes: with(|it| it.doubt_bytes),
+            page_bytes: self.all_partition_bytes().max(other.all_partition_bytes()) - partition_bytes,
+            ..Footprint::in_memory(self.fixed_bytes.max(other.fixed_bytes), partition_bytes)
         }
+    }
+
+    /// Returns this footprint with as much doubt as makes it `enough`, whose own doubt is not counted.
+    pub fn in_doubt_up_to(self, enough: Footprint) -> Footprint {
+        let enough = enough.max_without_doubt(self);
+        Footprint {
+            fixed_bytes: enough.fixed_bytes,
+            doubt_bytes: enough.partition_bytes - self.partition_bytes,
+            page_doubt_bytes: enough.page_bytes.saturating_sub(self.page_bytes),
+            ..self
+        }
+    }
+
+    /// Returns the footprint that is enough if all doubt comes true.
+    pub fn beyond_doubt(self) -> Footprint {
+        Footprint {
+            page_bytes: self.page_bytes.saturating_add(self.page_doubt_bytes),
+            ..Footprint::in_memory(self.fixed_bytes, self.partition_bytes.saturating_add(self.doubt_bytes))
+        }
+    }
+
+    fn all_partition_bytes(self) -> u64 {
+        self.partition_bytes.saturating_add(self.page_bytes)
     }
 
     /// Gives how many of its `threads` a worker uses: no more than leave most of its memory to the graph.

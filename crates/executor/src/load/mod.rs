@@ -104,6 +104,9 @@ impl Loader {
 
     /// Performs one of the tasks between linking and planning.
     pub fn perform(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
+        if !matches!(task, Task::Exchange(_)) {
+            self.budget.lend_free_memory_to_pages()?;
+        }
         let outcome = self.perform_task(assignment, task);
         assignment.share_survey(self.survey.clone());
         outcome
@@ -208,7 +211,6 @@ impl Loader {
     /// All members call this together, even those that lack nothing, since they have edges for the others.
     fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
         assignment.begin(Activity::Read);
-        self.budget.lend_free_memory_to_pages()?;
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits = self.spools.fill(assignment, &spooled)?;
 
@@ -225,7 +227,11 @@ impl Loader {
         let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories)?;
         assignment.tell(Event::Surveyed(numbering_of(&survey)));
         let survey = self.survey.insert(Arc::new(survey)).clone();
-        let room = budget.admit_surveyed(assignment, &survey)?;
+        let room = budget.admit_surveyed(
+            assignment,
+            &survey,
+            strings.values().map(|run| run.heap_bytes() as u64).sum(),
+        )?;
 
         assignment.begin(Activity::Shuffle);
         let shuffle_begun = Instant::now();
@@ -386,6 +392,7 @@ mod tests {
                 grouping: None,
                 ids: IdsSeen::default().decide().unwrap(),
                 input_digest: digests[rank],
+                leaving_fraction: 1.0,
             };
             let (assignment, budget) =
                 (Assignment::new(plan, mesh, line), Budget::for_preparing(&resources, false));

@@ -1,5 +1,6 @@
 //! What one pass over the input tells: where to cut it, how large it is, and what type its ids have.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use lockstep_engine::{Error, Result, parallel_map};
@@ -31,6 +32,8 @@ pub struct Survey {
     pub ids: IdType,
     /// The digest of all that was read. It is 0 for the survey of a prepared graph, whose files have checksums.
     pub input_digest: u64,
+    /// About this fraction of the edges lead out of their partitions. It is not saved, and is 1 where it is not known.
+    pub leaving_fraction: f64,
 }
 
 /// What the runs of new ids in a renumbered graph stand for.
@@ -59,7 +62,7 @@ impl Survey {
     pub fn from_prepared_bytes(bytes: &[u8]) -> Option<Survey> {
         let ((chunk_bytes, renumbering, grouping, ids), cuts) = postcard::take_from_bytes(bytes).ok()?;
         let cuts = Arc::new(Cuts::from_bytes(cuts)?);
-        Some(Survey { cuts, chunk_bytes, renumbering, grouping, ids, input_digest: 0 })
+        Some(Survey { cuts, chunk_bytes, renumbering, grouping, ids, input_digest: 0, leaving_fraction: 1.0 })
     }
 }
 
@@ -138,22 +141,39 @@ impl Surveyor<'_> {
     }
 
     fn cut(&self, all: Counts, ids: IdType, share: Share, sample: &Sample, stride: u64) -> Result<Survey> {
+        // A member that has no room for a finer sample goes on without, so that its refusal can tell all that the job needs.
+        let sample_need = Cell::new(None);
         let resample: Resample<Error> = &|stride| {
             let own_edges = self.spools.counts(share.splits).edges;
-            self.budget.admit_more(self.assignment, Budget::sample_bytes(own_edges / stride))?;
+            sample_need.set(self.budget.room_for_sample(self.assignment, own_edges / stride).err());
+            if sample_need.get().is_some() {
+                return Ok(Sample::default());
+            }
             sample_each(share, |split| self.replay(share, split, Sampler::of_edges(stride, split)))
         };
         let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));
         let cuts = Cuts::choose(&team, sample, stride, self.job.partitions, resample)?;
         let cuts = if self.layout.regions { cuts.woven() } else { cuts };
-        Ok(Survey {
+        let leaving =
+            sample.edges.iter().filter(|&&(source, target)| cuts.range_of(source) != cuts.range_of(target));
+        let own = (leaving.count(), sample.edges.len(), sample_need.get().is_some());
+        let (leaving, sampled, is_refused) =
+            team.0.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2 || b.2))?;
+        let survey = Survey {
             cuts: Arc::new(cuts),
             chunk_bytes: all.chunk_bytes,
             renumbering: None,
             grouping: None,
             ids,
             input_digest: all.digest,
-        })
+            leaving_fraction: (leaving + 1) as f64 / (sampled + 1) as f64,
+        };
+        match sample_need.get() {
+            Some(need) => Err(self.budget.refuse_sample(self.assignment, &survey, need)),
+            // The others wait for the next attempt.
+            None if is_refused => Err(Error::Interrupted),
+            None => Ok(survey),
+        }
     }
 }
 

@@ -14,8 +14,7 @@ use super::system::{
     ARENA_SLACK_BYTES, free_eagerly, never_keep_freed_memory, private_resident_bytes, resident_bytes,
     return_code_pages,
 };
-use crate::member::{Assignment, Member};
-use crate::scratch;
+use crate::member::Assignment;
 
 pub(super) const MIB: u64 = 1 << 20;
 /// The worker, the executor's code, the least buffers of the mesh, the queues of the store, and about 2 MiB for TLS.
@@ -33,6 +32,8 @@ const RECOVERY_SHARE_OF_LIMIT: u64 = 32;
 /// Smaller pages would make reading them back mostly seeking.
 pub(super) const LEAST_PAGE_BYTES: u64 = 64 << 10;
 const MOST_PAGE_BYTES: u64 = 4 << 20;
+/// A thread that reads partitions from a bucket holds several, each a few times over, in up to this much.
+const MOST_READING_BYTES: u64 = 512 * MIB;
 /// When pages must give way, this share of the limit is evicted besides, so that the next request need not evict again.
 const EVICTED_SHARE_OF_LIMIT: u64 = 32;
 /// The pages that are being filled take this share of the limit together, within bounds on their size.
@@ -50,10 +51,15 @@ pub struct Budget {
     /// The most that may be on scratch.
     pub(super) scratch_bytes: u64,
     /// What has been taken off the worker's limit to give `limit_bytes`.
-    margin_bytes: u64,
+    pub(super) margin_bytes: u64,
     pub(super) threads: u64,
     pub(super) weight_bytes: u64,
+    /// A job that only prepares a graph does not.
+    pub(super) computes: bool,
     pub(super) combine: bool,
+    /// Whether addressed messages are the rule.
+    pub(super) sends_singly: bool,
+    pub(super) may_settle: bool,
     /// Known once the graph is built.
     pub settles: bool,
     pub(super) reads_edges: bool,
@@ -79,7 +85,10 @@ impl Budget {
     ) -> Budget {
         Budget {
             weight_bytes: if traits.weights == Weights::Ignored { 0 } else { 8 },
+            computes: true,
             combine,
+            sends_singly: !combine || traits.sends_by_id,
+            may_settle: traits.may_settle(spec),
             reads_edges: traits.edges == Edges::Own,
             requests: traits.requests,
             snapshots: spec.checkpoint_every != Some(0),
@@ -110,7 +119,10 @@ impl Budget {
             margin_bytes: 0,
             threads: 1,
             weight_bytes: 0,
+            computes: false,
             combine: false,
+            sends_singly: false,
+            may_settle: false,
             settles: false,
             reads_edges: false,
             requests: false,
@@ -155,7 +167,7 @@ impl Budget {
 
     /// The limit must hold even if none of the freed pages can be used for these `bytes`. [`BASE_BYTES`] has room for the code of
     /// one stage, and not for that of all the stages before.
-    fn return_freed_memory_unless_room_for(&self, bytes: u64) {
+    pub(super) fn return_freed_memory_unless_room_for(&self, bytes: u64) {
         if BASE_BYTES + resident_bytes() + bytes > self.limit_bytes {
             free_eagerly();
             return_code_pages();
@@ -228,9 +240,10 @@ impl Budget {
         }
     }
 
-    /// Begins stages that ask for memory as they go. Pages may take all that is free until then.
+    /// Sets the pager's allowance for the stages that read or receive, before any is admitted.
     pub fn lend_free_memory_to_pages(&self) -> Result<()> {
-        self.pager.allow(self.limit_bytes.saturating_sub(self.fixed_bytes() + self.unpaged_bytes()))
+        let free_bytes = self.limit_bytes.saturating_sub(self.fixed_bytes() + self.unpaged_bytes());
+        self.pager.allow(free_bytes - (free_bytes / 2).min(self.threads * MOST_READING_BYTES))
     }
 
     /// Returns the size for pages of which so many are filled side by side.
@@ -260,32 +273,6 @@ impl Budget {
     /// As [`Self::admit_more`], when every thread may be about to take as much.
     pub fn admit_on_each_thread(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
         self.admit_more(assignment, bytes * self.threads)
-    }
-
-    /// Admits some stages that follow each other, and returns the memory that the largest leaves over. A refusal has what
-    /// all of them need.
-    pub(super) fn admit(&self, assignment: &Assignment, stages: &[Footprint]) -> Result<u64> {
-        let owned = assignment.partitions().count() as u64;
-        let fit = stages.iter().all(|stage| owned <= stage.capacity(self.limit_bytes, self.scratch_bytes));
-        let footprint = match fit {
-            true => stages.iter().copied().max_by_key(|stage| stage.memory_bytes(owned)),
-            false => stages.iter().copied().reduce(Footprint::max),
-        };
-        let footprint = footprint.expect("there is a stage");
-        assignment.report(|progress| progress.own.footprint = Some(footprint));
-        if !fit {
-            return Err(Error::Trouble(Trouble::OutOfMemory(footprint)));
-        }
-        let scratch_bytes = stages.iter().map(|stage| stage.scratch_bytes(owned, self.limit_bytes));
-        scratch::admit(self.pager.folder(), scratch_bytes.fold(0, u64::max))?;
-        let spare = self.limit_bytes - footprint.memory_bytes(owned);
-        let spare = self.beside_stranded(assignment, spare)?;
-        self.return_freed_memory_unless_room_for(self.limit_bytes - spare);
-        Ok(lend_to_links(assignment, spare))
-    }
-
-    pub(super) fn beside_stranded(&self, assignment: &Assignment, spare_bytes: u64) -> Result<u64> {
-        self.stranded.leave_of(spare_bytes, || assignment.drive(Member::shed_copies))
     }
 }
 

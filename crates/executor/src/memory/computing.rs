@@ -1,17 +1,24 @@
 //! Admits the plan and the supersteps, and divides what they leave over.
 //!
-//! That goes first to an index of edges by sender, without which quiet supersteps are slower, then to the histories that
-//! compress values, then to the bins that speed up busy supersteps, and then to addressed messages, which can go to disk.
+//! That goes first to the pages that every busy superstep reads. The rest goes to an index of edges by sender, without which
+//! quiet supersteps are slower, then to the histories that compress values, then to the other pages, and then to addressed
+//! messages. A program that sends those as a rule keeps half for them.
 
-use lockstep_engine::{Compression, PagedPartition, Plan, PlanRoom, Result, wave_rows};
+use lockstep_engine::{Compression, Counts, PagedPartition, Plan, PlanRoom, Result, wave_rows};
 use lockstep_protocol::{Compress, Footprint};
 use lockstep_store::BUCKET_WRITER_BYTES;
 
+use super::Budget;
 use super::budget::{MIB, THREAD_BYTES};
-use super::need::{LEAST_MESSAGE_BYTES, Sizes, own_sum};
-use super::{Budget, lend_to_links};
+use super::estimate::Estimate;
+use super::need::LEAST_MESSAGE_BYTES;
 use crate::load::Survey;
 use crate::member::Assignment;
+
+/// Pages come and go in all sizes. This share of their memory is held back for the holes that they leave in the heap.
+const HOLES_SHARE: u64 = 16;
+/// Where memory is plentiful, pages are allowed this much more than they are thought to take, and a quarter.
+const PAGE_SLACK_BYTES: u64 = 16 * MIB;
 
 /// What a plan leaves room for.
 pub struct Room {
@@ -35,75 +42,95 @@ pub struct ReplicaRoom {
 }
 
 impl Budget {
-    /// Before the plan, taking this member to receive a value for most of its rows.
-    /// Gives the working memory that the plan may use.
+    /// Admits the plan, and returns the memory in which it is made.
     pub fn admit_built<'a>(
         &self,
         assignment: &Assignment,
         survey: &Survey,
-        partitions: impl Iterator<Item = &'a PagedPartition>,
+        partitions: impl Iterator<Item = &'a PagedPartition> + Clone,
     ) -> Result<PlanRoom> {
-        let mut sizes = Sizes::of(&survey.cuts, partitions);
-        sizes.vertices = own_sum(assignment, survey.cuts.vertices());
-        sizes.inflow_slots = (sizes.rows * 2 / 3).min(sizes.vertices * assignment.mesh.members() as u64);
-        if assignment.mesh.routes().combines_for_others(assignment.mesh.rank()) {
-            // It takes as many in as a relay, and its own relays have combined some.
-            sizes.inflow_slots += sizes.inflow_slots / 2;
-        }
-        let spare_bytes = self.admit(assignment, &[self.computing(sizes, self.needs_index())])?;
-        // Values and messages do not exist yet.
-        let working_bytes = spare_bytes / 2
-            + self.threads * THREAD_BYTES
-            + sizes.vertices * (self.value_bytes + self.message_bytes);
-        self.pager.allow(self.paged_bytes(sizes) + spare_bytes / 2)?;
-        Ok(PlanRoom {
-            pager: self.pager.clone(),
-            working_bytes,
-            wave_rows: wave_rows(self.pager.allowance_bytes(), self.message_bytes),
-        })
+        let estimate = self.estimate_from_partitions(assignment, survey, partitions);
+        let counts = estimate.low;
+        let computing = self.computing(assignment, counts);
+        let mut spare = self.admit(
+            assignment,
+            survey,
+            estimate,
+            self.planning(assignment, &survey.cuts, counts),
+            &[computing],
+        )?;
+        spare.deduct(estimate.high.resident_bytes.saturating_sub(counts.resident_bytes));
+
+        let bytes_in_supersteps = self.limit_bytes - computing.memory_bytes(counts.partitions);
+        let wave_rows =
+            wave_rows(bytes_in_supersteps + self.engine_need(counts).least_page_bytes, self.message_bytes);
+        // The targets of one wave's rows are read back together.
+        spare.deduct(wave_rows.min(counts.rows) * size_of::<u64>() as u64);
+        let least_bytes = self.builder_bytes(&survey.cuts);
+        let more_bytes = spare.take(spare.for_working().min(self.threads * 2 * least_bytes));
+        self.pager.allow(without_holes(spare.for_pages()))?;
+        let working_bytes = least_bytes + more_bytes + self.threads * THREAD_BYTES;
+        Ok(PlanRoom { pager: self.pager.clone(), working_bytes, wave_rows })
     }
 
-    /// Before the first superstep. All members call this together.
-    pub fn admit_planned(&self, assignment: &Assignment, plan: &Plan, wanted: Compression) -> Result<Room> {
-        let sizes = Sizes::of(&plan.cuts, plan.shards.iter().map(|shard| &*shard.partition));
-        let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
-        let sizes = Sizes { exits: plan.most_exits(), arrivals: plan.arrivals, ..sizes };
-        let (mesh, routes) = (&assignment.mesh, assignment.mesh.routes());
-        let coded_slots = plan.slots_shared_with(|peer| wanted.may_code(routes, mesh.rank(), peer));
-        // Each thread also holds a plain copy of the parcel that it codes, which is for one partition.
-        let largest_parcel = plan.cuts.vertices().iter().copied().max().unwrap_or(0).min(coded_slots);
-        let coded = Sizes { coded_slots: coded_slots + self.threads * largest_parcel, ..sizes };
-        let needed = if wanted.when == Compress::Always { coded } else { sizes };
-        self.admit(assignment, &[self.computing(needed, self.needs_index())])?;
+    /// Admits the supersteps, and sets the pager's allowance for them. All members call this together.
+    pub fn admit_planned(
+        &self,
+        assignment: &Assignment,
+        survey: &Survey,
+        plan: &Plan,
+        wanted: Compression,
+    ) -> Result<Room> {
+        let (mesh, counts) = (&assignment.mesh, Counts::of_plan(plan));
+        let string_bytes =
+            plan.shards.iter().map(|shard| shard.partition.strings.heap_bytes() as u64).sum::<u64>();
+        // The strings for the output are fetched while the runs are still held.
+        let counts = Counts { resident_bytes: counts.resident_bytes + string_bytes, ..counts };
+        let (need, footprint) = (self.engine_need(counts), self.computing(assignment, counts));
+        let mut spare = self.admit(assignment, survey, Estimate::exact(counts), footprint, &[])?;
+        let mut message_bytes = if self.sends_singly { spare.take(spare.free_bytes / 2) } else { 0 };
+        let busy_bytes = need.busy_page_bytes - need.least_page_bytes;
 
-        let spare_with = |sizes: Sizes, indexed| {
-            self.limit_bytes.checked_sub(self.computing(sizes, indexed).memory_bytes(sizes.partitions))
+        // A program may turn out to need the index, so compression never takes its place.
+        let for_index = match need.index_bytes <= spare.beyond(busy_bytes) + message_bytes {
+            true => {
+                message_bytes -=
+                    need.index_bytes - spare.take(need.index_bytes.min(spare.beyond(busy_bytes)));
+                Ok(())
+            }
+            false => {
+                let more_bytes = (busy_bytes + need.index_bytes) / counts.partitions;
+                Err(Footprint {
+                    partition_bytes: footprint.partition_bytes + more_bytes + more_bytes / 8,
+                    ..footprint
+                })
+            }
         };
-        // A program may turn out to need the index, so compression that is optional never takes its place.
-        let indexed = spare_with(needed, true).is_some();
-        let fits = spare_with(coded, indexed).is_some();
-        if !fits && !routes.is_one_machine() {
-            tracing::warn!(
-                "this worker lacks the memory to compress values, so no worker does in this attempt"
-            );
-        }
-        let all_fit = wanted.when != Compress::Auto || mesh.all_reduce(fits, |a, b| a && b)?;
-        let (sizes, compression) = if all_fit { (coded, wanted) } else { (needed, Compression::NONE) };
-        let spare_bytes = spare_with(sizes, indexed).expect("these sizes were found to fit");
-        let spare_bytes = self.beside_stranded(assignment, spare_bytes)?;
-        let for_index = if indexed { Ok(()) } else { Err(self.computing(needed, true)) };
-        // The tape's edges and the bins leave at least half to the links and the messages, which lose more by having too little.
-        let useful_bytes =
-            sizes.edges * (2 + self.weight_bytes) + sizes.rows * (20 + self.message_bytes) + 16 * MIB;
-        let tape_bytes = useful_bytes.min(spare_bytes / 2);
-        self.pager.allow(self.paged_bytes(sizes) + tape_bytes)?;
-        let snapshot_bytes = sizes.vertices * (self.value_bytes + self.message_bytes);
-        let replicas = self.room_for_replicas(self.limit_bytes - spare_bytes, snapshot_bytes);
+
+        let coded_slots = plan.slots_shared_with(|peer| wanted.may_code(mesh.routes(), mesh.rank(), peer));
+        // Each thread also holds a plain copy of the parcel that it codes, which is for one partition.
+        let coded_slots = coded_slots + self.threads * counts.largest_partition_vertices.min(coded_slots);
+        let history_bytes = self.engine_need(Counts { coded_slots, ..counts }).share_bytes - need.share_bytes;
+        let fits = history_bytes <= spare.beyond(busy_bytes);
+        let compression = if wanted.when == Compress::Never || mesh.all_reduce(fits, |a, b| a && b)? {
+            spare.take(history_bytes);
+            wanted
+        } else {
+            Compression { with_history: false, ..wanted }
+        };
+
+        let all_bytes = spare.for_pages() - spare.free_bytes + spare.wanted_bytes;
+        let snapshot_bytes = counts.vertices * (self.value_bytes + self.message_bytes);
+        let beyond_bytes = spare.beyond(all_bytes + all_bytes / 4 + PAGE_SLACK_BYTES);
+        let replicas =
+            self.room_for_replicas(self.limit_bytes - beyond_bytes - message_bytes, snapshot_bytes);
+        message_bytes += spare.take(beyond_bytes);
+        self.pager.allow(need.least_page_bytes + without_holes(spare.for_pages()))?;
         // The quarter that is held back is for what the allocator cannot reuse.
-        let spare_bytes = lend_to_links(assignment, spare_bytes - tape_bytes - replicas.bytes) / 4 * 3;
+        let message_bytes = (message_bytes - replicas.bytes) / 4 * 3;
         Ok(Room {
-            message_bytes: (LEAST_MESSAGE_BYTES + spare_bytes) as usize,
-            uploads: 1 + (spare_bytes / BUCKET_WRITER_BYTES) as usize,
+            message_bytes: (LEAST_MESSAGE_BYTES + message_bytes) as usize,
+            uploads: 1 + (message_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
             compression,
             replicas,
@@ -112,7 +139,8 @@ impl Budget {
 
     /// Before a member that has had this `footprint` takes up its partitions of a new attempt, which may be more.
     pub fn room_for_replicas_after(&self, assignment: &Assignment, footprint: Footprint) -> ReplicaRoom {
-        self.room_for_replicas(footprint.memory_bytes(assignment.partitions().count() as u64), 0)
+        let owned = assignment.partitions().count() as u64;
+        self.room_for_replicas(footprint.memory_bytes(owned) + footprint.page_bytes * owned, 0)
     }
 
     /// Replicas get memory only where there is plenty: no more than the job needs, and half of what twice that leaves.
@@ -123,4 +151,8 @@ impl Budget {
             None => ReplicaRoom { copy_bytes: bytes, has_spare_snapshots: false, bytes },
         }
     }
+}
+
+fn without_holes(bytes: u64) -> u64 {
+    bytes - bytes / HOLES_SHARE
 }

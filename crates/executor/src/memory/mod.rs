@@ -1,10 +1,12 @@
-//! A worker's memory: its limit (`budget.rs`), what loading and computing may take of that (`loading.rs`, `computing.rs`,
-//! `need.rs`), and what the process has (`system.rs`).
+//! A worker's memory: its limit (`budget.rs`), what each stage needs (`estimate.rs`, `need.rs`), whether that fits
+//! (`admission.rs`), how the rest is used (`loading.rs`, `computing.rs`), and what the process has (`system.rs`).
 
+mod admission;
 mod asker;
 mod budget;
 mod computing;
 mod decoders;
+mod estimate;
 mod loading;
 mod need;
 mod records;

@@ -1,149 +1,157 @@
-//! Works out what computing on some partitions takes, from their sizes or from an estimate of those.
+//! Works out the footprint of each stage of an attempt. Only the vertices' state and some working memory must fit. The
+//! rest is in pages, which may lie on scratch.
 
-use lockstep_engine::{PagedPartition, STRIPE_SLOTS, history_bytes};
-use lockstep_graph::Cuts;
+use lockstep_engine::{Counts, Mode, Need};
+use lockstep_graph::{Cuts, Router};
 use lockstep_protocol::Footprint;
 use lockstep_store::BUCKET_WRITER_BYTES;
 
 use super::Budget;
-use super::budget::{BASE_BYTES, MIB, THREAD_BYTES};
+use super::budget::{BASE_BYTES, LEAST_PAGE_BYTES, MIB, THREAD_BYTES};
+use crate::load::Survey;
 use crate::member::Assignment;
 
 pub(super) const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 
-/// For each vertex of a job that settles: up to two entries in the queue.
-const QUEUE_BYTES: u64 = 24;
+/// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
+/// It is also enough for a thread of the plan, which numbers the ids of about as many rows.
+const BUILDER_BYTES: u64 = 76;
+/// A shuffled edge takes no more than this, without its weight.
+const MOST_SHUFFLED_BYTES: u64 = 16;
 
-/// A thread holds a message for each slot of a stripe this many times: in the totals, in a tray, and in entries and a frame that
-/// grow by doubling. [`THREAD_BYTES`] has room for that only with messages of eight bytes.
-const STRIPE_COPIES: u64 = 6;
-
-/// A thread's working memory for each request of the shard that it computes, at worst.
-const REQUEST_MERGING_BYTES: u64 = 72;
-
-/// Every worker keeps each hub's id and its place in an index, and handles its degree and its message.
-pub(super) const HUB_BYTES: u64 = 96;
-
-/// Of some partitions together.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Sizes {
-    pub partitions: u64,
-    pub partition_bytes: u64,
-    pub vertices: u64,
-    pub edges: u64,
-    pub rows: u64,
-    pub hub_rows: u64,
-    pub inflow_slots: u64,
-    /// The slots, inwards and outwards, whose last message is kept for compression. Unknown before the plan.
-    pub coded_slots: u64,
-    /// Of a job that settles: the targets of edges that leave a district, and the messages that can come
-    /// in by others' exits. Unknown before the plan.
-    pub exits: u64,
-    pub arrivals: u64,
-    /// Of the whole graph.
-    pub hubs: u64,
-}
-
-impl Sizes {
-    pub fn of<'a>(cuts: &Cuts, partitions: impl IntoIterator<Item = &'a PagedPartition>) -> Sizes {
-        let mut sizes = Sizes { hubs: cuts.hubs().ids().len() as u64, ..Sizes::default() };
-        for partition in partitions {
-            sizes.partitions += 1;
-            // The strings for the output are fetched while the runs are still held.
-            sizes.partition_bytes += (partition.bytes() + partition.strings.heap_bytes()) as u64;
-            sizes.edges += partition.edges();
-            sizes.rows += partition.rows();
-            sizes.hub_rows += partition.hub_rows();
-        }
-        sizes
-    }
-}
+/// A thread that saves or restores a partition's state holds it this many times.
+const SEGMENT_COPIES: u64 = 2;
+/// The worker needs this much to code and to decode fragments.
+const FRAGMENT_CODING_BYTES: u64 = 40 * MIB;
+/// The segments and fragments that a worker keeps are as large as this many of its snapshots, at most.
+const KEPT_SNAPSHOTS: u64 = 10;
 
 impl Budget {
-    /// Rows and slots are not known yet, and are taken to be as few as in a web crawl.
-    pub(super) fn estimate(&self, assignment: &Assignment, cuts: &Cuts) -> Sizes {
-        let (edges, vertices) = (own_sum(assignment, cuts.edges()), own_sum(assignment, cuts.vertices()));
-        let rows = edges / 6;
-        let partition_bytes = edges * (2 + self.weight_bytes) + rows * 4 + vertices * 6;
-        Sizes {
-            partitions: assignment.partitions().count() as u64,
-            partition_bytes,
-            vertices,
-            edges,
-            rows,
-            inflow_slots: rows / 2,
-            ..Sizes::of(cuts, [])
-        }
-    }
-
-    /// Returns how much of what [`Self::computing`] counts is in pages.
-    pub(super) fn paged_bytes(&self, sizes: Sizes) -> u64 {
-        let slot_bytes = if self.combine && !self.settles { 8 + self.message_bytes } else { 0 };
-        sizes.partition_bytes
-            + (sizes.rows + sizes.hub_rows) * 2
-            + sizes.vertices * 8
-            + sizes.inflow_slots * slot_bytes
-    }
-
-    pub(super) fn needs_index(&self) -> bool {
-        !self.combine || self.settles || self.reads_edges
-    }
-
-    pub(super) fn computing(&self, sizes: Sizes, indexed: bool) -> Footprint {
-        // An id, an outlet, a message out and a value.
-        let mut vertex_bytes = 16 + self.message_bytes + self.value_bytes;
-        // Two snapshots, and the open inbox that one is made from or the values of a last one.
-        let inbox_bytes = if self.combine { self.message_bytes } else { 0 };
-        let snapshot_bytes = 2 * (self.value_bytes + inbox_bytes) + inbox_bytes.max(self.value_bytes);
-        // Initial values are gone before the first snapshot.
-        vertex_bytes += self.initial_bytes.max(snapshot_bytes * u64::from(self.snapshots));
-        if self.requests {
-            // A response with its asker and place: the last superstep's, whose memory the allocator may not
-            // manage to reuse, this one's, and the snapshots'. And an id in a frame of requests.
-            vertex_bytes += (8 + self.value_bytes) * if self.snapshots { 4 } else { 2 } + 8;
-            vertex_bytes +=
-                (REQUEST_MERGING_BYTES * self.threads).div_ceil(sizes.partitions.max(self.threads));
-        }
-        // A slot has its vertex, and an entry in a frame, perhaps with its number.
-        let slot_bytes = sizes.inflow_slots * (8 + self.message_bytes)
-            + sizes.coded_slots * history_bytes(self.message_bytes as usize) as u64;
-        let combining_bytes = match (self.combine, self.settles) {
-            (false, _) => 0,
-            (true, false) => slot_bytes,
-            // An exit has its id, and a message with its count. Frames that come in wait whole for the barrier.
-            (true, true) => {
-                sizes.vertices * QUEUE_BYTES
-                    + sizes.exits * (20 + self.message_bytes)
-                    + sizes.exits.max(sizes.arrivals) * (8 + self.message_bytes)
-            }
-        };
-        // A job that settles indexes the hubs' edges once for each thread, and any other for each partition.
-        let hub_indexes = if self.settles { self.threads } else { sizes.partitions };
-        let index_bytes =
-            sizes.edges * (4 + self.weight_bytes) + (sizes.vertices + hub_indexes * sizes.hubs) * 4;
-        let bytes = sizes.partition_bytes
-            + (sizes.rows + sizes.hub_rows) * 2
-            + sizes.vertices * vertex_bytes
-            + combining_bytes
-            + index_bytes * u64::from(indexed);
-        let upload_bytes = bytes.min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
-        let stripe_slots = (sizes.vertices / sizes.partitions).max(sizes.rows.min(STRIPE_SLOTS));
-        let stripe_bytes =
-            stripe_slots * STRIPE_COPIES * inbox_bytes.saturating_sub(8) * u64::from(!self.settles);
+    /// Returns what the shuffle and the build need. No builder is at work during the shuffle, so they share some memory.
+    pub(super) fn loading(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
+        let cuts = &survey.cuts;
+        let thread_bytes = THREAD_BYTES.max(2 * *Router::heap_bytes(cuts).start() as u64);
+        let working_bytes = self.builder_bytes(cuts).max(Budget::least_shuffle_bytes(assignment, cuts));
+        let shuffled_bytes = (survey.chunk_bytes / cuts.partitions() as u64)
+            .min(counts.edges * (MOST_SHUFFLED_BYTES + self.weight_bytes) / counts.partitions);
         Footprint {
-            fixed_bytes: BASE_BYTES
-                + self.threads * (THREAD_BYTES + stripe_bytes)
-                + LEAST_MESSAGE_BYTES
-                + upload_bytes
-                + sizes.hubs * HUB_BYTES,
-            partition_bytes: bytes / sizes.partitions,
-            page_bytes: 0,
-            doubt_bytes: 0,
+            page_bytes: shuffled_bytes.max(counts.partition_bytes / counts.partitions),
+            ..Footprint::in_memory(
+                BASE_BYTES + self.threads * thread_bytes + working_bytes + self.engine_need(counts).hub_bytes,
+                0,
+            )
         }
+    }
+
+    /// The plan holds the vertices' ids, and a survivor's snapshots are still there.
+    pub(super) fn planning(&self, assignment: &Assignment, cuts: &Cuts, counts: Counts) -> Footprint {
+        let need = self.engine_need(counts);
+        let bytes = counts.resident_bytes + self.snapshot_bytes(assignment, counts);
+        Footprint {
+            page_bytes: if self.computes { need.all_page_bytes } else { counts.partition_bytes }
+                / counts.partitions,
+            ..Footprint::in_memory(
+                self.fixed_bytes() + self.builder_bytes(cuts) + need.hub_bytes,
+                bytes / counts.partitions,
+            )
+        }
+    }
+
+    /// Returns what the supersteps and the writing need.
+    pub(super) fn computing(&self, assignment: &Assignment, counts: Counts) -> Footprint {
+        let need = self.engine_need(counts);
+        // A partition is read back whole to be saved.
+        let saving_bytes = 2 * counts.partition_bytes / counts.partitions;
+        let (state_bytes, page_bytes) = match self.computes {
+            true => (need.share_bytes, need.all_page_bytes - need.least_page_bytes),
+            false => (counts.resident_bytes, counts.partition_bytes),
+        };
+        // Initial values are gone before the first snapshot.
+        let bytes =
+            state_bytes + self.snapshot_bytes(assignment, counts).max(counts.vertices * self.initial_bytes);
+        let upload_bytes = (bytes + page_bytes).min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
+        let fixed_bytes = BASE_BYTES
+            + self.threads * THREAD_BYTES.max(need.thread_bytes)
+            + need.hub_bytes
+            + need.least_page_bytes
+            + LEAST_MESSAGE_BYTES
+            + saving_bytes
+            + upload_bytes
+            + self.segment_bytes(assignment, counts);
+        Footprint {
+            page_bytes: page_bytes / counts.partitions,
+            ..Footprint::in_memory(fixed_bytes, bytes / counts.partitions)
+        }
+    }
+
+    /// Returns what a refusal advises: a footprint that is enough for all stages.
+    pub(super) fn enough(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
+        let settling = Budget { settles: self.may_settle, ..*self };
+        let stages = [
+            self.loading(assignment, survey, counts),
+            self.planning(assignment, &survey.cuts, counts),
+            self.computing(assignment, counts),
+            settling.computing(assignment, counts),
+        ];
+        let all = stages.into_iter().fold(Footprint::default(), Footprint::max);
+        let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
+        Footprint { page_bytes: all.page_bytes + kept_bytes, ..all }
+    }
+
+    pub(super) fn engine_need(&self, counts: Counts) -> Need {
+        let mode = Mode {
+            value_bytes: self.value_bytes,
+            message_bytes: self.message_bytes,
+            weight_bytes: self.weight_bytes,
+            reads_edges: self.reads_edges,
+            requests: self.requests,
+            threads: self.threads,
+            combine: self.combine,
+            settle: self.settles,
+        };
+        Need::of(counts, mode)
+    }
+
+    pub(super) fn builder_bytes(&self, cuts: &Cuts) -> u64 {
+        let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
+        (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1)
+    }
+
+    /// Returns the least that the edges which arrive in a shuffle take.
+    pub fn least_shuffle_bytes(assignment: &Assignment, cuts: &Cuts) -> u64 {
+        bins(assignment, cuts) * LEAST_PAGE_BYTES
+    }
+
+    /// Returns the size of a vertex's state in a checkpoint: its value, and a message that waits.
+    fn state_bytes(&self) -> u64 {
+        self.value_bytes + if self.combine { self.message_bytes } else { 0 }
+    }
+
+    /// Returns what the snapshots take that stay in memory. There are none if checkpoints are segments.
+    fn snapshot_bytes(&self, assignment: &Assignment, counts: Counts) -> u64 {
+        // There are two, and the open inbox that one is made from or the values of a last one.
+        let bytes = 2 * self.state_bytes() + self.value_bytes.max(self.state_bytes() - self.value_bytes);
+        let response_bytes = if self.requests { 2 * (8 + self.value_bytes) } else { 0 };
+        counts.vertices
+            * (bytes + response_bytes)
+            * u64::from(self.snapshots && !assignment.plan.keeps_segments)
+    }
+
+    /// Returns the working memory for writing and reading segments.
+    fn segment_bytes(&self, assignment: &Assignment, counts: Counts) -> u64 {
+        let partition_bytes = counts.largest_partition_vertices * self.state_bytes();
+        let coding_bytes = FRAGMENT_CODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes);
+        (self.threads * SEGMENT_COPIES * partition_bytes + coding_bytes)
+            * u64::from(self.snapshots && assignment.plan.keeps_segments)
+    }
+
+    /// Returns the scratch space that checkpoints should have. A job can run without it, but then has fewer of them.
+    pub(super) fn kept_file_bytes(&self, counts: Counts) -> u64 {
+        KEPT_SNAPSHOTS * counts.vertices * self.value_bytes * u64::from(self.snapshots)
     }
 }
 
-/// Of this member's partitions.
-pub(super) fn own_sum(assignment: &Assignment, by_partition: &[u64]) -> u64 {
-    assignment.partitions().map(|partition| by_partition[partition.index()]).sum()
+/// Returns the number of this member's [bins](lockstep_graph::Bin).
+pub(super) fn bins(assignment: &Assignment, cuts: &Cuts) -> u64 {
+    assignment.partitions().count() as u64 * if cuts.hubs().ids().is_empty() { 1 } else { 2 }
 }

@@ -18,6 +18,8 @@ const VERTEX_COST: u64 = 4;
 const LEAST_HUB_SAMPLES: u64 = 64;
 /// The same for the many lesser hubs, where a wrong guess costs little.
 const LESSER_HUB_SAMPLES: u64 = 4;
+/// A lesser hub has this many edges at least, however few partitions there are.
+const LEAST_LESSER_HUB_EDGES: u64 = 256;
 /// How many ids each member offers as borders between the members' ranges.
 const BORDER_CANDIDATES: usize = 16;
 
@@ -87,9 +89,10 @@ impl Cuts {
         if local * 4 > samples || repeated * 10 < samples {
             return Ok(cuts);
         }
-        let fine_stride = (u64::from(partitions).max(256) / LESSER_HUB_SAMPLES).min(stride);
+        let fine_stride =
+            (u64::from(partitions).max(LEAST_LESSER_HUB_EDGES) / LESSER_HUB_SAMPLES).min(stride);
         let sources = if fine_stride < stride { sources_of(team, &resample(fine_stride)?)? } else { sources };
-        let mut least = u64::from(partitions).max(256) / fine_stride;
+        let mut least = u64::from(partitions).max(LEAST_LESSER_HUB_EDGES) / fine_stride;
         // Every worker holds something for every hub, which must stay small beside its edges.
         let count_from = |least| sum(team, sources.iter().filter(|mark| mark.edges >= least).count() as u64);
         while count_from(least)? > half_a_partition * stride / 2 {
@@ -99,6 +102,12 @@ impl Cuts {
         // Hubs' edges to one vertex cannot be cut apart, so a vertex that most hubs link to may forbid this.
         let largest = |cuts: &Cuts| cuts.edges().iter().copied().max().unwrap_or(0);
         Ok(if largest(&finer) <= largest(&cuts) * 3 / 2 { finer } else { cuts })
+    }
+
+    /// Returns the most hubs that a finer sample could give this graph.
+    pub fn most_lesser_hubs(&self) -> u64 {
+        let (edges, partitions) = (self.edges().iter().sum::<u64>(), self.partitions() as u64);
+        edges / (4 * partitions).max(LEAST_LESSER_HUB_EDGES)
     }
 }
 

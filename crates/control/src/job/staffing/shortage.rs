@@ -93,9 +93,7 @@ fn known_workers<'a>(
 /// Gives figures that are enough, whatever later stages of loading may find.
 fn describe_need(start: &Start, footprint: Footprint, largest: &WorkerInfo) -> String {
     let mebibytes = |bytes: u64| bytes.div_ceil(1 << 20);
-    let partition_bytes = footprint.partition_bytes.saturating_add(footprint.doubt_bytes);
-    let (footprint, each) =
-        (Footprint { partition_bytes, ..footprint }, start.partitions.div_ceil(start.workers).into());
+    let (footprint, each) = (footprint.beyond_doubt(), start.partitions.div_ceil(start.workers).into());
     let usable = footprint.memory_bytes(each);
     // Where scratch space is short, the memory that the workers have beyond the least lowers what they need of it.
     let lacks_scratch = footprint.scratch_bytes(each, usable) > largest.scratch_bytes;

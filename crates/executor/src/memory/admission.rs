@@ -1,0 +1,89 @@
+//! Admits a stage by its footprint, and keeps account of the memory that it leaves over.
+
+use lockstep_engine::{Error, Result};
+use lockstep_protocol::{Footprint, Trouble};
+
+use super::estimate::Estimate;
+use super::{Budget, lend_to_links};
+use crate::load::Survey;
+use crate::member::{Assignment, Member};
+use crate::scratch;
+
+/// The memory that a stage leaves over. Pages get whatever is not taken for something else.
+#[derive(Clone, Copy)]
+pub(super) struct Spare {
+    /// This is for the pages that scratch has no room for.
+    pinned_bytes: u64,
+    /// This may be put to any use.
+    pub free_bytes: u64,
+    /// The stage's pages would take this much of what is free.
+    pub wanted_bytes: u64,
+}
+
+impl Spare {
+    /// Takes up to so many `bytes`, and returns how many that was.
+    pub fn take(&mut self, bytes: u64) -> u64 {
+        let taken = bytes.min(self.free_bytes);
+        self.free_bytes -= taken;
+        taken
+    }
+
+    /// Takes `bytes` that the stage cannot do without, even from the pages that scratch has no room for.
+    pub fn deduct(&mut self, bytes: u64) {
+        let lacking_bytes = bytes - self.take(bytes);
+        self.pinned_bytes = self.pinned_bytes.saturating_sub(lacking_bytes);
+    }
+
+    /// Returns what is free beyond all pages, or else half of what is free.
+    pub fn for_working(self) -> u64 {
+        self.free_bytes.saturating_sub(self.wanted_bytes).max(self.free_bytes / 2)
+    }
+
+    /// Returns what is free beyond so many bytes of pages.
+    pub fn beyond(self, page_bytes: u64) -> u64 {
+        self.for_pages().saturating_sub(page_bytes).min(self.free_bytes)
+    }
+
+    pub fn for_pages(self) -> u64 {
+        self.pinned_bytes + self.free_bytes
+    }
+}
+
+impl Budget {
+    /// Admits a `stage` if it and those that follow fit. A refusal also tells what is enough by the high `estimate`.
+    pub(super) fn admit(
+        &self,
+        assignment: &Assignment,
+        survey: &Survey,
+        estimate: Estimate,
+        stage: Footprint,
+        later: &[Footprint],
+    ) -> Result<Spare> {
+        let owned = assignment.partitions().count() as u64;
+        let enough = self.enough(assignment, survey, estimate.high);
+        let stages = || later.iter().copied().chain([stage]);
+        let all = stages().fold(stage, Footprint::max);
+        if stages().any(|stage| stage.capacity(self.limit_bytes, self.scratch_bytes) < owned) {
+            let need = all.in_doubt_up_to(enough);
+            assignment.report(|progress| progress.own.footprint = Some(need));
+            return Err(Error::Trouble(Trouble::OutOfMemory(need)));
+        }
+        let largest = stages().max_by_key(|stage| stage.memory_bytes(owned));
+        assignment.report(|progress| progress.own.footprint = largest);
+
+        let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
+        let least_bytes = stages().map(scratch_of).fold(0, u64::max);
+        let room_bytes = scratch::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
+        let room_bytes = room_bytes.saturating_sub(self.kept_file_bytes(estimate.high));
+        let spare_bytes = self.limit_bytes - stage.memory_bytes(owned);
+        let spare_bytes = self.stranded.leave_of(spare_bytes, || assignment.drive(Member::shed_copies))?;
+        let page_bytes = stage.page_bytes * owned;
+        self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);
+        let pinned_bytes = page_bytes.saturating_sub(room_bytes).min(spare_bytes);
+        Ok(Spare {
+            pinned_bytes,
+            free_bytes: lend_to_links(assignment, spare_bytes - pinned_bytes),
+            wanted_bytes: page_bytes - pinned_bytes,
+        })
+    }
+}

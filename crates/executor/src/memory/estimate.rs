@@ -1,0 +1,135 @@
+//! Estimates the size of a member's share before there is a plan that counts it.
+//!
+//! A job is admitted by the low estimate, so that none is refused that would fit. A refusal advises the high one, so that
+//! following the advice once is enough.
+
+use lockstep_engine::{Counts, PagedPartition};
+use lockstep_graph::Cuts;
+
+use super::Budget;
+use crate::load::Survey;
+use crate::member::Assignment;
+
+/// A count that comes from a sample may be too low by one part in this many.
+const SAMPLING_SHARE: u64 = 8;
+/// An id takes at least about this much in a packed list.
+const LEAST_ID_BYTES: u64 = 2;
+/// Even a web crawl in the order of its URLs has a row for this many edges.
+const MOST_EDGES_A_ROW: u64 = 6;
+
+#[derive(Clone, Copy)]
+pub(super) struct Estimate {
+    pub low: Counts,
+    /// This holds for the largest share of any member, if that has as many partitions as this one.
+    pub high: Counts,
+}
+
+impl Estimate {
+    pub fn exact(counts: Counts) -> Estimate {
+        Estimate { low: counts, high: counts }
+    }
+}
+
+impl Budget {
+    /// This member's partitions will keep `string_bytes` of string ids.
+    pub(super) fn estimate_from_survey(
+        &self,
+        assignment: &Assignment,
+        survey: &Survey,
+        string_bytes: u64,
+    ) -> Estimate {
+        let cuts = &survey.cuts;
+        let of_share = |edges: u64, vertices: u64, rows: u64, id_bytes: u64| Counts {
+            partitions: assignment.partitions().count() as u64,
+            partition_bytes: edges * (2 + self.weight_bytes)
+                + rows * id_bytes
+                + vertices.min(edges) * (4 + id_bytes),
+            resident_bytes: string_bytes + vertices * id_bytes,
+            vertices,
+            edges,
+            rows,
+            hubs: cuts.hubs().ids().len() as u64,
+            largest_partition_vertices: cuts.vertices().iter().copied().max().unwrap_or(0),
+            ..Counts::default()
+        };
+        let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|it| own_sum(assignment, it));
+        let low = of_share(edges, vertices, edges / MOST_EDGES_A_ROW, LEAST_ID_BYTES);
+        let low = Counts { senders: low.rows.min(vertices / 2), inflow_slots: low.rows / 2, ..low };
+
+        let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|it| largest_sum(assignment, it));
+        let high = of_share(edges, vertices, edges, widest_id_bytes(cuts));
+        let name_bytes = if survey.renumbering.is_some() { vertices * size_of::<u64>() as u64 } else { 0 };
+        let leaving_edges = (edges as f64 * survey.leaving_fraction) as u64;
+        let high = Counts {
+            resident_bytes: high.resident_bytes + string_bytes / 2 + name_bytes + hub_degree_bytes(high),
+            senders: vertices.min(edges),
+            ..high
+        };
+        Estimate { low, high: with_most_slots(assignment, cuts, high, leaving_edges) }
+    }
+
+    pub(super) fn estimate_from_partitions<'a>(
+        &self,
+        assignment: &Assignment,
+        survey: &Survey,
+        partitions: impl Iterator<Item = &'a PagedPartition> + Clone,
+    ) -> Estimate {
+        let string_bytes = partitions.clone().map(|it| it.strings.heap_bytes() as u64).sum();
+        let Estimate { low, high } = self.estimate_from_survey(assignment, survey, string_bytes);
+        let counted = Counts::of_partitions(partitions);
+        let Counts { vertices, hubs, largest_partition_vertices, .. } = low;
+        let low = Counts {
+            resident_bytes: counted.resident_bytes + vertices * LEAST_ID_BYTES,
+            vertices,
+            inflow_slots: (counted.rows / 2).min(vertices * assignment.mesh.members() as u64),
+            hubs,
+            largest_partition_vertices,
+            ..counted
+        };
+        Estimate { low, high }
+    }
+}
+
+/// Each partition counts its edges from each hub.
+pub(super) fn hub_degree_bytes(counts: Counts) -> u64 {
+    counts.partitions * counts.hubs * size_of::<u32>() as u64
+}
+
+/// Bounds what arrives at a member, given about how many of its edges lead out of their partitions.
+fn with_most_slots(assignment: &Assignment, cuts: &Cuts, counts: Counts, leaving_edges: u64) -> Counts {
+    let (mesh, leaving_edges) = (&assignment.mesh, leaving_edges + leaving_edges / SAMPLING_SHARE);
+    let arrivals = leaving_edges.min(counts.vertices * mesh.members() as u64);
+    let inflow_slots = (counts.vertices + arrivals).min(counts.vertices * mesh.members() as u64);
+    // A relay takes as many in again, though its own relays have combined some.
+    let relayed_slots = if mesh.routes().combines_for_others(mesh.rank()) { inflow_slots } else { 0 };
+    let all_vertices: u64 = cuts.vertices().iter().sum();
+    Counts {
+        inflow_slots: inflow_slots + relayed_slots,
+        exits: leaving_edges.min(all_vertices * rayon::current_num_threads() as u64),
+        arrivals,
+        ..counts
+    }
+}
+
+/// Returns the bytes that any id takes in a packed list. The last range has no known end, so it may hold wider ids.
+fn widest_id_bytes(cuts: &Cuts) -> u64 {
+    let starts = cuts.in_id_order().iter().map(|&partition| cuts.start_of(partition));
+    let greatest = starts.filter(|&start| start < u64::MAX).max().unwrap_or(0);
+    if (1..1 << 30).contains(&greatest) { 4 } else { 8 }
+}
+
+fn own_sum(assignment: &Assignment, by_partition: &[u64]) -> u64 {
+    assignment.partitions().map(|partition| by_partition[partition.index()]).sum()
+}
+
+/// Returns the most that any member would have if it had as many partitions as this one, with a margin for sampling.
+fn largest_sum(assignment: &Assignment, by_partition: &[u64]) -> u64 {
+    let mut by_member = vec![(0, 0); assignment.mesh.members()];
+    for (owner, count) in assignment.plan.owners.iter().zip(by_partition) {
+        let (sum, partitions) = &mut by_member[owner.index()];
+        (*sum, *partitions) = (*sum + count, *partitions + 1);
+    }
+    let means = by_member.into_iter().map(|(sum, partitions): (u64, u64)| sum.div_ceil(partitions.max(1)));
+    let sum = means.max().unwrap_or(0) * assignment.partitions().count() as u64;
+    sum + sum / SAMPLING_SHARE
+}
