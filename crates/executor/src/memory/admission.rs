@@ -4,6 +4,7 @@ use lockstep_engine::{Error, Result};
 use lockstep_protocol::{Footprint, Trouble};
 
 use super::estimate::Estimate;
+use super::need::CODE_SLACK_BYTES;
 use super::{Budget, lend_to_links};
 use crate::load::Survey;
 use crate::member::{Assignment, Member};
@@ -82,7 +83,10 @@ impl Budget {
         let pinned_bytes = page_bytes.saturating_sub(room_bytes).min(spare_bytes);
         Ok(Spare {
             pinned_bytes,
-            free_bytes: lend_to_links(assignment, spare_bytes - pinned_bytes),
+            free_bytes: lend_to_links(
+                assignment,
+                (spare_bytes - pinned_bytes).saturating_sub(CODE_SLACK_BYTES),
+            ),
             wanted_bytes: page_bytes - pinned_bytes,
         })
     }

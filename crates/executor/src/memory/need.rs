@@ -13,6 +13,10 @@ use crate::member::Assignment;
 
 pub(super) const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 
+/// The kernel maps more of the binary than is used, by an amount that depends on how the file came into its cache. That
+/// counts as resident in both the worker and the executor, so this much is left unused where the limit allows.
+pub(super) const CODE_SLACK_BYTES: u64 = 16 * MIB;
+
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 /// It is also enough for a thread of the plan, which numbers the ids of about as many rows.
 const BUILDER_BYTES: u64 = 76;
@@ -95,7 +99,11 @@ impl Budget {
         ];
         let all = stages.into_iter().fold(Footprint::default(), Footprint::max);
         let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
-        Footprint { page_bytes: all.page_bytes + kept_bytes, ..all }
+        Footprint {
+            fixed_bytes: all.fixed_bytes + CODE_SLACK_BYTES,
+            page_bytes: all.page_bytes + kept_bytes,
+            ..all
+        }
     }
 
     pub(super) fn engine_need(&self, counts: Counts) -> Need {

@@ -2,9 +2,7 @@
 
 use std::fs;
 
-use lockstep_protocol::{JobState, JobStatus};
-
-use crate::support::{Cluster, Site, graphs};
+use crate::support::{Cluster, Limits, Site, graphs};
 
 /// Starts a worker on each of these `machines`.
 fn start<'a>(site: &'a Site, store: &str, machines: &[&str], options: &str) -> Cluster<'a> {
@@ -61,34 +59,19 @@ fn between_machines_values_are_compressed_and_a_repeatable_job_rounds_none() {
 /// Most edges of this graph have a slot to themselves, so the histories are a large share of its memory.
 const SCATTERED: &str = "pagerank --iterations 3 --input generated:road?side=1000&ids=scrambled";
 
-/// Starts with `mebibytes` and follows the advice of each job that does not fit, until one is done. Returns the memory
-/// of that job, which its workers have kept to, and its report.
-fn run_in_least_memory(site: &Site, mut mebibytes: u64, when: &str) -> (u64, JobStatus) {
-    loop {
-        let name = format!("{when}-{mebibytes}");
-        let cluster =
-            start(site, &format!("store-{name}"), &["a", "b", "c"], &format!("--memory {mebibytes}MiB"));
-        let job = cluster.submit(&format!("{SCATTERED} --output {name} --workers 3 --compress {when}"));
-        let status = cluster.await_status(&job, |status| status.state.has_ended());
-        if status.state == JobState::Done {
-            assert!(status.workers.iter().all(|it| it.peak_memory_bytes <= mebibytes << 20), "{status:?}");
-            site.lockstep(&format!("verify {SCATTERED} --output {name}")).succeeded();
-            return (mebibytes, status);
-        }
-        let advice = status.reason.as_ref().and_then(|it| it.split_once("--memory ")?.1.split_once("MiB"));
-        let advised = advice.unwrap_or_else(|| panic!("no advice in {status:?}")).0.parse().unwrap();
-        assert!(advised > mebibytes, "{status:?}");
-        mebibytes = advised;
-    }
-}
-
 #[test]
-fn without_memory_for_histories_auto_sends_plain_values_and_always_says_what_it_needs() {
+fn without_memory_for_histories_values_are_coded_without_them() {
     let site = Site::new();
-    let (least, plain) = run_in_least_memory(&site, 64, "never");
-    let (of_auto, auto) = run_in_least_memory(&site, least, "auto");
-    let (of_always, always) = run_in_least_memory(&site, least, "always");
-    assert!(of_auto == least && of_always > least, "{least}, {of_auto} and {of_always} MiB");
-    let bytes = [plain, auto, always].map(|report| report.network_bytes);
-    assert!(bytes[1].abs_diff(bytes[0]) < bytes[0] / 200 && bytes[2] < bytes[0] * 3 / 4, "{bytes:?}");
+    let least = Limits::TINY.advice_for(&site, SCATTERED, 3);
+    let bytes_within = |limits: Limits, when: &str| {
+        let name = format!("{when}-{}", limits.memory_mebibytes);
+        let cluster = limits.start(&site, &format!("store-{name}"), 3);
+        let report = cluster.check_into(&name, SCATTERED, &format!("--compress {when}"));
+        limits.assert_kept(&report);
+        report.network_bytes
+    };
+    let [plain, auto, always] = ["never", "auto", "always"].map(|when| bytes_within(least, when));
+    let with_histories = bytes_within(Limits { memory_mebibytes: 1024, ..least }, "always");
+    let bytes = [plain, auto, always, with_histories];
+    assert!(auto < plain * 3 / 4 && always < plain * 3 / 4 && with_histories != always, "{bytes:?}");
 }

@@ -2,6 +2,7 @@
 //! the loss of a worker.
 
 mod answers;
+mod capacity;
 mod compression;
 mod convergence;
 mod corners;

@@ -5,15 +5,8 @@ use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use crate::support::graphs;
 use crate::support::storage_rig::*;
-
-/// The `--memory` option that a reason advises.
-fn advised_memory(status: &JobStatus) -> String {
-    let advice =
-        status.reason.as_ref().and_then(|reason| reason.split_once("--memory ")?.1.split_once("MiB"));
-    format!("--memory {}MiB", advice.unwrap_or_else(|| panic!("no advice in {status:?}")).0)
-}
+use crate::support::{Limits, graphs};
 
 /// Starts workers `w0`, `w1`... with too little memory, and follows the advice of each job that fails until
 /// one is done. Gives the option that sufficed.
@@ -31,7 +24,10 @@ pub fn least_memory(rig: &mut StorageRig, workers: usize, options: &str) -> Stri
             rig.cluster.await_workers(0);
             return memory;
         }
-        memory = advised_memory(&rig.assert_ends_without_output(&job, JobState::Failed, &["does not fit"]));
+        memory = {
+            let refusal = rig.assert_ends_without_output(&job, JobState::Failed, &["does not fit"]);
+            Limits { scratch_mebibytes: None, ..Limits::advised_by(&refusal) }.to_string()
+        };
         rig.cluster.workers.clear();
         rig.cluster.await_workers(0);
     }

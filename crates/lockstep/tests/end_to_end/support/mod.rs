@@ -6,6 +6,7 @@
 
 mod cluster;
 pub mod graphs;
+mod limits;
 pub mod network_rig;
 pub mod own_programs;
 mod poller;
@@ -26,6 +27,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 pub use cluster::Cluster;
+pub use limits::Limits;
 pub use process::{Outcome, Process, signal};
 pub use recorder::StatusRecorder;
 pub use rustix::process::Signal;
