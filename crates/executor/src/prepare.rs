@@ -145,9 +145,10 @@ impl Preparer {
                 self.stage(assignment, |draft| {
                     let mut copier = draft.copy_edges(run[0]);
                     for &split in run {
+                        let numbers = numbers.of(split)?;
                         spools.replay_as_read(assignment, split, &mut |chunk| {
                             assignment.check()?;
-                            copier.add(numbers.apply(split, chunk)).map_err(failure::of_store)
+                            copier.add(numbers.apply(chunk)).map_err(failure::of_store)
                         })?;
                     }
                     let files = copier.finish().map_err(failure::of_store)?;

@@ -17,6 +17,7 @@ use lockstep_protocol::{Progress, Trouble};
 
 use crate::load::{SpoolMap, evict_spool};
 use crate::member::Assignment;
+use crate::memory::Budget;
 
 const POLL_GAP: Duration = Duration::from_millis(50);
 /// A spill waits this many polls for the other members on its disk to let go.
@@ -59,13 +60,22 @@ pub fn admit(folder: &Path, least_bytes: u64, enough_bytes: u64) -> Result<u64> 
     ))))
 }
 
-/// Makes room for pages by evicting spools.
-pub struct SpoolEvictor(pub SpoolMap);
+/// Makes room for pages by evicting spools. If the scratch limit is in the way even then, the graph does not fit.
+pub struct SpoolEvictor(pub SpoolMap, pub Budget);
 
 impl MakeRoom for SpoolEvictor {
     fn make_room(&self, _: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
-        while evict_spool(&self.0) && !write() {}
-        Ok(())
+        let SpoolEvictor(spools, budget) = self;
+        loop {
+            let (has_evicted, refusals) = (evict_spool(spools), SCRATCH_USAGE.refusals());
+            if write() {
+                return Ok(());
+            } else if !has_evicted {
+                let need =
+                    budget.need_at_scratch_limit.lock().filter(|_| SCRATCH_USAGE.refusals() > refusals);
+                return need.map_or(Ok(()), |need| Err(Error::Trouble(Trouble::OutOfMemory(need))));
+            }
+        }
     }
 }
 

@@ -15,6 +15,7 @@ pub struct ScratchUsage {
     limit_bytes: AtomicU64,
     bytes: AtomicU64,
     peak_bytes: AtomicU64,
+    refusals: AtomicU64,
     waited_nanos: AtomicU64,
 }
 
@@ -25,6 +26,7 @@ impl ScratchUsage {
             limit_bytes,
             bytes: AtomicU64::new(0),
             peak_bytes: AtomicU64::new(0),
+            refusals: AtomicU64::new(0),
             waited_nanos: AtomicU64::new(0),
         }
     }
@@ -41,6 +43,11 @@ impl ScratchUsage {
         self.peak_bytes.load(Relaxed)
     }
 
+    /// Returns how many writes the limit has refused.
+    pub fn refusals(&self) -> u64 {
+        self.refusals.load(Relaxed)
+    }
+
     /// Returns the time that all threads together have spent reading and writing [pages](crate::Page).
     pub fn waited(&self) -> Duration {
         Duration::from_nanos(self.waited_nanos.load(Relaxed))
@@ -51,6 +58,7 @@ impl ScratchUsage {
         let limit_bytes = self.limit_bytes.load(Relaxed);
         let add = |used: u64| Some(used + bytes).filter(|&used| used <= limit_bytes);
         let before = self.bytes.fetch_update(Relaxed, Relaxed, add).map_err(|_| {
+            self.refusals.fetch_add(1, Relaxed);
             let why = format!("its --scratch-limit of {} MiB is used up", limit_bytes >> 20);
             io::Error::new(io::ErrorKind::QuotaExceeded, why)
         })?;

@@ -77,7 +77,7 @@ impl Loader {
             (resources.scratch.clone(), save::Segments::new(&job, resources, store.clone()));
         let spools =
             Spools::new(job.clone(), store.clone(), scratch.clone(), weights, layout.both_ways, budget);
-        budget.pager.when_full(Arc::new(SpoolEvictor(spools.by_split())));
+        budget.pager.when_full(Arc::new(SpoolEvictor(spools.by_split(), budget)));
         Loader {
             job,
             store,

@@ -10,6 +10,9 @@ use crate::load::Survey;
 use crate::member::{Assignment, Member};
 use crate::scratch;
 
+/// Pages get this much before anything else does, so that a small graph needs no scratch space.
+pub(super) const LEAST_PINNED_BYTES: u64 = 4 << 20;
+
 /// The memory that a stage leaves over. Pages get whatever is not taken for something else.
 #[derive(Clone, Copy)]
 pub(super) struct Spare {
@@ -72,6 +75,11 @@ impl Budget {
         let largest = stages().max_by_key(|stage| stage.memory_bytes(owned));
         assignment.report(|progress| progress.own.footprint = largest);
 
+        // The estimate may be too low, which shows when the pages reach the limit.
+        let fitting_bytes = (self.limit_bytes - stage.memory_bytes(owned)).saturating_add(self.scratch_bytes);
+        let beyond_limit = Footprint { page_bytes: (fitting_bytes / owned).saturating_add(1), ..stage };
+        *self.need_at_scratch_limit.lock() = Some(beyond_limit.in_doubt_up_to(enough));
+
         let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
         let least_bytes = stages().map(scratch_of).fold(0, u64::max);
         let room_bytes = scratch::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
@@ -80,14 +88,14 @@ impl Budget {
         let spare_bytes = self.stranded.leave_of(spare_bytes, || assignment.drive(Member::shed_copies))?;
         let page_bytes = stage.page_bytes * owned;
         self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);
-        let pinned_bytes = page_bytes.saturating_sub(room_bytes).min(spare_bytes);
+        let pinned_bytes = page_bytes.saturating_sub(room_bytes).max(LEAST_PINNED_BYTES).min(spare_bytes);
         Ok(Spare {
             pinned_bytes,
             free_bytes: lend_to_links(
                 assignment,
                 (spare_bytes - pinned_bytes).saturating_sub(CODE_SLACK_BYTES),
             ),
-            wanted_bytes: page_bytes - pinned_bytes,
+            wanted_bytes: page_bytes.saturating_sub(pinned_bytes),
         })
     }
 }

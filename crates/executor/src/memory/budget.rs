@@ -8,6 +8,7 @@ use std::sync::Arc;
 use lockstep_engine::{Error, InitialValues, Pager, Result, Traits};
 use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
+use parking_lot::Mutex;
 
 use super::Stranded;
 use super::system::{
@@ -47,6 +48,8 @@ pub fn threads(resources: &Resources) -> u64 {
 pub struct Budget {
     /// An executor has one for as long as its process lasts.
     pub pager: &'static Arc<Pager>,
+    /// What to ask for if the pages reach the scratch limit. It is known once a stage has been admitted.
+    pub need_at_scratch_limit: &'static Mutex<Option<Footprint>>,
     pub(super) limit_bytes: u64,
     /// The most that may be on scratch.
     pub(super) scratch_bytes: u64,
@@ -114,6 +117,7 @@ impl Budget {
     fn bare(limit_bytes: u64, pager: Arc<Pager>) -> Budget {
         Budget {
             pager: Box::leak(Box::new(pager)),
+            need_at_scratch_limit: Box::leak(Box::default()),
             limit_bytes,
             scratch_bytes: u64::MAX,
             margin_bytes: 0,

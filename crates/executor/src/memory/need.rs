@@ -7,6 +7,7 @@ use lockstep_protocol::Footprint;
 use lockstep_store::BUCKET_WRITER_BYTES;
 
 use super::Budget;
+use super::admission::LEAST_PINNED_BYTES;
 use super::budget::{BASE_BYTES, LEAST_PAGE_BYTES, MIB, THREAD_BYTES};
 use crate::load::Survey;
 use crate::member::Assignment;
@@ -15,7 +16,7 @@ pub(super) const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 
 /// The kernel maps more of the binary than is used, by an amount that depends on how the file came into its cache. That
 /// counts as resident in both the worker and the executor, so this much is left unused where the limit allows.
-pub(super) const CODE_SLACK_BYTES: u64 = 16 * MIB;
+pub(super) const CODE_SLACK_BYTES: u64 = 12 * MIB;
 
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 /// It is also enough for a thread of the plan, which numbers the ids of about as many rows.
@@ -100,7 +101,7 @@ impl Budget {
         let all = stages.into_iter().fold(Footprint::default(), Footprint::max);
         let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
         Footprint {
-            fixed_bytes: all.fixed_bytes + CODE_SLACK_BYTES,
+            fixed_bytes: all.fixed_bytes + CODE_SLACK_BYTES + LEAST_PINNED_BYTES,
             page_bytes: all.page_bytes + kept_bytes,
             ..all
         }

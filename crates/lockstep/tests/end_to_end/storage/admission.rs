@@ -8,30 +8,45 @@ use lockstep_protocol::{JobState, JobStatus};
 use crate::support::storage_rig::*;
 use crate::support::{Limits, graphs};
 
-/// Starts workers `w0`, `w1`... with too little memory, and follows the advice of each job that fails until
-/// one is done. Gives the option that sufficed.
-pub fn least_memory(rig: &mut StorageRig, workers: usize, options: &str) -> String {
+/// Starts workers `w0`, `w1`... with these `limits`, runs a job, and stops them. Returns the job's advice if it is refused.
+fn try_limits(rig: &mut StorageRig, workers: usize, options: &str, limits: Limits) -> Result<(), Limits> {
+    (0..workers).for_each(|number| rig.add_worker(&format!("w{number}"), &limits.to_string()));
+    rig.cluster.await_workers(workers);
+    let name = format!("trial-{}", limits.memory_mebibytes);
+    let job = rig.submit_as(&name, &name, options);
+    let outcome = match job.statuses.until(|status| status.state.has_ended()).state {
+        JobState::Done => Ok(()),
+        _ => Err(Limits::advised_by(&rig.assert_ends_without_output(
+            &job,
+            JobState::Failed,
+            &["does not fit"],
+        ))),
+    };
+    rig.cluster.workers.clear();
+    rig.cluster.await_workers(0);
+    outcome.map_err(|advice| Limits { scratch_mebibytes: None, ..advice })
+}
+
+/// Returns the memory that a job's first refusal advises, once the job has been done with it.
+pub fn advised_memory(rig: &mut StorageRig, workers: usize, options: &str) -> Limits {
     rig.release_brake();
-    let mut memory = "--memory 20MiB".to_owned();
-    // The need is worked out again after each of three stages of loading.
-    for round in 0..4 {
-        (0..workers).for_each(|number| rig.add_worker(&format!("w{number}"), &memory));
-        rig.cluster.await_workers(workers);
-        let name = format!("trial-{round}");
-        let job = rig.submit_as(&name, &name, options);
-        if job.statuses.until(|status| status.state.has_ended()).state == JobState::Done && round > 0 {
-            rig.cluster.workers.clear();
-            rig.cluster.await_workers(0);
-            return memory;
+    let advice = try_limits(rig, workers, options, Limits::TINY).expect_err("no job fits");
+    try_limits(rig, workers, options, advice).expect("the first advice is enough");
+    advice
+}
+
+/// The advice has a margin, so this finds the least memory that admits the job by bisection.
+fn least_memory(rig: &mut StorageRig, workers: usize, options: &str) -> Limits {
+    let mut enough = advised_memory(rig, workers, options);
+    let mut too_little = Limits::TINY.memory_mebibytes;
+    while too_little + 1 < enough.memory_mebibytes {
+        let limits = Limits { memory_mebibytes: too_little.midpoint(enough.memory_mebibytes), ..enough };
+        match try_limits(rig, workers, options, limits) {
+            Ok(()) => enough = limits,
+            Err(_) => too_little = limits.memory_mebibytes,
         }
-        memory = {
-            let refusal = rig.assert_ends_without_output(&job, JobState::Failed, &["does not fit"]);
-            Limits { scratch_mebibytes: None, ..Limits::advised_by(&refusal) }.to_string()
-        };
-        rig.cluster.workers.clear();
-        rig.cluster.await_workers(0);
     }
-    panic!("following the advice up to {memory} did not help");
+    enough
 }
 
 fn edges_of(status: &JobStatus, worker: &str) -> u64 {
@@ -81,7 +96,7 @@ fn a_job_fails_pauses_or_moves_by_the_memory_that_workers_have() {
         rig.program = "checksum --iterations 12".into();
         let options = "--workers 3 --min-workers 1 --checkpoint-every 4";
         rig.start("", 0);
-        let memory = least_memory(rig, 3, options);
+        let memory = least_memory(rig, 3, options).to_string();
 
         rig.set_brake(Duration::from_millis(300));
         rig.worker_tap.hold_writes(STAGING);

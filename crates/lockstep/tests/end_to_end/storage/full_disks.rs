@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::admission::least_memory;
+use super::admission::advised_memory;
 use crate::support::storage_rig::*;
 use crate::support::{Process, Site, eventually, graphs};
 
@@ -166,7 +166,7 @@ fn a_job_goes_on_without_a_worker_that_has_no_room_to_spill() {
         rig.program = "checksum --iterations 2".into();
         let options = "--workers 1 --no-combiner --checkpoint-every 0";
         rig.start("", 0);
-        let memory = least_memory(rig, 1, options);
+        let memory = advised_memory(rig, 1, options).to_string();
         let disk = Disk::at(rig, "scratch");
         disk.fill(rig);
         rig.add_worker("w0", &format!("{memory} --scratch {}/scratch", rig.volume.url()));
@@ -252,7 +252,7 @@ fn spools_leave_room_on_their_disk_and_go_when_the_output_needs_more() {
 fn short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_copies() {
     in_each_case([(FOLDER, false), (FOLDER, true)], |rig, is_full| {
         rig.start("", 0);
-        let memory = least_memory(rig, 2, "--workers 2");
+        let memory = advised_memory(rig, 2, "--workers 2");
         let disk = Disk::at(rig, "scratch");
         if is_full {
             disk.fill(rig);
