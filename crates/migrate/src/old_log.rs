@@ -12,6 +12,7 @@ use lockstep_protocol::{
 };
 use lockstep_store::{Bytes, Error, Result, Store};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::decode::{self, Decoded, Decoding, recode, with_defaults};
 use crate::format_0;
@@ -159,8 +160,7 @@ impl OldLog {
         let is_later = |path: &str| path.len() == next.len() && *path > *next;
         let mut has_lost_one = store.list("log")?.iter().any(|object| is_later(&object.path));
         for object in store.list(Beacon::FOLDER)? {
-            let beacon = Beacon::decode(&store.get(&object.path)?);
-            has_lost_one |= beacon.is_some_and(|beacon| beacon.log_length > self.end.length);
+            has_lost_one |= announced_length(&store.get(&object.path)?) > Some(self.end.length);
         }
         let what = "is missing, although the log went on; restore it from a backup, and migrate again";
         if has_lost_one { Err(log::fault(store.url(), self.end.length, what)) } else { Ok(()) }
@@ -243,6 +243,17 @@ impl OldJob {
         }
         Ok(())
     }
+}
+
+/// Returns the length that a beacon gives the log. The beacons of format 0 give none.
+fn announced_length(beacon: &[u8]) -> Option<u64> {
+    #[derive(Deserialize)]
+    struct OldBeacon {
+        log_length: u64,
+    }
+    let (checksum, body) = beacon.split_first_chunk()?;
+    let beacon: OldBeacon = ciborium::from_reader(body).ok()?;
+    (u64::from_le_bytes(*checksum) == xxh3_64(body)).then_some(beacon.log_length)
 }
 
 /// Returns the name and the content of an enum's variant.

@@ -14,7 +14,7 @@ use crate::{
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
 /// Beacons are hints: only the log says who leads. They are CBOR with the names of their fields, so that a
-/// version that adds a field with a default and this one can read each other's. A checksum comes first, since a
+/// version that adds a field is still found by this one. A checksum comes first, since a
 /// damaged `log_length` would make coordinators refuse a log that is whole.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Beacon {
@@ -36,17 +36,13 @@ pub struct Beacon {
     /// A standby gives 0, since it may have read an entry that was not yet synced.
     pub log_length: u64,
     /// Whether a leader has a job that waits for workers, so that a standby which reaches more workers should take over.
-    #[serde(default)]
     pub lacks_workers: bool,
     /// The job that a leader's own calls to storage hold up, so that a standby may try them in its place. It is the default key
     /// if only the log is held up.
-    #[serde(default)]
     pub stuck_on: Option<JobKey>,
     /// Whether a job is getting on meanwhile, which a standby that reaches fewer workers could set back.
-    #[serde(default)]
     pub runs_others: bool,
     /// The most workers that the cluster is known to have had at once. The log learns that only through a job.
-    #[serde(default)]
     pub most_workers: u32,
 }
 

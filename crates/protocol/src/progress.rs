@@ -99,7 +99,6 @@ pub struct Part {
     /// The record of an upload has none.
     pub seal: Option<Seal>,
     /// What tells its published copy from an equal file of another writer, if the storage keeps such a thing.
-    #[serde(default)]
     pub origin: Option<String>,
 }
 

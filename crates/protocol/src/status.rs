@@ -139,7 +139,6 @@ pub struct JobStatus {
     /// This is 1 and rises with each rollback. A move does not raise it.
     pub attempt: Attempt,
     /// How often partitions have moved between live workers.
-    #[serde(default)]
     pub moves: u32,
     pub superstep: u64,
     /// The last superstep, for a program that knows it in advance.
@@ -147,7 +146,6 @@ pub struct JobStatus {
     /// Of the newest complete checkpoint in the store.
     pub checkpoint_superstep: Option<u64>,
     /// Of the newest checkpoint that the workers keep among themselves, in two places for each partition.
-    #[serde(default)]
     pub peer_checkpoint_superstep: Option<u64>,
     pub supersteps_redone: u64,
     /// How much of loading is behind, from 0 to 1.
@@ -169,16 +167,13 @@ pub struct JobStatus {
     pub messages_sent: u64,
     pub messages_received: u64,
     pub network_bytes: u64,
-    #[serde(default)]
     pub network_bytes_between_machines: u64,
     pub spilled_bytes: u64,
     /// What the supersteps of the latest attempt mostly wait for. It is `None` until one has been timed.
     pub bottleneck: Option<Bottleneck>,
     /// How the workers of the present or last attempt reach each other. It is `None` until the job starts.
-    #[serde(default)]
     pub exchange: Option<Exchange>,
     /// How many rows those workers stand in: one in a direct exchange.
-    #[serde(default)]
     pub exchange_rows: u32,
     pub seconds: Seconds,
     pub phases: Phases,
@@ -235,12 +230,10 @@ pub struct Saving {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MemberStatus {
     pub name: String,
-    #[serde(default)]
     pub machine: String,
     pub vertices: u64,
     pub edges: u64,
     pub network_bytes: u64,
-    #[serde(default)]
     pub network_bytes_between_machines: u64,
     /// Of the worker and its executor together.
     pub peak_memory_bytes: u64,

@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::{RELEASES, unpack};
 use crate::support::scripts::shell;
-use crate::support::{Cluster, Site, side_by_side};
+use crate::support::{Cluster, Site, Storage, side_by_side};
 
 const ENDED_JOBS: [&str; 4] = ["done", "done-python", "failed", "cancelled"];
 
@@ -202,6 +202,24 @@ fn a_copy_of_an_old_store_is_migrated_only_by_adoption_and_leaves_the_originals_
     cluster.lockstep("cancel committed").succeeded();
     cluster.check(&format!("wcc --input {}/small.tsv", recording.root), "");
     assert_eq!(recording.files(&site), before);
+}
+
+#[test]
+fn an_old_store_is_converted_in_a_bucket_too() {
+    let recording = Recording::of("2fdcd74");
+    let (site, bucket) = Storage::Bucket.site();
+    let cluster = Cluster::new(&site, &format!("{}/store", bucket.unwrap()));
+    let (from, to) = (site.store(&recording.store), site.store(&cluster.store));
+    for file in from.list("").unwrap() {
+        to.put(&file.path, from.get(&file.path).unwrap()).unwrap();
+    }
+
+    cluster.lockstep("store adopt").exited_with(0, &["job running is held"]);
+    let left = Vec::from_iter(to.list("jobs").unwrap().into_iter().map(|file| file.path));
+    assert!(matches!(&left[..], [code] if code.starts_with("jobs/queued-python/code/lockstep-")), "{left:?}");
+    let cluster = cluster.with_processes(0, "");
+    cluster.await_done("done");
+    assert!(!cluster.history("done").supersteps.is_empty());
 }
 
 #[test]
