@@ -84,6 +84,8 @@ def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
         return _from_frame(data, role, columns)
     if is_a(data, "pandas", "Series"):
         return _from_series(data, role, columns)
+    if is_a(data, "pyarrow.dataset", "Dataset"):
+        data = data.scanner().to_reader()
     if is_a(data, "polars", "LazyFrame"):
         data = data.collect()
     # Polars gives these names to the columns of an array, so such a frame is read as an array is.

@@ -4,15 +4,15 @@ import os
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from typing import Literal, NamedTuple, TypedDict
+from typing import Any, Literal, NamedTuple, TypedDict, cast
 
-from . import graphs, inputs, tables
+from . import graphs, inputs, snapshots, tables
 from .arguments import check_columns_of_file, column_names, flag, flag_words, option_words
 from .cluster import Cluster, Request
 from .errors import JobError, UsageError
 from .progress import Progress
 from .result import PreparedGraph
-from .storage import Location, Scratch, absolute_url
+from .storage import Location, Scratch, absolute_url, creating
 
 Data = Location | inputs.Table
 
@@ -121,22 +121,29 @@ def staged(
     }
     columns = {role: column_names(role.option, given) for role, given in chosen.items()}
     graph = graphs.unpack(graphs.Graph(edges, options.get("vertices"), undirected), columns[inputs.EDGES])
-    urls, table_names, folders = {}, {}, [result] if result else []
+    urls: dict[str, str | list[str]] = {}
+    table_names, folders = {}, [result] if result else []
 
     with ExitStack() as cleanup:
         given = graph.edges, graph.vertices, options.get("initial"), *(it.data for it in own_tables)
         for role, data in zip(chosen, given, strict=True):
             name = role.argument
-            if isinstance(data, str | os.PathLike):
+            snapshot = snapshots.of(data, columns[role]) if role is inputs.EDGES else None
+            if not snapshot and (paths := _paths_in(data, role)):
                 check_columns_of_file(role.option, chosen[role])
-                urls[name] = os.path.expanduser(data)
+                urls[name] = paths
             elif data is not None:
                 scratch = cluster.scratch()
                 cleanup.callback(scratch.remove)
                 folders.append(scratch)
-                urls[name] = f"{scratch.url}/{name}.parquet"
-                table_names[urls[name]] = f"the table `{name}`"
-                schema = tables.write(data, role, columns[role], urls[name])
+                url = f"{scratch.url}/{name}.{'list' if snapshot else 'parquet'}"
+                if snapshot:
+                    with creating(url) as file:
+                        file.write(snapshot.as_list())
+                    url, schema = f"list:{url}", snapshot.schema
+                else:
+                    schema = tables.write(cast(inputs.Table, data), role, columns[role], url)
+                urls[name], table_names[url] = url, f"the table `{name}`"
                 if role is inputs.EDGES and tables.has_string_ids(schema, columns[role]):
                     ids = ids or "string"
                 # The engine would take a bare number for a position too.
@@ -204,6 +211,13 @@ def _seconds(name: str, given: object) -> float:
     if isinstance(given, bool) or not isinstance(given, int | float) or not given >= 0:
         raise UsageError(f"`{name}` must be a number of seconds, or `math.inf`, and not {given!r}")
     return given
+
+
+def _paths_in(data: Any, role: inputs.Role) -> list[str]:
+    """Returns none unless `data` is a path, or the edges are a list of paths. Other lists hold ids."""
+    items = data if role is inputs.EDGES and isinstance(data, list | tuple) else [data]
+    are_paths = all(isinstance(it, str | os.PathLike) for it in items)
+    return [os.path.expanduser(it) for it in items] if are_paths else []
 
 
 def _in_python(message: str, roles: Iterable[inputs.Role]) -> str:

@@ -23,7 +23,7 @@ def run_page(page, store, check=""):
 
 
 @pytest.mark.parametrize(
-    "page", ["docs/python.md", "docs/programs.md", "docs/deduplicate.md", "docs/paths.md"]
+    "page", ["docs/python.md", "docs/programs.md", "docs/tables.md", "docs/deduplicate.md", "docs/paths.md"]
 )
 def test_the_examples_of_a_page_run(page, store, temporary):
     run_page(page, store)

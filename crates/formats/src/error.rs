@@ -54,6 +54,10 @@ impl Error {
         Error::Inaccessible { url: url.to_owned(), fault, why }
     }
 
+    pub(crate) fn missing(url: &str, why: String) -> Error {
+        Error::Inaccessible { url: url.to_owned(), fault: InputFault::Missing, why }
+    }
+
     /// For bytes that fail a checksum or do not decode, which may be the fault of this machine's memory or cache.
     pub(crate) fn damaged(url: &str, why: String) -> Error {
         Error::Inaccessible { url: url.to_owned(), fault: InputFault::Damaged, why }

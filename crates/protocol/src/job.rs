@@ -158,6 +158,8 @@ pub enum CodeKind {
 pub struct InputSpec {
     /// A file, folder or glob of edges.
     pub edges: String,
+    /// Further files, folders or globs of edges.
+    pub more_edges: Vec<String>,
     /// A file, folder or glob of ids that are vertices even if no edge names them.
     pub vertices: Option<String>,
     /// A file, folder or glob of ids with their initial values. It repeats the program's parameter `initial`.
@@ -189,7 +191,11 @@ pub struct InputSpec {
 impl InputSpec {
     /// Returns the URL of every table that the job reads, with the edges first.
     pub fn urls(&self) -> impl Iterator<Item = &String> {
-        [&self.edges].into_iter().chain(self.urls_beside_edges())
+        self.edge_urls().chain(self.urls_beside_edges())
+    }
+
+    pub fn edge_urls(&self) -> impl Iterator<Item = &String> {
+        [&self.edges].into_iter().chain(&self.more_edges)
     }
 }
 

@@ -70,6 +70,7 @@ impl Owned {
             Owned::Client => &[
                 "in-use",
                 "edges.parquet",
+                "edges.list",
                 "vertices.parquet",
                 "initial.parquet",
                 ".lockstep-token-%",

@@ -33,7 +33,8 @@ impl Location {
             None if url.is_empty() => return Err(refuse("is empty")),
             None => return absolute_folder(url).map(Location::Folder),
             Some(("file", path)) if path.starts_with('/') => return Location::parse(path),
-            Some((scheme @ "s3", rest)) => (Provider::Amazon, scheme, rest),
+            // Hadoop and Spark write `s3a`.
+            Some(("s3" | "s3a", rest)) => (Provider::Amazon, "s3", rest),
             Some((scheme @ "gs", rest)) => (Provider::Google, scheme, rest),
             Some((scheme @ "az", rest)) => (Provider::Azure, scheme, rest),
             Some(_) => return Err(refuse("is not a kind of store that Lockstep knows")),

@@ -5,6 +5,7 @@ use lockstep_protocol::{InputFault, InputSpec};
 use lockstep_store::Object;
 
 use super::find::FileSet;
+use super::several::{self, LIST_SCHEME};
 use crate::bvgraph::BvGraph;
 use crate::{Error, Result};
 
@@ -12,6 +13,7 @@ use crate::{Error, Result};
 pub fn find_files(input: &InputSpec) -> Result<Vec<Object>> {
     let recipe = Recipe::from_url(&input.edges)?;
     let mut sets = match recipe.as_ref().map(Recipe::base) {
+        _ if several::applies_to(input) => vec![several::gather(input, FileSet::find)?],
         None => of_edges(&input.edges)?,
         Some(Base::Files { url, .. }) => of_edges(url)?,
         Some(Base::Generated(_)) => Vec::new(),
@@ -24,12 +26,12 @@ pub fn find_files(input: &InputSpec) -> Result<Vec<Object>> {
 
 /// Gives the files, folders and globs that an input names.
 pub fn urls_of(input: &InputSpec) -> Vec<String> {
-    let edges = match Recipe::from_url(&input.edges).ok().flatten().as_ref().map(Recipe::base) {
-        None => Some(input.edges.clone()),
-        Some(Base::Files { url, .. }) => Some(url.clone()),
-        Some(Base::Generated(_)) => None,
+    let places = |url: &String| match Recipe::from_url(url).ok().flatten().as_ref().map(Recipe::base) {
+        None => url.strip_prefix(LIST_SCHEME).map_or_else(|| vec![url.clone()], several::places_of),
+        Some(Base::Files { url, .. }) => vec![url.clone()],
+        Some(Base::Generated(_)) => Vec::new(),
     };
-    edges.into_iter().chain(input.urls_beside_edges().cloned()).collect()
+    input.edge_urls().flat_map(places).chain(input.urls_beside_edges().cloned()).collect()
 }
 
 fn of_edges(url: &str) -> Result<Vec<FileSet>> {

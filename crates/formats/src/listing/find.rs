@@ -1,16 +1,21 @@
 //! The files that a URL stands for: one file, all under a folder, or all that match a glob.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use lockstep_store::{Object, Store, leads_into_a_loop, split_url};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::glob::{GLOB_CHARACTERS, Glob, is_visible};
+use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::output::marker::MARKER;
-use crate::{Error, Result};
+use crate::{Error, Result, Room};
+
+const LOOKS_AT_ONCE: usize = 32;
 
 const LOOP_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -18,7 +23,7 @@ const LOOP_PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) struct FileSet {
     /// As the user gave it.
     pub(crate) url: String,
-    /// The folder that the files' paths start from.
+    /// The folder that the files' paths start from, or nothing if they are whole URLs.
     pub(crate) root: String,
     /// Sorted by path.
     pub(crate) files: Vec<Object>,
@@ -91,12 +96,20 @@ impl FileSet {
 
     /// Gives the files as they are now, one by one, without those that are gone.
     pub(super) fn look_again(&self) -> Result<Vec<Object>> {
-        let store = open(&self.root)?;
-        let look = |file: &Object| match store.head(&file.path) {
-            Err(lockstep_store::Error::NotFound(_)) => None,
-            found => Some(found.map_err(|error| Error::from_read(&self.url_of(file), error))),
+        let stores = self.open()?;
+        let look = |listed: &Object| {
+            let InputFile { store, object, url, .. } = stores.file(listed);
+            match store.head(&object.path) {
+                Err(lockstep_store::Error::NotFound(_)) => None,
+                Err(error) => Some(Err(Error::from_read(&url, error))),
+                Ok(found) => Some(Ok(Object { path: listed.path.clone(), ..found })),
+            }
         };
-        self.files.iter().filter_map(look).collect()
+        // Each look at a bucket waits for a round trip, so more run at once than there are cores.
+        let pool =
+            rayon::ThreadPoolBuilder::new().num_threads(self.files.len().clamp(1, LOOKS_AT_ONCE)).build();
+        let pool = pool.map_err(|error| Error::Unavailable(error.to_string()))?;
+        pool.install(|| self.files.par_iter().filter_map(look).collect())
     }
 
     /// Gives a test of whether a visible file would be in the set if it were at some path under the root.
@@ -115,7 +128,54 @@ impl FileSet {
     }
 
     pub(super) fn url_at(&self, path: &str) -> String {
-        format!("{}/{path}", self.root.trim_end_matches('/'))
+        if self.root.is_empty() {
+            path.to_owned()
+        } else {
+            format!("{}/{path}", self.root.trim_end_matches('/'))
+        }
+    }
+
+    pub(crate) fn open(&self) -> Result<Stores> {
+        if !self.root.is_empty() {
+            return Ok(Stores {
+                roots: vec![(String::new(), open(&self.root)?)],
+                url_prefix: self.url_at(""),
+            });
+        }
+        // A whole URL is found from the top of its bucket, or of the machine's disks.
+        let top =
+            |url: &str| url.split_inclusive('/').take(if url.starts_with('/') { 1 } else { 3 }).collect();
+        let tops = BTreeSet::<String>::from_iter(self.files.iter().map(|file| top(&file.path)));
+        let roots =
+            tops.into_iter().map(|top| open(&top).map(|store| (top, store))).collect::<Result<_>>()?;
+        Ok(Stores { roots, url_prefix: String::new() })
+    }
+}
+
+/// The stores that hold the files of one set.
+pub(crate) struct Stores {
+    /// Each store comes after the start of the paths that lie in it.
+    roots: Vec<(String, Store)>,
+    url_prefix: String,
+}
+
+impl Stores {
+    pub(crate) fn file(&self, listed: &Object) -> InputFile {
+        let mut roots = self.roots.iter();
+        let (path, store) = roots
+            .find_map(|(start, store)| Some((listed.path.strip_prefix(start)?, store)))
+            .expect("the file is in the set");
+        InputFile {
+            store: store.clone(),
+            object: Object { path: path.to_owned(), ..listed.clone() },
+            url: format!("{}{}", self.url_prefix, listed.path),
+            is_glance: false,
+            room: Room::default(),
+        }
+    }
+
+    pub(crate) fn are_local(&self) -> bool {
+        self.roots.iter().all(|(_, store)| store.is_local())
     }
 }
 

@@ -6,13 +6,14 @@ pub(crate) mod find;
 pub(crate) mod glob;
 mod look;
 pub(crate) mod reach;
+pub(crate) mod several;
 mod split;
 mod stamp;
 
 use std::collections::BTreeMap;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::{Ids, InputFault, InputSpec, PreparedGraph, Reading, VertexTable};
+use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading, VertexTable};
 use lockstep_store::Object;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -25,8 +26,8 @@ use self::look::Look;
 pub use self::split::Split;
 pub use self::stamp::{Stamp, with_strict_versions};
 use crate::bvgraph::BvGraph;
-use crate::file::damaged;
 use crate::file::encoding::Encoding;
+use crate::file::{InputFile, damaged};
 use crate::reader::batch::Content;
 use crate::text::declared::Declared;
 use crate::{Error, Result, prepared, tables};
@@ -60,6 +61,7 @@ impl Listing {
     pub fn list(input: &InputSpec) -> Result<Listing> {
         let recipe = Recipe::from_url(&input.edges)?;
         let edges = match recipe.as_ref().map(Recipe::base) {
+            _ if several::applies_to(input) => Edges::Files(find_several(input)?),
             None => find_edges(&input.edges, input)?,
             Some(Base::Files { url, .. }) => find_edges(url, input)?,
             Some(Base::Generated(spec)) => Edges::Generated(*spec),
@@ -188,10 +190,10 @@ impl Listing {
     /// Fails if a listed file now has another version. One that is gone matters only if it is read again.
     pub fn check_unchanged(&self) -> Result<()> {
         for listed in self.all_sets() {
-            let files = match FileSet::find(&listed.url) {
+            let files = match (!listed.root.is_empty()).then(|| FileSet::find(&listed.url)) {
                 // Something that cannot be listed has turned up, such as a link whose target has been deleted.
-                Err(Error::BadInput(_) | Error::Inaccessible { .. }) => listed.look_again()?,
-                found => found?.files,
+                None | Some(Err(Error::BadInput(_) | Error::Inaccessible { .. })) => listed.look_again()?,
+                Some(found) => found?.files,
             };
             for now in files {
                 if let Ok(index) = listed.files.binary_search_by(|file| file.path.cmp(&now.path))
@@ -216,10 +218,10 @@ impl Listing {
     pub(crate) fn checksum(&self) -> Result<u64> {
         let mut hashes = Vec::new();
         for set in self.all_sets() {
-            let store = find::open(&set.root)?;
+            let stores = set.open()?;
             let hash = |file: &Object| {
-                let content =
-                    store.checksum(file).map_err(|error| Error::from_store(&set.url_of(file), error))?;
+                let InputFile { store, object, url, .. } = stores.file(file);
+                let content = store.checksum(&object).map_err(|error| Error::from_store(&url, error))?;
                 Ok(xxh3_64_with_seed(file.path.as_bytes(), content))
             };
             hashes.extend(set.files.par_iter().map(hash).collect::<Result<Vec<_>>>()?);
@@ -309,6 +311,18 @@ fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {
     Ok(Edges::Files(set))
 }
 
+fn find_several(input: &InputSpec) -> Result<FileSet> {
+    let find_one =
+        |url: &str| match Recipe::from_url(url)?.is_none().then(|| find_edges(url, input)).transpose()? {
+            Some(Edges::Files(set)) => Ok(set),
+            _ => Err(Error::BadInput(format!(
+                "{url} is a whole graph, and not a table of edges, so it must be the only --input"
+            ))),
+        };
+    let set = existing(several::gather(input, find_one)?)?;
+    checks::partitions::check(&set, Role::Edges, input).map(|()| set)
+}
+
 /// Finds the vertices or a table that go with `edges`.
 fn find_beside(edges: &Edges, url: &str, role: Role, input: &InputSpec) -> Result<FileSet> {
     let (set, all) = FileSet::find_among(url)?;
@@ -323,13 +337,8 @@ fn find_beside(edges: &Edges, url: &str, role: Role, input: &InputSpec) -> Resul
 fn existing(set: FileSet) -> Result<FileSet> {
     let url = &set.url;
     if set.files.is_empty() {
-        return Err(Error::Inaccessible {
-            url: url.clone(),
-            fault: InputFault::Missing,
-            why: format!(
-                "no files found at {url}; check the path, and note that names starting with _ or . are skipped"
-            ),
-        });
+        let advice = "check the path, and note that names starting with _ or . are skipped";
+        return Err(Error::missing(url, format!("no files found at {url}; {advice}")));
     }
     for file in &set.files {
         let encoding = Encoding::from_name(&file.path);

@@ -24,7 +24,7 @@ use crate::file::encoding::Encoding;
 use crate::file::{InputFile, damaged};
 use crate::id_type::IdNotes;
 use crate::listing::Edges;
-use crate::listing::find::{self, FileSet};
+use crate::listing::find::{self, FileSet, Stores};
 use crate::recognise::Format;
 use crate::text::declared::Wanted;
 use crate::{Error, IdsSeen, Integer, Listing, Result, Room, Split, generated, parquet, prepared, text};
@@ -55,7 +55,7 @@ enum EdgeSource {
 }
 
 struct Source {
-    store: Store,
+    stores: Stores,
     set: FileSet,
     request: Request,
     recent: RecentFiles,
@@ -75,8 +75,8 @@ impl Reader {
         }
         let weights = min_weight.map_or(weights, MinWeight::weights_to_read);
         let source = |set: &FileSet, request| {
-            find::open(&set.root).map(|store| Source {
-                store,
+            set.open().map(|stores| Source {
+                stores,
                 set: set.clone(),
                 request,
                 recent: RecentFiles::default(),
@@ -124,7 +124,8 @@ impl Reader {
     /// Whether reads wait for a network, so that it pays to read more splits at once than there are cores.
     pub fn is_remote(&self) -> bool {
         match &self.edges {
-            EdgeSource::Files(Source { store, .. }) | EdgeSource::Prepared(_, store, _) => !store.is_local(),
+            EdgeSource::Files(source) => !source.stores.are_local(),
+            EdgeSource::Prepared(_, store, _) => !store.is_local(),
             EdgeSource::BvGraph(_, file) => !file.store.is_local(),
             EdgeSource::Generated(..) => false,
         }
@@ -186,19 +187,13 @@ impl Reader {
 
     /// Whether a split of the edges can give vertices too. This reads the start of each file.
     pub(crate) fn edge_files_list_vertices(&self) -> Result<bool> {
-        let Source { store, set, .. } = match &self.edges {
+        let Source { stores, set, .. } = match &self.edges {
             EdgeSource::Files(source) => source,
             EdgeSource::Generated(..) => return Ok(false),
             EdgeSource::BvGraph(..) | EdgeSource::Prepared(..) => return Ok(true),
         };
         let lists_vertices = |object: &Object| {
-            let file = InputFile {
-                store: store.clone(),
-                url: set.url_of(object),
-                object: object.clone(),
-                is_glance: true,
-                room: Room::default(),
-            };
+            let file = InputFile { is_glance: true, ..stores.file(object) };
             Ok(matches!(Opened::read(&file, false)?, Opened::Text { format: Format::Declared(_), .. }))
         };
         set.files.par_iter().map(lists_vertices).try_reduce(|| false, |one, other| Ok(one || other))
@@ -220,7 +215,7 @@ impl Reader {
         strings: Option<NumberOf<'_>>,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
-        let Source { store, set, request, recent } = match (split.content, &self.edges) {
+        let Source { stores, set, request, recent } = match (split.content, &self.edges) {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
                 generated::read(graph, *weights, split, &self.id_notes, sink);
                 return Ok(());
@@ -232,13 +227,10 @@ impl Reader {
             (Content::Edges, EdgeSource::Files(source)) => source,
             (Content::Vertices, _) => self.vertices.as_ref().expect("the split is of this reader's listing"),
         };
-        let object = set.files[split.file].clone();
         let file = InputFile {
-            store: store.clone(),
-            url: set.url_of(&object),
-            object,
             is_glance: self.is_glance,
             room: self.room.clone(),
+            ..stores.file(&set.files[split.file])
         };
 
         let opened = match split.pieces {

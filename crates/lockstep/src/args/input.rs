@@ -11,9 +11,10 @@ use super::{UsageError, values};
 pub struct InputArgs {
     /// A file, folder or glob of edges: text, DIMACS or Matrix Market (plain, gzip or zstd), or Parquet. Or a
     /// WebGraph NAME.graph. Or the folder of a prepared graph. Or a graph that needs no files, with the
-    /// options of `generate`: 'generated:web?scale=24&copies=17'
-    #[arg(long = "input", value_name = "URL", value_parser = values::input_url)]
-    edges: String,
+    /// options of `generate`: 'generated:web?scale=24&copies=17'. Or list:URL, a text file that names one file on each
+    /// line. Repeat this option for edge files in several places
+    #[arg(long = "input", value_name = "URL", value_parser = values::input_url, required = true)]
+    edges: Vec<String>,
     /// What the ids are, in the input and the output: whole numbers, or strings such as URLs. Strings are not
     /// split at commas, so repeat an option such as --source for each
     // `string` reads ids such as URLs, so give it if they are no whole numbers. That gain was not measured.
@@ -114,7 +115,8 @@ impl InputArgs {
 
     pub fn to_spec(&self) -> InputSpec {
         InputSpec {
-            edges: self.edges.clone(),
+            edges: self.edges[0].clone(),
+            more_edges: self.edges[1..].to_vec(),
             vertices: self.vertices.clone(),
             initial: None,
             seeds: None,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use lockstep_formats::LIST_SCHEME;
 use lockstep_formats::Share;
 use lockstep_generate::Recipe;
 use lockstep_protocol::{Compress, Exchange, Ids, JobId, OutputFormat, Tls};
@@ -39,6 +40,9 @@ pub fn files_url(text: &str) -> Result<String, lockstep_store::Error> {
 
 /// A recipe is spelled out in full, so that two spellings of one graph are the same input.
 pub fn input_url(text: &str) -> anyhow::Result<String> {
+    if let Some(list) = text.strip_prefix(LIST_SCHEME) {
+        return Ok(format!("{LIST_SCHEME}{}", url(list)?));
+    }
     let find_scale = |base: &str| anyhow::Ok(lockstep_formats::declared_scale(&url(base)?)?);
     let Some(recipe) = Recipe::from_url_with(text, find_scale)? else { return Ok(files_url(text)?) };
     Ok(recipe.map_base_url(files_url)?.to_string())

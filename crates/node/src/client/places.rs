@@ -28,7 +28,7 @@ pub(super) fn resolve_output(store_url: &str, spec: &JobSpec) -> Result<String, 
     }
     let part = format!("{output}/part-00000.{}", spec.output_format.extension());
     let input = &spec.input;
-    let mut inputs = [&input.edges].into_iter().chain(input.urls_beside_edges());
+    let mut inputs = input.urls();
     match inputs.find(|url| lockstep_formats::would_include(url, &part)) {
         Some(url) => refuse(&format!(
             "lies in the input {url}, so the next job would read it as part of that input; choose a folder \

@@ -15,7 +15,7 @@ const SECRET_NAMES: [&str; 8] =
 pub fn describe(spec: &JobSpec, status: JobStatus) -> JobStatus {
     JobStatus {
         program: spec.program.name.clone(),
-        input: mask_credentials(&spec.input.edges),
+        input: Vec::from_iter(spec.input.edge_urls().map(|url| mask_credentials(url))).join(", "),
         output: mask_credentials(&spec.output),
         options: options(spec),
         ..status
@@ -29,6 +29,7 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         input:
             InputSpec {
                 edges: _,
+                more_edges: _,
                 vertices,
                 initial: _,
                 seeds: _,

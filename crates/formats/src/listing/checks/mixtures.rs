@@ -64,11 +64,14 @@ pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
 /// Fails if `edges` holds, among other files, one that the job also reads in another `role`.
 pub(in crate::listing) fn check_apart(edges: &FileSet, other: &FileSet, role: Role) -> Result<()> {
     let option = if let Role::Table(table) = role { table.option() } else { "--vertices" };
-    let root = |set: &FileSet| open(&set.root).map(|store| store.url().trim_end_matches('/').to_owned());
+    let root = |set: &FileSet| match set.root.as_str() {
+        "" => Ok(String::new()),
+        root => open(root).map(|store| format!("{}/", store.url().trim_end_matches('/'))),
+    };
     let (edges_root, other_root) = (root(edges)?, root(other)?);
     let shared = other.files.iter().filter_map(|file| {
-        let url = format!("{other_root}/{}", file.path);
-        super::find(&edges.files, url.strip_prefix(&edges_root)?.strip_prefix('/')?)
+        let url = format!("{other_root}{}", file.path);
+        super::find(&edges.files, url.strip_prefix(&edges_root)?)
     });
     match shared.collect::<Vec<_>>()[..] {
         ref shared @ [file, ..] if shared.len() < edges.files.len() => Err(Error::BadInput(format!(

@@ -7,7 +7,7 @@
 mod commits;
 mod exports;
 mod mixtures;
-mod partitions;
+pub(super) mod partitions;
 mod shards;
 mod tables;
 

@@ -7,13 +7,13 @@ use lockstep_protocol::{Ids, InputSpec};
 
 use super::{Role, split_path};
 use crate::file::{GLANCE_BYTES, InputFile};
-use crate::listing::find::{self, FileSet};
+use crate::listing::find::FileSet;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::reader::opened::Opened;
-use crate::{Error, Result, Room, Weights, recognise};
+use crate::{Error, Result, Weights, recognise};
 
-pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> {
+pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> {
     let (table, is_needed): (_, fn(&str) -> bool) = match role {
         Role::Edges => {
             (Table::Edges, |key| names::is_source(key) || names::is_target(key) || names::is_weight(key))
@@ -43,13 +43,7 @@ pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> 
             {
                 continue;
             }
-            let file = InputFile {
-                store: find::open(&set.root)?,
-                object: object.clone(),
-                url: url.clone(),
-                is_glance: true,
-                room: Room::default(),
-            };
+            let file = InputFile { is_glance: true, ..set.open()?.file(object) };
             if !has_column(&file, &column)? {
                 return Err(Error::BadInput(format!(
                     "{url} has its column {key} only in the folder's name, {key}={value}, and Lockstep does not \

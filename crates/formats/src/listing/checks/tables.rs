@@ -23,8 +23,8 @@ struct Kind {
     log_folder: &'static str,
     /// If that folder has an ordinary name, the log is known by a file in it whose name passes this test.
     log_file: Option<fn(&str) -> bool>,
-    /// A call with which the user can get the current rows.
-    reader: &'static str,
+    /// How the user can get the current rows.
+    remedy: &'static str,
 }
 
 const KINDS: [Kind; 4] = [
@@ -32,25 +32,25 @@ const KINDS: [Kind; 4] = [
         name: "a Delta Lake table",
         log_folder: "_delta_log",
         log_file: None,
-        reader: "deltalake's DeltaTable(path).to_pyarrow_table()",
+        remedy: "Pass deltalake's DeltaTable(path) to Lockstep's Python package as the edges, or write its rows as plain Parquet outside the table",
     },
     Kind {
         name: "an Iceberg table",
         log_folder: "metadata",
         log_file: Some(is_iceberg_metadata),
-        reader: "PyIceberg's table.scan().to_arrow()",
+        remedy: "Pass PyIceberg's table to Lockstep's Python package as the edges, or write its rows as plain Parquet outside the table",
     },
     Kind {
         name: "a Hudi table",
         log_folder: ".hoodie",
         log_file: None,
-        reader: "spark.read.format(\"hudi\").load(path)",
+        remedy: "Write spark.read.format(\"hudi\").load(path) as plain Parquet outside the table",
     },
     Kind {
         name: "the output of Spark Structured Streaming",
         log_folder: "_spark_metadata",
         log_file: None,
-        reader: "spark.read.load(path)",
+        remedy: "Write spark.read.load(path) as plain Parquet outside the table",
     },
 ];
 
@@ -76,11 +76,10 @@ impl Kind {
         let (url, table) = (set.url.trim_end_matches('/'), table.trim_end_matches('/'));
         let subject =
             if url == table { url.to_owned() } else { format!("{url} has files of {table}, which") };
-        let Kind { name, log_folder, reader, .. } = self;
+        let Kind { name, log_folder, remedy, .. } = self;
         Error::BadInput(format!(
             "{subject} is {name}. Only the log in {log_folder}/ says which of its files and rows are current. \
-             Lockstep does not read that log, so it would also read deleted and uncommitted rows. Read the \
-             table, for example with {reader}, and write it as plain Parquet to a folder outside the table"
+             Lockstep does not read that log, so it would also read deleted and uncommitted rows. {remedy}"
         ))
     }
 

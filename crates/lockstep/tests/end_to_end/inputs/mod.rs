@@ -7,5 +7,6 @@ mod columns;
 mod formats;
 mod generated;
 mod initial;
+mod several;
 mod signed_ids;
 mod string_ids;
