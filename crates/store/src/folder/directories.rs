@@ -57,6 +57,14 @@ impl Directories {
         outcome
     }
 
+    /// Like [`Directories::make_for`], for a file that needs nothing but its directory.
+    pub fn make_for_new<T>(&mut self, add_file: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        self.make_for(add_file).map_err(|error| {
+            let was_there = self.made.is_empty() && self.parent.is_dir();
+            if error.kind() == ErrorKind::NotFound && was_there { takes_no_names() } else { error }
+        })
+    }
+
     fn make(&mut self) -> io::Result<()> {
         let missing: Vec<&Path> = self.parent.ancestors().take_while(|path| !path.exists()).collect();
         for directory in missing.into_iter().rev() {
@@ -128,12 +136,16 @@ pub(super) fn open_in(outer: impl AsFd, path: &Path) -> io::Result<File> {
 
 fn make_in(outer: &File, name: &OsStr, mode: u32) -> io::Result<()> {
     match mkdirat(outer, name, Mode::from_raw_mode(mode)).map_err(io::Error::from) {
-        // Not a race with a delete, but a file system such as /proc that takes no new names.
         Err(error) if error.kind() == ErrorKind::NotFound && fstat(outer).is_ok_and(|it| it.st_nlink > 0) => {
-            Err(io::Error::new(ErrorKind::Unsupported, "no folder can be made there"))
+            Err(takes_no_names())
         }
         outcome => outcome,
     }
+}
+
+/// A file system such as `/proc` says that a new name is not found, although its directory has not been deleted.
+fn takes_no_names() -> io::Error {
+    io::Error::new(ErrorKind::Unsupported, "no file and no folder can be made there")
 }
 
 pub(super) fn sync(directory: &Path) -> io::Result<()> {

@@ -29,7 +29,7 @@ impl FileUpload {
         let mut builder = tempfile::Builder::new();
         builder.prefix(UNFINISHED_PREFIX).rand_bytes(12).permissions(Permissions::from_mode(mode));
         let parent = directories.parent().to_owned();
-        let unfinished = directories.make_for(|| builder.tempfile_in(&parent));
+        let unfinished = directories.make_for_new(|| builder.tempfile_in(&parent));
         let unfinished = unfinished.map_err(|error| io_error("write", &file, error))?;
         Ok(FileUpload { unfinished: BufWriter::with_capacity(BUFFER_BYTES, unfinished), file, directories })
     }
