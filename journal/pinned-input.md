@@ -41,3 +41,18 @@ input at all. Now the second opinion is another member's, and `health/input_faul
 that a file is back. The cost is that nothing tells a deleted file from a missing disk, so such a job holds its workers for 15 minutes. Younger jobs may pass it.
 
 Only checksums and decoders count as damage. A malformed line fails the job at once, since it is nearly always in the file.
+
+Before the commit no member is reading, so the coordinator compares the input with its listing. If it finds a change, it asks one worker on each of up to three
+machines to do the same. Having every member look was rejected: it would cost each job a listing for each worker, and a dead mount would hold up a finished job.
+
+## Tables
+
+A Delta or Iceberg snapshot reaches the engine as a list of files, which Python puts in the store. Putting the names in the job's options was rejected, since
+those are logged for ever and sent to every worker. The engine reads no table's log, so the command needs such a list too.
+
+## Left to do
+
+- A denied input fails a job that has no checkpoint at once, even if the cause is a locked mount point whose disk is away.
+- A submitter that has only some of a job's tables leaves all of them to the coordinator.
+- Only the edges can be a list, a Delta table or an Iceberg table. A Delta table in a bucket must be passed as a `DeltaTable`, and not by its URL.
+- A glob on a disk still walks its whole root, and an odd key such as `a//b` still fails the listing of a plain folder in a bucket.

@@ -8,6 +8,8 @@
 
 **Fix.** None. Counting them for a job that has not loaded was tried and undone, since a job with a mistaken input then held the queue up for minutes. Counting them for breakdowns has not been tried.
 
+A missing input [now pauses a job](../pinned-input.md) until other machines are free, so only the breakdowns are left.
+
 **Test.** `breakdowns_on_one_machine_fail_no_job_while_the_other_machines_serve_another` is expected to fail.
 
 **Cost.** None.

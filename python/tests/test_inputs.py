@@ -524,3 +524,7 @@ def test_the_columns_of_vertices_and_initial_values_are_chosen_by_name(people, c
 def test_quotes_are_passed_on(quotes, source, cluster, tmp_path):
     (file := tmp_path / "edges.tsv").write_text('"a"\tb\n')
     assert cluster.wcc(file, ids="string", header=False, quotes=quotes).to_dict().keys() == {source, "b"}
+
+
+def test_ignore_fstab_reaches_the_command():
+    assert lockstep.wcc([(1, 2)], ignore_fstab=True, workers=1).to_dict() == {1: 1, 2: 1}

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, FileOrders, Incarnation, JobHistory, JobId,
-    JobKey, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit, Progress, Rank, StoreId, SubmissionKey,
-    SubmittedInput, Term,
+    Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, FileOrders, Incarnation, InputView,
+    JobHistory, JobId, JobKey, JobSetup, JobSpec, JobStatus, KeptFiles, Orders, Permit, Progress, Rank,
+    StoreId, SubmissionKey, SubmittedInput, Term,
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
@@ -138,6 +138,8 @@ pub struct Work {
     /// Counts the times that the executor has stopped wanting a permit.
     pub transfer: u32,
     pub permit: Option<Permit>,
+    /// The answer to [`Duty::checks_input`].
+    pub input_view: Option<InputView>,
 }
 
 impl Work {
@@ -151,6 +153,7 @@ impl Work {
             || (old.resumed_superstep, old.wants_donors) != (new.resumed_superstep, new.wants_donors)
             || old.graph_missed_by != new.graph_missed_by
             || old.trouble != new.trouble
+            || before.input_view != self.input_view
     }
 
     /// Whether a peer that was heard has fallen silent.
@@ -221,6 +224,8 @@ pub struct Duty {
     pub orders: Orders,
     /// The [`Work::transfer`] that the permit is for. One that arrives after that has ended is void.
     pub transfer: u32,
+    /// Whether the worker is to say if the input is still as it was listed.
+    pub checks_input: bool,
 }
 
 /// The call of a client that submits a job.

@@ -69,3 +69,12 @@ pub enum InputFault {
     /// It fails a checksum, or does not decode.
     Damaged,
 }
+
+/// What a member finds when the coordinator asks it to compare the input with its listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputView {
+    /// No listed file has another version on its machine.
+    AsListed,
+    Changed,
+    Unknown,
+}

@@ -12,6 +12,7 @@
 
 mod contact;
 mod coordinators;
+mod input_check;
 mod lineage;
 mod post;
 

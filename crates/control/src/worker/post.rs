@@ -9,6 +9,7 @@ use lockstep_protocol::{
     Assignment, Duty, JobId, JobKey, JobSetup, Orders, Progress, Resources, Share, ToExecutor, Trouble, Work,
 };
 
+use super::input_check::InputCheck;
 use super::{Action, ExecutorId, Outbox};
 use crate::Tick;
 use crate::io::Io;
@@ -26,6 +27,7 @@ pub(super) struct Post {
     job: JobId,
     work: Work,
     is_donor: bool,
+    input_check: InputCheck,
     /// Whether `work` should be reported now.
     has_news: bool,
     last_news_at: Tick,
@@ -54,6 +56,7 @@ impl Post {
             job: setup.id.clone(),
             work,
             is_donor: false,
+            input_check: InputCheck::default(),
             has_news: false,
             last_news_at: io.now(),
             next_accusation_at: io.now(),
@@ -92,6 +95,8 @@ impl Post {
     }
 
     pub fn take_news(&mut self) -> bool {
+        let view = self.input_check.view();
+        self.has_news |= std::mem::replace(&mut self.work.input_view, view) != view;
         std::mem::take(&mut self.has_news)
     }
 
@@ -141,6 +146,7 @@ impl Post {
         let superstep_before = if before.attempt.0 + 1 == attempt { before.superstep } else { 0 };
         self.work = Work { job: setup.key, progress, superstep_before, ..Work::default() };
         (self.attempt_began, self.orders, self.is_donor) = (self.io.clock().real, None, plan.is_donor(rank));
+        self.input_check = InputCheck::new(&resources.store_url, &setup);
         self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
             true => Duration::ZERO,
             false => report_gap(plan.members),
@@ -166,6 +172,9 @@ impl Post {
             return;
         }
         self.work.halted |= duty.orders.halt;
+        if duty.checks_input {
+            self.input_check.start(&self.io);
+        }
         // A permit lasts to the end of its transfer, even if a new leader has yet to hear of it.
         if duty.transfer == self.work.transfer && self.work.progress.wants_permit {
             self.work.permit = self.work.permit.or(duty.orders.permit);

@@ -1,7 +1,7 @@
 //! A job reads the files that its submitter saw, and one machine's view of them fails no job.
 
 use lockstep_protocol::InputFault::{Changed, Damaged, Denied, Missing};
-use lockstep_protocol::JobState::{Failed, Paused, Queued, Running};
+use lockstep_protocol::JobState::{Done, Failed, Paused, Queued, Running};
 use lockstep_protocol::{InputFault, PinnedInput, Reply, Request, SubmittedInput, Trouble};
 use lockstep_store::Object;
 
@@ -216,5 +216,21 @@ fn a_job_that_has_a_checkpoint_outlasts_a_denial_of_its_input_but_not_for_ever()
         assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
         keep_complaining(&mut world, if is_mended { &[] } else { &[0, 1] }, denial, 200);
         assert_eq!(world.status().state, if is_mended { Running } else { Failed });
+    }
+}
+
+#[test]
+fn a_change_that_the_coordinator_sees_before_the_commit_fails_the_job_only_if_its_members_confirm_it() {
+    for (machines, see_listed_input, state) in [
+        (1, vec![0, 1, 2], Done),
+        (1, vec![], Failed),
+        (3, vec![0, 1, 2], Done),
+        (3, vec![1, 2], Done),
+        (3, vec![2], Failed),
+    ] {
+        let mut world = World::on_machines(machines, 3, spec("out", 3));
+        (world.storage.input_has_changed, world.see_listed_input) = (true, see_listed_input);
+        world.finish();
+        world.assert_job(state, 1, if state == Failed { "the input changed" } else { "" });
     }
 }

@@ -21,7 +21,7 @@ pub(super) struct Told {
 impl Told {
     /// A worker gives its permit up by itself, so the lack of one is no news.
     fn covers(&self, duty: Option<Duty>, in_doubt: bool, files: &FileOrders) -> bool {
-        let gist = |duty: Duty| (duty.job, Orders { permit: None, ..duty.orders });
+        let gist = |duty: Duty| (duty.job, duty.checks_input, Orders { permit: None, ..duty.orders });
         let is_same = match duty.and_then(|duty| duty.orders.permit) {
             Some(_) => self.duty == duty,
             None => self.duty.map(gist) == duty.map(gist),

@@ -51,6 +51,8 @@ pub(crate) struct LiveAttempt {
     dismissed: FxHashSet<Incarnation>,
     /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
     rejected: Option<(Rank, String)>,
+    /// The members that are asked whether the input has changed.
+    pub(super) input_witnesses: Vec<Rank>,
     /// The paths of files that members have saved and the store no longer has.
     lost_files: FxHashSet<String>,
     /// For each member, how many roll calls have missed a file of its own.
@@ -136,6 +138,7 @@ impl LiveAttempt {
             lone_snapshot: None,
             dismissed: FxHashSet::default(),
             rejected: None,
+            input_witnesses: Vec::new(),
             lost_files: FxHashSet::default(),
             missed_calls: BTreeMap::new(),
             counted_on: FxHashSet::default(),
@@ -239,6 +242,7 @@ impl LiveAttempt {
             job: self.setup.key,
             orders: Orders { permit, stop, lost_graph_file, ..self.orders },
             transfer,
+            checks_input: self.input_witnesses.contains(&rank),
         })
     }
 

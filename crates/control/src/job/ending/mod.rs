@@ -11,6 +11,7 @@
 //! breaks without deleting that staging. Each procedure may be
 //! repeated from its start, which is how a new leader finishes what it finds begun.
 
+mod input_check;
 mod precommit;
 mod recognition;
 

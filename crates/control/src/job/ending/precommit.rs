@@ -5,10 +5,11 @@ use std::ops::ControlFlow;
 use lockstep_protocol::JobState;
 use lockstep_store::Error;
 
+use super::input_check::InputCheck;
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
 use crate::job::status::Meter;
-use crate::job::{LiveAttempt, failure, input};
+use crate::job::{LiveAttempt, failure};
 use crate::ledger::{Commit, JobEvent, JobRecord};
 use crate::output::Output;
 use crate::output::commit::{self, Flaw};
@@ -22,7 +23,7 @@ pub(crate) struct Precommit {
     /// It gives a commit that the log has lost, if that has begun to fill the folder.
     folder: Task<Result<Option<Commit>, Error>>,
     staging: Option<Task<Result<Result<Commit, Flaw>, Error>>>,
-    input: Option<Task<Result<(), Error>>>,
+    input: Option<InputCheck>,
 }
 
 impl Precommit {
@@ -32,7 +33,7 @@ impl Precommit {
             keeper: Task::start(io, |io| Tenure::of(config, record, output).keep(io)),
             staging: None,
             folder: Task::start(io, |io| commit::check_still_free(io, Tenure::of(config, record, output))),
-            input: record.spec.checkup.as_ref().map(|_| Task::start(io, |_| async { Ok(()) })),
+            input: None,
         }
     }
 
@@ -63,21 +64,20 @@ impl Precommit {
         let parts = attempt.finished_parts();
         // Writing can take long, and the input may change meanwhile.
         if parts.is_some() {
-            let check = |io| input::Original::of(config, record).check_unchanged(io);
-            self.input.get_or_insert_with(|| Task::start(io, check));
+            self.input.get_or_insert_with(|| InputCheck::start(io, config, record));
         }
-        let (is_folder_checked, is_input_checked) =
-            match (self.folder.poll(), self.input.as_mut().and_then(Task::poll)) {
-                (Some(Err(error)), _) | (_, Some(Err(error))) => {
-                    return ControlFlow::Break(Some(failure(error.to_string())));
-                }
-                (folder, input) => (folder.is_some(), input.is_some()),
-            };
+        let input = self.input.as_mut().and_then(|it| it.poll(io, config, attempt));
+        let (is_folder_checked, is_input_checked) = match (self.folder.poll(), input.as_ref()) {
+            (Some(Err(error)), _) | (_, Some(Err(error))) => {
+                return ControlFlow::Break(Some(failure(error.to_string())));
+            }
+            (folder, input) => (folder.is_some(), input.is_some()),
+        };
         // Durable parts need no worker, so no loss matters any more.
         let Some(parts) = parts else { return ControlFlow::Continue(()) };
         meter.show(JobState::Writing, None);
         meter.make_up_for_takeover(record, attempt);
-        meter.obstruct(self.folder.obstacle().or(self.input.as_ref().and_then(Task::obstacle)));
+        meter.obstruct(self.folder.obstacle().or(self.input.as_ref().and_then(InputCheck::obstacle)));
         if !is_folder_checked {
             return ControlFlow::Break(None);
         }

@@ -75,7 +75,12 @@ impl Reserves {
 
     pub fn duty(&self, worker: Incarnation, job: JobKey) -> Option<Duty> {
         let attempt = self.all.get(&worker)?.0.last_attempt;
-        Some(Duty { job, orders: Orders { attempt, halt: true, ..Orders::default() }, transfer: 0 })
+        Some(Duty {
+            job,
+            orders: Orders { attempt, halt: true, ..Orders::default() },
+            transfer: 0,
+            checks_input: false,
+        })
     }
 
     /// Gives the seats of the reserves that are free or leaving, and can be trusted beside these members.

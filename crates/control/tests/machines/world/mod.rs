@@ -56,6 +56,8 @@ pub struct World {
     pub cut_pairs: Vec<(usize, usize)>,
     /// Coordinators whose mount of `/data` is stale.
     pub stale_mounts: Vec<usize>,
+    /// The workers that see the input as it was listed, whatever all others see.
+    pub see_listed_input: Vec<usize>,
     /// Those on which it is read-only.
     pub read_only_mounts: Vec<usize>,
     /// A worker that gets the short messages of standbys, but no directive.
@@ -337,6 +339,11 @@ impl World {
             }
             worker::Action::Close(own_end) => {
                 self.close_links(|_, link| (link.1, link.2) == (index, own_end))
+            }
+            worker::Action::Perform(id, Operation::CheckInput(_))
+                if self.see_listed_input.contains(&index) =>
+            {
+                self.workers[index].inbox.push_back(worker::Event::Answered(id, Ok(Answer::Done)));
             }
             worker::Action::Perform(id, operation) => {
                 self.workers[index]

@@ -217,3 +217,16 @@ fn jobs_write_whole_outputs_and_nothing_else_while_their_disk_is_remounted_all_t
         site.lockstep(&format!("verify wcc --input edges.tsv --output disk/results/{job}")).succeeded();
     }
 }
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn a_job_is_done_although_its_coordinator_alone_has_an_old_copy_of_the_input() {
+    let site = Site::new();
+    site.write("disk/edges.tsv", "1\t2\n2\t3\n");
+    let script =
+        "mount -t tmpfs tmpfs disk && echo 1 2 > disk/edges.tsv && exec $0 coordinator --store store";
+    let _leader = with_fstab(&site, "other auto noauto", script);
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_worker("sound", "--threads 1");
+    assert_eq!(cluster.check("wcc --input disk/edges.tsv", "--workers 1").vertices, 3);
+}

@@ -1,0 +1,55 @@
+//! Whether the input has changed while the job ran, as it is judged before the commit.
+//!
+//! The coordinator looks first. Its machine may have lost the input's disk and show an old copy, so a fault that it finds
+//! is put to members on a few machines. The job goes on if one of them finds the input as it was listed, unless two find
+//! it changed.
+
+use std::collections::BTreeMap;
+
+use lockstep_protocol::{InputView, Rank};
+use lockstep_store::Error;
+
+use crate::Tick;
+use crate::coordinator::Config;
+use crate::io::{Io, Task};
+use crate::job::{LiveAttempt, input};
+use crate::ledger::JobRecord;
+
+const MOST_WITNESSES: usize = 3;
+
+/// A member that has not answered within so many failure timeouts has no say.
+const WITNESS_TIMEOUTS: u32 = 6;
+
+pub(super) struct InputCheck {
+    own: Task<Result<(), Error>>,
+    asked_at: Option<Tick>,
+}
+
+impl InputCheck {
+    pub fn start(io: &Io, config: &Config, record: &JobRecord) -> InputCheck {
+        let own = match record.spec.checkup {
+            Some(_) => Task::start(io, |_| async { Ok(()) }),
+            None => Task::start(io, |io| input::Original::of(config, record).check_unchanged(io)),
+        };
+        InputCheck { own, asked_at: None }
+    }
+
+    pub fn obstacle(&self) -> Option<String> {
+        self.own.obstacle()
+    }
+
+    /// Returns `None` until there is a verdict.
+    pub fn poll(&mut self, io: &Io, config: &Config, attempt: &mut LiveAttempt) -> Option<Result<(), Error>> {
+        let Err(fault) = self.own.poll()? else { return Some(Ok(())) };
+        let by_machine =
+            BTreeMap::from_iter(attempt.ranks().map(|rank| (&attempt.worker(rank).machine, rank)));
+        let witnesses: Vec<Rank> = by_machine.into_values().take(MOST_WITNESSES).collect();
+        let views = Vec::from_iter(witnesses.iter().filter_map(|&rank| attempt.work(rank)?.input_view));
+        let deadline = *self.asked_at.get_or_insert(io.now()) + config.failure_timeout * WITNESS_TIMEOUTS;
+        let is_over = views.len() == witnesses.len() || io.has_reached(deadline);
+        attempt.input_witnesses = witnesses;
+        let changed = views.iter().filter(|it| **it == InputView::Changed).count();
+        let is_refuted = changed < 2 && views.contains(&InputView::AsListed);
+        is_over.then(|| if is_refuted { Ok(()) } else { Err(fault.clone()) })
+    }
+}
