@@ -4,7 +4,6 @@ use lockstep_engine::{Error, Result};
 use lockstep_protocol::{Footprint, Trouble};
 
 use super::estimate::Estimate;
-use super::need::CODE_SLACK_BYTES;
 use super::{Budget, lend_to_links};
 use crate::load::Survey;
 use crate::member::{Assignment, Member};
@@ -93,7 +92,7 @@ impl Budget {
             pinned_bytes,
             free_bytes: lend_to_links(
                 assignment,
-                (spare_bytes - pinned_bytes).saturating_sub(CODE_SLACK_BYTES),
+                (spare_bytes - pinned_bytes).saturating_sub(self.slack_bytes(assignment)),
             ),
             wanted_bytes: page_bytes.saturating_sub(pinned_bytes),
         })

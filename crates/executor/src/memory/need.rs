@@ -15,8 +15,8 @@ use crate::member::Assignment;
 pub(super) const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 
 /// The kernel maps more of the binary than is used, by an amount that depends on how the file came into its cache. That
-/// counts as resident in both the worker and the executor, so this much is left unused where the limit allows.
-pub(super) const CODE_SLACK_BYTES: u64 = 12 * MIB;
+/// counts as resident in both the worker and the executor, and may take this much more than the base.
+const CODE_SLACK_BYTES: u64 = 12 * MIB;
 
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 /// It is also enough for a thread of the plan, which numbers the ids of about as many rows.
@@ -26,8 +26,10 @@ const MOST_SHUFFLED_BYTES: u64 = 16;
 
 /// A thread that saves or restores a partition's state holds it this many times.
 const SEGMENT_COPIES: u64 = 2;
-/// The worker needs this much to code and to decode fragments.
-const FRAGMENT_CODING_BYTES: u64 = 40 * MIB;
+/// An executor that restores from fragments holds up to this much of them.
+const DECODING_BYTES: u64 = 24 * MIB;
+/// The worker's tables and one stripe take this much while it codes fragments.
+const CODING_BYTES: u64 = 16 * MIB;
 /// The segments and fragments that a worker keeps are as large as this many of its snapshots, at most.
 const KEPT_SNAPSHOTS: u64 = 10;
 
@@ -101,10 +103,15 @@ impl Budget {
         let all = stages.into_iter().fold(Footprint::default(), Footprint::max);
         let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
         Footprint {
-            fixed_bytes: all.fixed_bytes + CODE_SLACK_BYTES + LEAST_PINNED_BYTES,
+            fixed_bytes: all.fixed_bytes + self.slack_bytes(assignment) + LEAST_PINNED_BYTES,
             page_bytes: all.page_bytes + kept_bytes,
             ..all
         }
+    }
+
+    /// Returns the memory that no stage puts to use where the limit allows, since the worker and the binary may take it.
+    pub(super) fn slack_bytes(&self, assignment: &Assignment) -> u64 {
+        CODE_SLACK_BYTES + CODING_BYTES * u64::from(self.snapshots && assignment.plan.keeps_segments)
     }
 
     pub(super) fn engine_need(&self, counts: Counts) -> Need {
@@ -149,8 +156,8 @@ impl Budget {
     /// Returns the working memory for writing and reading segments.
     fn segment_bytes(&self, assignment: &Assignment, counts: Counts) -> u64 {
         let partition_bytes = counts.largest_partition_vertices * self.state_bytes();
-        let coding_bytes = FRAGMENT_CODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes);
-        (self.threads * SEGMENT_COPIES * partition_bytes + coding_bytes)
+        let decoding_bytes = DECODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes);
+        (self.threads * SEGMENT_COPIES * partition_bytes + decoding_bytes)
             * u64::from(self.snapshots && assignment.plan.keeps_segments)
     }
 

@@ -12,7 +12,7 @@ use lockstep_program::{Column, NamedColumn, Rows};
 use super::exchange::{Letter, exchange};
 use super::{Bounds, runs};
 use crate::member::Assignment;
-use crate::memory::{Budget, return_code_pages};
+use crate::memory::{Budget, free_eagerly, return_code_pages};
 
 const IDS_A_LETTER: usize = 1 << 14;
 const BATCH_VERTICES: usize = 1 << 10;
@@ -34,6 +34,8 @@ impl<'a> Spellings<'a> {
     ) -> Result<Self> {
         // The strings may fill the limit, which has no room for the code that has computed.
         return_code_pages();
+        // Buffers of long strings come in all sizes, and would leave holes in a heap that keeps what is freed.
+        free_eagerly();
         let bounds = Bounds::agree(&assignment.mesh, runs(plan))?;
         let asked = exchange(assignment, budget, (0..plan.shards.len()).collect(), |shard, send| {
             let ids = ids_in_results(plan, computation, shard, id_columns)?;

@@ -29,6 +29,8 @@ pub(crate) struct Look {
     pub(crate) vertices: Option<Choice>,
     pub(crate) tables: BTreeMap<VertexTable, TableLook>,
     first_edge: Option<FirstEdge>,
+    /// This estimates the rows of edge files that are Parquet, whose sizes say little of that.
+    pub(super) parquet_rows: Option<u64>,
 }
 
 impl Look {
@@ -36,12 +38,13 @@ impl Look {
         let mut look = Look::default();
         if matches!(listing.edges, Edges::Files(_)) {
             // The program is not known here. If the weights are at fault, only a program that reads them fails.
-            (look.edges, look.first_edge) = match first_rows(listing, input, Content::Edges, Weights::Any) {
-                Err(Error::BadInput(_) | Error::Inaccessible { .. }) => {
-                    first_rows(listing, input, Content::Edges, Weights::Ignored)?
-                }
-                outcome => outcome?,
-            };
+            (look.edges, look.first_edge, look.parquet_rows) =
+                match first_rows(listing, input, Content::Edges, Weights::Any) {
+                    Err(Error::BadInput(_) | Error::Inaccessible { .. }) => {
+                        first_rows(listing, input, Content::Edges, Weights::Ignored)?
+                    }
+                    outcome => outcome?,
+                };
         }
         if listing.vertices.is_some() {
             look.vertices = first_rows(listing, input, Content::Vertices, Weights::Ignored)?.0;
@@ -65,13 +68,13 @@ impl Look {
     }
 }
 
-/// Reads files until one gives a batch.
+/// Reads files until one gives a batch. The number estimates the rows of the edges, if they are Parquet.
 fn first_rows(
     listing: &Listing,
     input: &InputSpec,
     content: Content,
     weights: Weights,
-) -> Result<(Option<Choice>, Option<FirstEdge>)> {
+) -> Result<(Option<Choice>, Option<FirstEdge>, Option<u64>)> {
     let room = Room::new(|bytes| if bytes <= MOST_DECODER_BYTES { Ok(()) } else { Err(bytes) });
     let mut reader = Reader::new(listing, input, weights)?.within(room);
     reader.is_glance = true;
@@ -110,5 +113,5 @@ fn first_rows(
         target: show(target),
         weight,
     });
-    Ok((reader.first_choice(content), first_edge))
+    Ok((reader.first_choice(content), first_edge, reader.parquet_rows()))
 }

@@ -159,10 +159,11 @@ impl Listing {
             .ok_or_else(|| Error::BadInput("the job's list of input files is damaged in the store".into()))
     }
 
-    /// A rough guess from the files' sizes alone.
+    /// Returns a rough guess from the files' sizes, or from a Parquet footer if that gives more.
     pub fn estimated_edges(&self) -> u64 {
         let edges = self.wholes().into_iter().filter(|(whole, _)| whole.content == Content::Edges);
-        edges.map(|(whole, _)| whole.file_cost).sum::<u64>().div_ceil(TYPICAL_LINE_BYTES) * self.copies()
+        let by_size = edges.map(|(whole, _)| whole.file_cost).sum::<u64>().div_ceil(TYPICAL_LINE_BYTES);
+        by_size.max(self.look.parquet_rows.unwrap_or(0)) * self.copies()
     }
 
     /// Cuts the files, edges first and copy by copy, into splits that cost at most about `1 / count` of the whole.

@@ -54,6 +54,10 @@ pub(crate) struct Footer {
 }
 
 impl Footer {
+    pub(crate) fn rows(&self) -> u64 {
+        self.metadata.file_metadata().num_rows().try_into().unwrap_or(0)
+    }
+
     pub(crate) fn read(file: &InputFile, first_bytes: Vec<u8>) -> Result<Footer> {
         let first_bytes = Bytes::from(first_bytes);
         let window = Window::new(file.clone(), first_bytes.clone());

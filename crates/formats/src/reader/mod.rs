@@ -7,8 +7,8 @@ pub(crate) mod names;
 pub(crate) mod opened;
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use lockstep_generate::{Graph, Hashing, Lift, Recipe};
 use lockstep_protocol::InputSpec;
@@ -28,6 +28,9 @@ use crate::listing::find::{self, FileSet, Stores};
 use crate::recognise::Format;
 use crate::text::declared::Wanted;
 use crate::{Error, IdsSeen, Integer, Listing, Result, Room, Split, generated, parquet, prepared, text};
+
+/// A footer may claim any number of rows, so no more than this is believed.
+const MOST_ROWS_A_BYTE: f64 = 2.0;
 
 /// Reads the splits of one listing, from any number of threads.
 pub struct Reader {
@@ -59,6 +62,8 @@ struct Source {
     set: FileSet,
     request: Request,
     recent: RecentFiles,
+    /// This is of the first Parquet file with rows that has been read.
+    rows_a_byte: OnceLock<f64>,
 }
 
 impl Reader {
@@ -80,6 +85,7 @@ impl Reader {
                 set: set.clone(),
                 request,
                 recent: RecentFiles::default(),
+                rows_a_byte: OnceLock::new(),
             })
         };
         let edges = Request::new(Table::Edges, input, weights, listing.look.edges.as_ref());
@@ -199,6 +205,13 @@ impl Reader {
         set.files.par_iter().map(lists_vertices).try_reduce(|| false, |one, other| Ok(one || other))
     }
 
+    /// Returns about how many rows the edge files have, if one has been read and is Parquet. It takes all to be as dense.
+    pub(crate) fn parquet_rows(&self) -> Option<u64> {
+        let EdgeSource::Files(Source { set, rows_a_byte, .. }) = &self.edges else { return None };
+        let bytes: u64 = set.files.iter().map(|file| file.bytes).sum();
+        Some((rows_a_byte.get()?.min(MOST_ROWS_A_BYTE) * bytes as f64) as u64)
+    }
+
     /// The columns that were chosen in the first file of this content that has been read.
     pub(crate) fn first_choice(&self, content: Content) -> Option<Choice> {
         let source = match (content, &self.edges) {
@@ -215,7 +228,7 @@ impl Reader {
         strings: Option<NumberOf<'_>>,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
-        let Source { stores, set, request, recent } = match (split.content, &self.edges) {
+        let Source { stores, set, request, recent, rows_a_byte } = match (split.content, &self.edges) {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
                 generated::read(graph, *weights, split, &self.id_notes, sink);
                 return Ok(());
@@ -237,6 +250,11 @@ impl Reader {
             1 => Arc::new(Opened::read(&file, true)?),
             _ => recent.open(split.file, &file)?,
         };
+        if let Opened::Parquet(footer) = &*opened
+            && footer.rows() > 0
+        {
+            rows_a_byte.get_or_init(|| footer.rows() as f64 / file.object.bytes as f64);
+        }
         let (encoding, format, first_bytes) = match &*opened {
             Opened::Parquet(footer) => return parquet::read(file, footer, split, request, strings, sink),
             Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),

@@ -148,6 +148,16 @@ fn hashed_copies_are_the_same_graph_in_uneven_files_that_any_shares_write_alike(
 }
 
 #[test]
+fn the_edges_in_dense_parquet_files_are_estimated_from_a_footer() {
+    let folder = Folder::new();
+    let written = folder.input("edges");
+    let uneven = Files { is_uneven: true, ..files(5, OutputFormat::Parquet) };
+    let edges = export(&recipe(&generated("web?scale=18")), &written.edges, uneven).unwrap();
+    let estimate = Listing::list(&written).unwrap().estimated_edges();
+    assert!(estimate.abs_diff(edges) < edges / 5, "{estimate} for {edges}");
+}
+
+#[test]
 fn vertices_in_no_edge_are_written_apart_or_else_refused() {
     let folder = Folder::new();
     // The first has the vertex 4 in no edge, and 2 only as a target.

@@ -6,7 +6,7 @@ use lockstep_protocol::{JobState, JobStatus};
 
 use crate::support::{Cluster, Limits, Site, graphs};
 
-const HASHED: &str = "generated:web?scale=16&ids=random&copies=4";
+const HASHED: &str = "generated:web?scale=16&ids=random&copies=8";
 
 fn has_read_pages_from_disk(status: &JobStatus) -> bool {
     status.workers.iter().all(|worker| worker.disk_seconds > 0.0)
@@ -25,7 +25,7 @@ fn check_as_advised(site: &Site, question: &str, how: &str) -> (Limits, JobStatu
 #[test]
 fn hashed_ids_in_shuffled_files_are_ranked_from_disk_to_the_same_bits_in_the_advised_memory() {
     let site = Site::new();
-    let shape = "web --scale 16 --ids random --copies 4 --shuffle --uneven --files 9 --format parquet";
+    let shape = "web --scale 16 --ids random --copies 8 --shuffle --uneven --files 9 --format parquet";
     site.lockstep(&format!("generate {shape} --output edges")).succeeded();
     let question = "pagerank --iterations 5 --input edges";
     let (_, tight) = check_as_advised(&site, question, "--repeatable");
@@ -88,8 +88,8 @@ fn too_little_scratch_space_is_refused_with_a_figure_that_is_enough() {
 
 #[test]
 fn workers_that_compute_from_disk_are_killed_in_every_phase_and_survivors_take_their_share() {
-    let (site, question) = (Site::new(), "checksum --iterations 300 --input edges");
-    site.lockstep("generate web --scale 16 --ids random --copies 4 --format parquet --output edges")
+    let (site, question) = (Site::new(), "checksum --iterations 200 --input edges");
+    site.lockstep("generate web --scale 16 --ids random --copies 8 --format parquet --output edges")
         .succeeded();
     let limits = Limits::TINY.advice_for(&site, question, 2);
     let mut cluster = limits.start(&site, "store", 3);
