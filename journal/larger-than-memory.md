@@ -11,3 +11,57 @@ A write beyond the limit fails as one on a full disk does, and the free space th
 
 The coordinator knows each worker's limit, or its disk's size, and deals partitions by memory and scratch together. What is free on a disk
 changes with its other users, so only the executor checks that, before each stage.
+
+## Loading
+
+- **The shuffle's edges wait in pages,** one open page for each partition. Pages are from 64 KiB to 4 MiB, so that the open ones take a sixteenth of the limit.
+  The builder was left alone, at up to 76 bytes for each edge of one partition.
+- **Spools can be evicted at any moment,** even in the middle of a replay, which then goes on from the input. The alternative was to decide before the shuffle whether
+  to free each spool once it is sent. But a slow member receives edges faster than it frees its own, so no such plan bounds its disk. Spools that have been sent go first.
+- **String ids** are sorted through pages too. Each split sends each of its distinct strings, which for unsorted input grows with the edges.
+- **Partitions were too large for Parquet.** Their number came from the files' sizes, at 8 bytes an edge, and `web24` takes 3.6. One builder then needed more than all
+  vertices, and `web24` and `kron24` were refused at 320 MiB, where scrambled `web24` ran. The estimate now also uses the first footer's count of rows.
+
+## Admission
+
+The old refusal gave a lower bound, and a job could be refused three times in a row. Admitting by an upper bound would refuse jobs that fit. So there
+are two estimates: the low one admits and deals partitions, and the high one is only advice. The high one takes a row for every edge, the share of
+sampled edges that leave their partitions, the largest member's share, and an eighth more for sampling. If the low one was too low for the scratch limit,
+reaching the limit is reported as the same refusal. At first that paused the job as if the disk were broken.
+
+Two wrong guesses:
+
+- The finer sample that finds lesser hubs was refused by itself, before the cuts were known, with a figure that covered no later stage. A member
+  that lacks the room now goes on with an empty sample, and refuses once the cuts tell all that the job needs.
+- The base of 32 MiB looked enough, but a worker and its executor hold 36 to 42 MiB with an empty graph, nearly all of it pages of the binary. The old budget's slack hid
+  that. Pages fill whatever is spare, so 12 MiB are now left unused where the limit allows, and 16 more for coding fragments.
+
+## Communities within the budget, or none
+
+`web22` with hashed ids on 4 workers of one thread, 60 iterations, values not compressed. These are single runs on a busy machine, so the bytes say more than the times.
+
+| `--memory` | Communities | Finding them, s | Sent, bytes an edge and superstep | Pages on scratch, MiB | Computing; waiting for the disk, ms a superstep |
+|---|---|--:|--:|--:|--:|
+| Ample | Found | 3.3 | 0.91 | 0 | 29; 0 |
+| 300 MiB | Found | 3.6 | 0.91 | 124 | 31; 21 |
+| 224 MiB | Found | 3.3 | 0.91 | 153 | 32; 47 |
+| 160 MiB | Given up | 0.6 | 1.34 | 190 | 42; 55 |
+
+Finding them takes about 170 bytes a vertex, five times the target of 32. Giving up is cheap, since the first large step already asks for too much.
+On 4 workers they save only a third of the traffic, because each worker has a slot for most vertices either way. That understates them. One share of 64 has 552M
+remote slots with scrambled ids, against 82M in the order of URLs, and on 16 workers they halved the traffic (0.65 against 1.33 bytes).
+
+Finding them costs as much processor time as about 100 supersteps in memory. So they cannot pay for 50 iterations where the cores or the disk set the pace,
+and can where the network does: 2.8 GB a superstep is 28 s at 100 MB/s, against about 15 s of computing. For now a job that is short of memory goes without.
+That is not settled for slow networks. All steps already work one home at a time, so paging them means keeping `Parcels`, each home's links and index, and `NewIds`
+in `PagedRecords`, with only the labels in memory. They would write about 25 bytes an edge to scratch while the spools are still needed, which 24 GB
+for 1.07B edges cannot hold. Build it only if separate machines show the network to be the bottleneck.
+
+## Not done
+
+- **Refusal at submission.** The coordinator knows only an estimate of the edges and nothing of the vertices, so a job is refused after reading, unless its graph is prepared.
+- **Dense graphs.** A worker has at most 256 partitions, so beyond about 100 edges a vertex the builder exceeds 32 bytes a vertex. More partitions for few workers would lift that.
+- **Scratch for 1.07B hashed edges a worker** is estimated at 25 GB: 9 of partitions, 5 of tape, 6 of parcels and 5 of checkpoints. The partitions' own pages could go
+  once the graph is saved, or keep their targets narrower.
+- **Free disk space** is checked only by the executor, so a disk that is merely full evicts its worker where a `--scratch-limit` would pause the job.
+- **Pages never return to memory** within an attempt, and the guard of a user's program does not evict them before it asks for more memory.
