@@ -335,7 +335,9 @@ impl<D: Data> Member<D> {
     /// Keeps [`Progress::store_silence`] up to date, and returns whether the driver should probe the store with a
     /// small read. `tick` counts the calls, from any number.
     pub fn handle_store_tick(&mut self, tick: u64) -> bool {
-        let (interval, has_work) = (self.store_tick_interval(), self.storage_calls > 0);
+        // While the job computes, this member's worker has segments to upload.
+        let has_uploads = self.kept.snapshots.saves_anything() && self.kept.progress.phase == Phase::Running;
+        let (interval, has_work) = (self.store_tick_interval(), has_uploads || self.storage_calls > 0);
         // The silence is counted in advance and not by a clock, so that a pause of this process adds nothing.
         let silence = &mut self.kept.progress.store_silence;
         *silence = if has_work { *silence + interval } else { Duration::ZERO };

@@ -33,14 +33,14 @@ sightings! {
     CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
     CheckpointOfPreparedGraph, RelayedOnUnevenMachines, Done, OutputEmptied, UserLeft,
     // Recovery.
-    CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, DonorSeated, SpreadOverSurvivors, Paused, Salvaged, Yielded, OutOfMemory,
+    CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, StoredWhilePaused, Yielded, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
     // Copies on peers.
     CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, StateSpilled, DamagedCopyFound, PartitionAdopted,
     DifferenceApplied, DamagedBaseFound,
-    PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers, ResumedFromPeersWithoutAMachine,
-    ResumedFromPeersWithoutAPair,    PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
+    PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers,
+    PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
     // Moves.
     MemberStopped, Moved, MovedToJoiner, MovedFromLeaver, MovedForSpeed, ResumedAfterMove, MoveFailed,
     // Other answers and ends.

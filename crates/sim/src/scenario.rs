@@ -70,7 +70,6 @@ pub enum Scale {
 #[derive(Debug)]
 pub struct Scenario {
     pub theme: Theme,
-    pub keeps_segments: bool,
     pub has_zones: bool,
     pub has_bad_control_connections: bool,
     /// See [`Scale::LostParts`].
@@ -285,7 +284,6 @@ impl Scenario {
             loses_parts: false,
             starves_jobs: false,
             has_exodus: false,
-            keeps_segments: std::env::var_os("LOCKSTEP_SEGMENTS").is_some(),
             has_zones: false,
             only_jobs: Vec::new(),
             has_one_silence: false,
@@ -316,7 +314,6 @@ impl Scenario {
             loses_parts: false,
             starves_jobs: false,
             has_exodus: false,
-            keeps_segments: std::env::var_os("LOCKSTEP_SEGMENTS").is_some(),
             has_zones: false,
             only_jobs: Vec::new(),
             has_one_silence: false,
@@ -396,7 +393,7 @@ impl Scenario {
         cluster.worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; machines * size];
         job.spec.workers = Some(dice.pick(&[2, machines * size - 1, machines * size]) as u32);
         (job.spec.checkpoint_every, job.last_superstep) = (dice.pick(&[None, Some(3)]), 150);
-        Scenario { keeps_segments: true, has_zones: dice.one_in(2), max_store_transfers: None, ..scenario }
+        Scenario { has_zones: dice.one_in(2), max_store_transfers: None, ..scenario }
     }
 
     /// The job has two spares, and a store so slow that its checkpoints are on the peers alone.

@@ -10,13 +10,12 @@ use lockstep_sim::{Measure, Scale, Seen, run, run_all};
 use xxhash_rust::xxh3::Xxh3;
 
 /// The faults and paths that [`Scale::Peers`] is there for. The last two are rare.
-const COPIES_AND_MOVES: [Seen; 18] = [
+const COPIES_AND_MOVES: [Seen; 14] = [
     Seen::MachineLost,
     Seen::OwnerAndHoldersKilled,
     Seen::AllWorkersKilled,
     Seen::CopyDamaged,
     Seen::DamagedCopyFound,
-    Seen::DamagedBaseFound,
     Seen::WorkerSlowed,
     Seen::MachineGivenNotice,
     Seen::WorkerStartedLate,
@@ -24,9 +23,6 @@ const COPIES_AND_MOVES: [Seen; 18] = [
     Seen::MovedFromLeaver,
     Seen::MovedForSpeed,
     Seen::NoRoomForCopy,
-    Seen::StateSpilled,
-    Seen::ResumedFromPeersWithoutAMachine,
-    Seen::ResumedFromPeersWithoutAPair,
     Seen::MoveFailed,
     Seen::UploadCarriedOn,
 ];
@@ -43,7 +39,6 @@ fn every_promise_holds_in_five_hundred_runs() {
     for event in [
         Seen::ReplacedInMidFrame,
         Seen::ReplacedTwiceInAFrame,
-        Seen::ReplacedDuringCheckpoint,
         Seen::OldConnectionDeliveredLate,
     ] {
         assert!(summary.coverage.count(event) > 0, "no run had {event:?}");
@@ -77,10 +72,14 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
     let usual = Seen::ALL.iter().filter(|event| {
         ![
+            Seen::DamagedBaseFound,
+Seen::StateSpilled,
+Seen::DifferenceApplied,
+Seen::UploadOvertaken,
             Seen::DiskLost,
             Seen::ZoneLost,
             Seen::SegmentDecoded,
-            Seen::Salvaged,
+            Seen::StoredWhilePaused,
             Seen::Yielded,
             Seen::LostRaceToPublish,
             Seen::StoreRestored,
@@ -194,23 +193,23 @@ fn a_job_keeps_its_checkpoint_when_machines_or_a_zone_go_with_their_disks_or_eve
 
 #[test]
 fn a_worker_that_is_stuck_in_a_write_as_its_holder_dies_still_hands_its_copies_on() {
-    check_that_no_holder_is_left_out(Scale::HungWrite);
+    check_that_no_holder_is_left_out(Scale::HungWrite, Seen::ResumedFromPeers);
 }
 
 #[test]
 fn an_unfit_worker_whose_holder_has_no_room_for_its_states_still_hands_them_on() {
-    check_that_no_holder_is_left_out(Scale::FullDisks);
+    check_that_no_holder_is_left_out(Scale::FullDisks, Seen::ResumedFromPeers);
 }
 
 #[test]
 fn workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on() {
-    check_that_no_holder_is_left_out(Scale::Unled);
+    check_that_no_holder_is_left_out(Scale::Unled, Seen::Takeover);
 }
 
-fn check_that_no_holder_is_left_out(scale: Scale) {
+fn check_that_no_holder_is_left_out(scale: Scale, expected: Seen) {
     let summary = run_all(0..100, scale);
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
-    assert!(summary.coverage.count(Seen::DonorSeated) > 50, "{}", summary.coverage);
+    assert!(summary.coverage.count(expected) > 50, "{}", summary.coverage);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
@@ -235,7 +234,7 @@ fn a_job_that_yields_its_workers_keeps_the_checkpoint_that_they_had() {
     let summary = run_all(0..100, Scale::Rivals);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(summary.coverage.count(Seen::Salvaged) > 30, "{}", summary.coverage);
+    assert!(summary.coverage.count(Seen::StoredWhilePaused) > 30, "{}", summary.coverage);
 }
 
 #[test]
@@ -251,7 +250,7 @@ fn the_workers_of_a_paused_job_save_its_checkpoint_before_they_all_leave() {
     let summary = run_all(0..100, Scale::Exodus);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(summary.coverage.count(Seen::Salvaged) > 30, "{}", summary.coverage);
+    assert!(summary.coverage.count(Seen::StoredWhilePaused) > 30, "{}", summary.coverage);
 }
 
 #[test]

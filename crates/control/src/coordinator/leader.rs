@@ -3,11 +3,9 @@
 //! Invariant: one append is in flight at most, and decisions reached meanwhile are dropped and reached
 //! again afterwards. So no two decisions can conflict, and each is acted on only once it is in the ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use lockstep_protocol::{
-    CoordinatorId, FileOrders, Incarnation, JobId, JobKey, KeptFiles, Request, Work, WorkerInfo,
-};
+use lockstep_protocol::{CoordinatorId, FileOrders, Incarnation, JobId, JobKey, KeptFiles, Request, Work};
 use rustc_hash::FxHashSet;
 
 use super::desk::{Desk, View};
@@ -35,7 +33,6 @@ pub(super) struct Leader {
     desk: Desk,
     /// When the store last seemed not to answer, or this leader began.
     doubted_at: Tick,
-    beacon_written_at: Tick,
     /// As of the last step.
     in_doubt: bool,
     is_log_held_up: bool,
@@ -52,7 +49,6 @@ impl Leader {
             uploads: Uploads::default(),
             desk: Desk::new(io),
             doubted_at: io.now(),
-            beacon_written_at: io.now(),
             in_doubt: false,
             is_log_held_up: false,
             retention: Retention::new(io, id),
@@ -78,10 +74,6 @@ impl Leader {
     pub fn runs_others(&self) -> bool {
         let runs = |job: &Job| job.live_attempt().is_some() && !job.lacks_workers() && !job.is_held_up_here();
         !self.is_log_held_up && self.jobs.iter().any(runs)
-    }
-
-    pub fn note_beacon(&mut self, written_at: Tick) {
-        self.beacon_written_at = written_at;
     }
 
     pub fn resign(self, outbox: &mut Outbox) {
@@ -187,7 +179,6 @@ impl Leader {
         let checkups = ledger.open_records().filter(|job| job.spec.checkup.is_some());
         let lent = BTreeSet::from_iter(checkups.flat_map(JobRecord::seats).map(|it| it.worker.incarnation));
         let paused = self.jobs.iter().filter(|job| ledger.jobs[job.id()].paused_for().is_some());
-        let saver = paused.clone().find(|job| job.has_members_that_salvage()).map(|job| job.id().clone());
         let idle: FxHashSet<Incarnation> = paused.flat_map(Job::idle_members).collect();
         let lendable = membership.joined().filter(|worker| {
             idle.contains(&worker.incarnation)
@@ -200,50 +191,30 @@ impl Leader {
         let mut context = Context {
             stranded: stranded.collect(),
             several_wait: self.jobs.iter().filter(|job| job.lacks_workers() && !job.is_checkup()).count() > 1,
-            saver,
             lendable: lendable.collect(),
             lent,
-            recalled: BTreeSet::new(),
             config,
             membership,
             free: free.collect(),
             ahead: None,
             older_needs_workers: false,
-            older_would_lose: false,
-            younger_needs_workers: self.jobs.iter().any(Job::asks_older_jobs_to_yield),
             has_several_jobs: self.jobs.len() > 1,
             has_queue: ledger.open_records().any(|job| job.start.is_none() && job.spec.checkup.is_none()),
             unlogged_size: membership.unlogged_size(ledger),
             log_obstacle: log.obstacle(),
             is_in_doubt: self.in_doubt,
             is_log_ready: log.is_ready(),
-            store_transfers: self.permits.limit() as u32,
             store_contact: self.io.now() - self.doubted_at,
-            store_takes_writes: self.io.now() - self.beacon_written_at <= 2 * config.failure_timeout,
         };
         let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
         let mut entries = Vec::new();
-        let mut keepers = BTreeMap::new();
-        for (nth, job) in self.jobs.iter().enumerate() {
-            let record = &ledger.jobs[job.id()];
-            let keeper =
-                (nth, record.paused_for().is_some(), job.has_long_kept_reserves(config.failure_timeout));
-            keepers.extend(job.kept_reserves(record).into_iter().map(|worker| (worker, keeper)));
-        }
-        for (nth, job) in self.jobs.iter_mut().enumerate() {
+        for job in &mut self.jobs {
             if cancelled.contains(job.id()) {
                 job.cancel();
             }
             let record = &ledger.jobs[job.id()];
-            // A checkup only borrows a reserve. An older job gets those of a paused one by making it yield, which saves its checkpoint.
-            let may_take = |(keeper, is_paused, is_overdue): (usize, bool, bool)| {
-                keeper == nth || job.is_checkup() || (is_overdue && !(is_paused && keeper > nth))
-            };
-            let is_withheld = |it: &mut &WorkerInfo| {
-                !membership.may_serve(it, record)
-                    || keepers.get(&it.incarnation).is_some_and(|&keeper| !may_take(keeper))
-            };
-            let withheld = Vec::from_iter(context.free.extract_if(.., is_withheld));
+            let withheld =
+                Vec::from_iter(context.free.extract_if(.., |it| !membership.may_serve(it, record)));
             entries.extend(job.step(record, &mut context));
             context.free.extend(withheld);
         }
@@ -262,6 +233,11 @@ impl Leader {
         let is_closed = |key| {
             self.jobs.iter().find(|job| job.key() == key).map_or(!self.in_doubt, Job::is_past_checkpoints)
         };
+        // A job has no orders yet for a worker that has just connected.
+        let is_unreviewed =
+            |key| self.jobs.iter().any(|job| job.key() == key && job.file_orders(worker).is_none());
+        merged.is_needed |= files.is_scanning ||
+            files.checkpoints.iter().any(|kept| !is_closed(kept.name.job) && is_unreviewed(kept.name.job));
         merged
             .release
             .extend(files.checkpoints.iter().map(|kept| kept.name).filter(|name| is_closed(name.job)));
@@ -290,8 +266,7 @@ impl Leader {
             only,
             self.in_doubt,
             |worker, files| {
-                let as_member = attempts().find_map(|it| it.duty(worker, |wish| self.permits.held_for(wish)));
-                let duty = as_member.or_else(|| self.jobs.iter().find_map(|job| job.duty_as_reserve(worker)));
+                let duty = attempts().find_map(|it| it.duty(worker, |wish| self.permits.held_for(wish)));
                 (duty, self.file_orders(worker, files))
             },
             |worker| {

@@ -57,8 +57,6 @@ pub struct Config {
     pub max_queued_jobs: u32,
     pub max_store_transfers: Option<u32>,
     pub store_bytes_per_second: Option<u64>,
-    /// Whether the jobs that this coordinator starts [keep segments](lockstep_protocol::AttemptPlan::keeps_segments).
-    pub keeps_segments: bool,
     /// How long an ended job stays listed, with its history.
     pub retention: Duration,
     /// This process, if the cluster ends with it. Its claims on outputs may then be broken once it is gone.
@@ -216,10 +214,7 @@ impl Coordinator {
         let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
         self.membership.name_standbys(self.presence.as_ref().map(Presence::rivals).unwrap_or_default());
         match &mut self.leader {
-            Some(leader) => {
-                leader.note_beacon(self.presence.as_ref().map(Presence::written_at).unwrap_or_default());
-                leader.step(&self.config, &mut self.log, &mut self.membership, &mut self.outbox)
-            }
+            Some(leader) => leader.step(&self.config, &mut self.log, &mut self.membership, &mut self.outbox),
             None => self.membership.reassure_knockers(&mut self.outbox),
         }
         if let Some(vacancy) = vacancy.filter(|_| self.log.is_ready()) {

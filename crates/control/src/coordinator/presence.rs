@@ -20,7 +20,6 @@ use lockstep_protocol::{Beacon, CoordinatorId, JobKey, Term};
 use lockstep_store::{Error, Owned};
 
 use super::Config;
-use crate::Tick;
 use crate::io::{Io, Operation, Task};
 use crate::ledger::Leadership;
 use crate::periods::beat_interval;
@@ -70,7 +69,6 @@ pub(super) struct Presence {
     beat: Task<&'static str>,
     /// These four are a leader's.
     beats: Rc<Cell<Beats>>,
-    written_at: Rc<Cell<Tick>>,
     chores: Vec<Task<()>>,
     rivals: Rc<RefCell<Standbys>>,
 }
@@ -79,21 +77,13 @@ impl Presence {
     pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, figures: Figures) -> Presence {
         let figures = Rc::new(Cell::new(figures));
         let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), figures: Rc::clone(&figures) };
-        let (beats, written_at) = (Rc::default(), Rc::new(Cell::new(io.now())));
-        let beat = Task::start(io, |io| lead(io, beacon, Rc::clone(&beats), Rc::clone(&written_at)));
+        let beats = Rc::default();
+        let beat = Task::start(io, |io| lead(io, beacon, Rc::clone(&beats)));
         let sweep = Task::start(io, |io| sweep_beacons(io, config.clone(), id, term));
         let rivals = Rc::default();
         let watch =
             Task::start(io, |io| watch_rivals(io, config.clone(), Rc::clone(&figures), Rc::clone(&rivals)));
-        Presence {
-            figures,
-            leader_beacon: Rc::default(),
-            beat,
-            beats,
-            written_at,
-            chores: vec![sweep, watch],
-            rivals,
-        }
+        Presence { figures, leader_beacon: Rc::default(), beat, beats, chores: vec![sweep, watch], rivals }
     }
 
     pub fn standing_by(
@@ -113,7 +103,6 @@ impl Presence {
             leader_beacon,
             beat,
             beats: Rc::default(),
-            written_at: Rc::default(),
             chores: Vec::new(),
             rivals: Rc::default(),
         }
@@ -132,11 +121,6 @@ impl Presence {
     /// The standbys that may do better than this leader.
     pub fn rivals(&self) -> Standbys {
         self.rivals.borrow().clone()
-    }
-
-    /// When the store last took a leader's beacon.
-    pub fn written_at(&self) -> Tick {
-        self.written_at.get()
     }
 
     /// Gives a reason once this standby should bid for the lead.
@@ -200,7 +184,7 @@ impl OwnBeacon {
 }
 
 /// Writes the beacon at intervals, and as soon as the log has grown.
-async fn lead(io: Io, own: OwnBeacon, beats: Rc<Cell<Beats>>, written_at: Rc<Cell<Tick>>) -> &'static str {
+async fn lead(io: Io, own: OwnBeacon, beats: Rc<Cell<Beats>>) -> &'static str {
     loop {
         let beacon = own.next(&io);
         let (announced, beat) = (beacon.log_length, beacon.beat);
@@ -208,7 +192,7 @@ async fn lead(io: Io, own: OwnBeacon, beats: Rc<Cell<Beats>>, written_at: Rc<Cel
         let outcome = own.put(&io, beacon).await;
         beats.set((outcome.is_ok().then_some(beat), beat));
         match outcome {
-            Ok(()) => written_at.set(io.now()),
+            Ok(()) => {}
             Err(error) => tracing::warn!("cannot write this coordinator's beacon: {error}"),
         }
         let has_grown = || own.figures.get().log_length > announced;

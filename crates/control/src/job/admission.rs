@@ -112,15 +112,7 @@ impl Preparation {
             is_complete: stopped_for(SHORTFALL_GRACE) && self.io.has_reached(self.since + SHORTFALL_GRACE),
             could_all_have_come: context.store_contact >= SHORTFALL_GRACE.max(context.config.failure_timeout),
         };
-        let wait = |reason| {
-            let reason = match context.saver.as_ref().filter(|_| record.spec.checkup.is_some()) {
-                Some(job) => format!(
-                    "{reason}; the workers of paused job {job} can be checked once they have saved its checkpoint"
-                ),
-                None => reason,
-            };
-            Admission::Wait { reason, keeps_its_turn: true }
-        };
+        let wait = |reason| Admission::Wait { reason, keeps_its_turn: true };
         let with_builds = |reason| match membership.describe_others(build) {
             Some(others) => format!(
                 "{reason}; only workers of the coordinator's build {build} can take the job, but {others}; \
@@ -142,7 +134,6 @@ impl Preparation {
                 let partitions = input::partitions(&listed, &record.spec.input, workers);
                 let estimated_edges = input::estimated_edges(&listed, &record.spec.input);
                 let start = Start {
-                    keeps_segments: context.config.keeps_segments,
                     listing: listed.listing.expect("a pin has its listing"),
                     input: listed.files,
                     prepared: listed.prepared,

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `admission`, `input` | When the job starts, on how many workers, and on which files |
 //! | `attempt` | What the members report, and what they are told |
-//! | `checkpoints` | When state is saved, when it is complete, and when it is deleted |
+//! | `checkpoints` | Which files in the store are logged, and when they are deleted |
 //! | `durability` | Which checkpoints the workers protect, upload and release, and where an attempt resumes |
 //! | `pace` | How long its supersteps take |
 //! | `health` | Whether the attempt can go on, and who is to blame |
@@ -37,44 +37,28 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Duty, FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_PATIENCE,
-    Work, WorkerInfo, abridged,
+    FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_PATIENCE, Work,
+    WorkerInfo, abridged,
 };
-use rustc_hash::FxHashSet;
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
-use self::checkpoints::{Pacer, Rescue, RollCall, Salvager, Sweeper};
+use self::checkpoints::{RollCall, Sweeper};
 use self::durability::Durability;
 use self::ending::{Ending, Precommit, Recognition};
 use self::health::{Health, Monitor};
 use self::history::Historian;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
-use self::staffing::{Prospects, Reserves, Staffing, Vacancies};
+use self::staffing::{Prospects, Vacancies};
 use self::status::{Holdup, InheritedAge, Meter, Narrator, Unsaved};
 use crate::Tick;
 use crate::coordinator::Config;
-use crate::coordinator::membership::{Membership, WAVE_GAP};
+use crate::coordinator::membership::Membership;
 use crate::coordinator::permits::Transfer;
 use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
 use crate::output::Output;
-
-/// Yielding costs a job what its members hold in memory, so restarting workers get this long to return.
-const YIELD_AFTER_TIMEOUTS: u32 = 4;
-
-/// That time may have passed in an outage, so it must also be this long since the store and the last worker have returned.
-const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
-
-/// A job is stranded once it has waited this long for workers that the cluster does not have, or has tried bad ones in vain.
-const STRANDED_TIMEOUTS: u32 = 24;
-
-/// A job that has stalled leaves the workers that it has let go to the queue for this long.
-const QUEUES_TURN_TIMEOUTS: u32 = 2;
-
-/// Other jobs are kept from a job's reserves for this long, beyond the time that it took to load.
-const RESERVE_TIMEOUTS: u32 = 12;
 
 /// What jobs share in one step. Each job in turn takes from it.
 #[derive(Clone)]
@@ -85,22 +69,14 @@ pub(crate) struct Context<'a> {
     pub free: Vec<&'a WorkerInfo>,
     /// The members of paused jobs that a checkup may borrow.
     pub lendable: Vec<&'a WorkerInfo>,
-    /// A paused job that cannot lend some of its members, since they are saving its checkpoint.
-    pub saver: Option<JobId>,
     /// The members of checkups. A paused job stays so while any of its own is among them.
     pub lent: BTreeSet<Incarnation>,
-    /// Those of them that an older job needs back, lest a worker with notice take its checkpoint away.
-    pub recalled: BTreeSet<Incarnation>,
     /// The members of stranded jobs, each with its job. Other jobs wait in line for them no longer.
     pub stranded: BTreeMap<Incarnation, &'a JobRecord>,
     /// An older job that may want the free workers, so that no queued job may have them.
     pub ahead: Option<JobId>,
     /// Whether an older job could resume with the workers of others, so that no paused job may keep its own for long.
     pub older_needs_workers: bool,
-    /// Whether such a job would lose a checkpoint if it gave its own workers up.
-    pub older_would_lose: bool,
-    /// Whether some job [asks for the workers of older ones](Job::asks_older_jobs_to_yield).
-    pub younger_needs_workers: bool,
     pub has_several_jobs: bool,
     /// Whether more than one job lacks workers.
     pub several_wait: bool,
@@ -115,10 +91,6 @@ pub(crate) struct Context<'a> {
     pub is_log_ready: bool,
     /// For how long the store has answered this coordinator without a break.
     pub store_contact: Duration,
-    /// Whether it has lately taken this coordinator's beacon. One that is full or read-only still answers.
-    pub store_takes_writes: bool,
-    /// How many members may now move saved state at once.
-    pub store_transfers: u32,
 }
 
 impl Context<'_> {
@@ -149,11 +121,8 @@ pub(crate) struct Job {
     kept_workers_at: Tick,
     /// When it first paused without getting further since, and at which superstep.
     first_pause: Option<(Tick, u64)>,
-    /// When it has first kept its workers from an older job since then.
-    first_refusal: Option<Tick>,
     /// As of the last step.
     is_stranded: bool,
-    asks_older_jobs_to_yield: bool,
     pace: Pace,
     monitor: Monitor,
     mover: Mover,
@@ -162,20 +131,9 @@ pub(crate) struct Job {
     holdup: Holdup,
     unsaved: Unsaved,
     vacancies: Vacancies,
-    reserves: Reserves,
-    /// When it last had none.
-    had_no_reserves_at: Tick,
-    /// Whether in the last step it was paused, and would have had to take some of them back to keep its checkpoint.
-    needs_reserves: bool,
-    /// The members that had their executors when the next attempt was first staffed. Its entry may take long to be logged.
-    counted_on: Option<FxHashSet<Incarnation>>,
     /// This is `None` once the job can have no further attempt.
     durability: Option<Durability>,
-    pacer: Pacer,
     roll_call: RollCall,
-    salvager: Salvager,
-    rescue: Rescue,
-    rescue_retries: u32,
     sweeper: Sweeper,
     precommit: Option<Precommit>,
     ending: Ending,
@@ -206,9 +164,7 @@ impl Job {
             keeps_workers: false,
             kept_workers_at: io.now(),
             first_pause: None,
-            first_refusal: None,
             is_stranded: false,
-            asks_older_jobs_to_yield: false,
             pace: Pace::default(),
             monitor: Monitor::new(io, record),
             mover: Mover::default(),
@@ -216,16 +172,8 @@ impl Job {
             holdup: Holdup::default(),
             unsaved: Unsaved::default(),
             vacancies: Vacancies::default(),
-            reserves: Reserves::default(),
-            had_no_reserves_at: io.now(),
-            needs_reserves: false,
-            counted_on: None,
             durability: Some(Durability::new(io, record)),
-            pacer: Pacer::default(),
             roll_call: RollCall::default(),
-            salvager: Salvager::default(),
-            rescue: Rescue::default(),
-            rescue_retries: 0,
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
@@ -246,10 +194,8 @@ impl Job {
         self.is_checkup
     }
 
-    /// Whether the worker is a member or a reserve.
     pub fn holds(&self, worker: Incarnation) -> bool {
         self.live_attempt().is_some_and(|it| it.rank_of(worker).is_some())
-            || self.duty_as_reserve(worker).is_some()
     }
 
     /// The members that have halted, and have nothing left to save.
@@ -257,12 +203,6 @@ impl Job {
         self.live_attempt().into_iter().flat_map(|attempt| {
             let idle = attempt.reports().filter(|(_, work)| work.halted && !work.progress.wants_permit);
             idle.map(|(rank, _)| attempt.worker(rank).incarnation)
-        })
-    }
-
-    pub fn has_members_that_salvage(&self) -> bool {
-        self.live_attempt().is_some_and(|attempt| {
-            attempt.has_begun_salvage() && attempt.reports().any(|(_, work)| work.progress.wants_permit)
         })
     }
 
@@ -277,29 +217,6 @@ impl Job {
     /// `None` while the job wants no executors.
     pub fn live_attempt(&self) -> Option<&LiveAttempt> {
         self.attempt.as_ref().or(self.committed_attempt.as_ref()).filter(|_| self.keeps_workers)
-    }
-
-    pub fn duty_as_reserve(&self, worker: Incarnation) -> Option<Duty> {
-        self.reserves.duty(worker, self.key).filter(|_| self.keeps_workers)
-    }
-
-    /// Gives the reserves that other jobs must leave alone, even if this one has yet to follow the attempt that logs them.
-    pub fn kept_reserves(&self, record: &JobRecord) -> Vec<Incarnation> {
-        let Some(logged) = record.attempt.as_ref().filter(|it| !it.reserves.is_empty()) else {
-            return Vec::new();
-        };
-        let is_new = self.attempt.as_ref().is_none_or(|it| it.plan().attempt != logged.plan.attempt);
-        let are_kept = record.stage == Stage::Active
-            && !record.seats().is_empty()
-            && (is_new || !self.reserves.is_empty());
-        logged.reserves.iter().filter(|_| are_kept).map(|(it, _)| it.seat.worker.incarnation).collect()
-    }
-
-    /// A paused job keeps the reserves that it needs just as it keeps its members.
-    pub fn has_long_kept_reserves(&self, failure_timeout: Duration) -> bool {
-        let loading = Duration::from_secs_f64(self.meter.counters().seconds.load);
-        !self.needs_reserves
-            && self.io.has_reached(self.had_no_reserves_at + RESERVE_TIMEOUTS * failure_timeout + loading)
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {
@@ -327,18 +244,12 @@ impl Job {
     /// Whether the job is queued, paused other than by an obstacle, or waiting for the holders of its checkpoint.
     pub fn lacks_workers(&self) -> bool {
         matches!(self.meter.counters().state, JobState::Queued | JobState::Paused)
-            || (self.attempt.is_some() && self.vacancies.lack_holders())
             || self.durability.as_ref().is_some_and(Durability::is_waiting)
     }
 
     /// Whether the job has long been paused, and no other job's workers would help it.
     pub fn is_stranded(&self) -> bool {
         self.is_stranded
-    }
-
-    /// Whether the job would lose a checkpoint by yielding to older ones that have none to lose, and could resume with their workers.
-    pub fn asks_older_jobs_to_yield(&self) -> bool {
-        self.asks_older_jobs_to_yield
     }
 
     /// Whether this coordinator's own calls to storage hold the job up.
@@ -389,11 +300,11 @@ impl Job {
         self.meter.advance();
         self.move_on_its_way
             .take_if(|(_, since)| context.is_log_ready || self.io.has_reached(*since + STOP_PATIENCE));
-        (self.is_stranded, self.asks_older_jobs_to_yield, self.needs_reserves) = (false, false, false);
+        self.is_stranded = false;
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
         self.durability.take_if(|_| !record.may_compute());
-        if let Some(durability) = self.durability.as_mut().filter(|_| record.keeps_segments()) {
+        if let Some(durability) = self.durability.as_mut().filter(|_| record.start.is_some()) {
             let attempt = self.attempt.as_mut().or(self.committed_attempt.as_mut());
             durability.step(record, attempt, self.monitor.bars(), self.meter.age(), context);
         }
@@ -402,14 +313,11 @@ impl Job {
             let is_cancelled = std::mem::take(&mut self.is_cancelled);
             let event =
                 self.ending.step(&self.io, &self.output, record, is_cancelled, context, &mut self.meter);
-            self.salvage_before_yielding(event, record, context)
+            Vec::from_iter(event)
         } else if self.is_cancelled {
             vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }]
         } else if self.attempt.is_none() {
             self.step_queued(record, context)
-        } else if self.is_checkup && context.recalled.iter().any(|&worker| self.holds(worker)) {
-            let why = "a paused job has taken its workers back, since one of them has been given notice";
-            vec![failure(why.to_owned())]
         } else {
             self.step_attempt(record, context)
         };
@@ -435,9 +343,6 @@ impl Job {
         let files = events.iter().flat_map(checkpoints::files_of);
         let has_seen_files = self.roll_call.has_seen(&self.io, &context.config.store_url, files);
         let last = events.last().filter(|_| has_seen_files)?;
-        if let (JobEvent::Attempt { .. } | JobEvent::Move { .. }, Some(attempt)) = (last, &self.attempt) {
-            self.counted_on.get_or_insert_with(|| attempt.members_with_executors());
-        }
         if let (JobEvent::Move { roster, .. }, true) = (last, context.is_log_ready) {
             self.move_on_its_way = Some((roster.clone(), self.io.now()));
             self.durability.iter_mut().for_each(Durability::propose_move);
@@ -447,29 +352,6 @@ impl Job {
         tally.status.ended_unix_seconds =
             (*last == JobEvent::Ended).then(|| context.config.unix_seconds(&self.io));
         Some(Entry::Job { id: self.id.clone(), events, tally })
-    }
-
-    /// Gives what to log for this event of the job's ending. A committed job needs its last checkpoint if it loses a part.
-    fn salvage_before_yielding(
-        &mut self,
-        event: Option<JobEvent>,
-        record: &JobRecord,
-        context: &Context,
-    ) -> Vec<JobEvent> {
-        let must_save = event == Some(JobEvent::Yielded)
-            && record.spec.checkpoint_every != Some(0)
-            && !record.keeps_segments();
-        let Some(attempt) = self.committed_attempt.as_mut().filter(|_| must_save) else {
-            self.salvager.rest();
-            self.roll_call = RollCall::default();
-            return Vec::from_iter(event);
-        };
-        attempt.halt();
-        attempt.lose_files(self.roll_call.poll());
-        let is_saving = self.salvager.step(&self.io, record, attempt, context);
-        let mut events = checkpoints::news(record, attempt, None, true, false);
-        events.extend(event.filter(|_| !is_saving));
-        events
     }
 
     fn log_obstacle(&self, context: &Context) -> Option<String> {
@@ -500,7 +382,7 @@ impl Job {
             let attempt = self.retire_attempt(context.membership).or(self.committed_attempt.take());
             self.committed_attempt = attempt.or(inherited).filter(|_| self.keeps_workers);
             (self.preparation, self.precommit) = (None, None);
-            self.sweeper = Sweeper::default();
+            (self.sweeper, self.roll_call) = Default::default();
             return;
         }
         let Some(logged) = &record.attempt else { return };
@@ -519,39 +401,28 @@ impl Job {
         if let Some(over) = &self.attempt {
             self.vacancies.end_attempt(over);
             let is_unheard = over.is_inherited() && (over.furthest().is_none() || over.is_halted());
-            if let Some(supersteps) = self.historian.supersteps_of(over.shown()).filter(|_| is_unheard) {
-                self.meter.catch_up(supersteps);
+            if let Some(reached) = self.historian.reached_by(over.shown()).filter(|_| is_unheard) {
+                self.meter.catch_up(reached);
             }
         }
         if let Some(durability) = &mut self.durability {
             durability.begin_attempt(record, self.attempt.as_ref());
         }
-        let with_executors = self.attempt.as_ref().map(LiveAttempt::members_with_executors);
-        self.reserves = Reserves::of(logged);
         self.retire_attempt(context.membership);
         if logged.is_retracted {
             self.ending = Ending::default();
             self.meter.reopen();
         }
         let begin = || LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited);
-        let mut attempt = self.committed_attempt.take().unwrap_or_else(begin);
-        // An earlier leader may have counted on any member.
-        let counted_on = self.counted_on.take().unwrap_or_else(|| attempt.members_with_executors());
-        if !self.reserves.is_empty() {
-            attempt.lost_meanwhile = with_executors.map(|it| &counted_on - &it).unwrap_or_default();
-            attempt.counted_on = counted_on;
-        }
-        let is_move = logged.moved.is_some();
-        self.mover.begin_attempt(&attempt, is_move);
-        self.monitor.begin_attempt(attempt.owner_seats());
+        let attempt = self.committed_attempt.take().unwrap_or_else(begin);
+        self.mover.begin_attempt(&attempt, logged.moved.is_some());
+        self.monitor.begin_attempt(attempt.seats());
         self.attempt = Some(attempt);
         self.meter.begin_attempt(record, is_inherited);
         self.pace.begin_attempt();
         self.holdup = Holdup::default();
-        self.pacer.begin_attempt(is_move);
         self.roll_call = RollCall::default();
-        self.salvager.rest();
-        (self.rescue, self.precommit) = Default::default();
+        self.precommit = None;
     }
 
     fn retire_attempt(&mut self, membership: &Membership) -> Option<LiveAttempt> {
@@ -595,23 +466,11 @@ impl Job {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         let durability = self.durability.as_mut().expect("an active job has that");
         durability.lose_files(&lost_files);
-        let (uploaded, upload_time) = durability.uploaded(record).unzip();
+        let uploaded = durability.uploaded(record);
         attempt.lose_files(lost_files);
-        self.meter.observe(record, attempt, context.membership);
-        self.reserves.release_if_needless(record, attempt, context.membership);
-        // No member has computed while this attempt was being logged, so those that have notice need not wait for its agreement.
-        if !self.meter.has_loaded() && !attempt.is_inherited() {
-            self.reserves.dismiss_leavers();
-        }
-        if self.reserves.is_empty() {
-            self.had_no_reserves_at = self.io.now();
-        }
+        self.meter.observe(record, attempt);
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
-            if !attempt.is_halted() {
-                self.salvager.forget();
-                self.rescue_retries = 0;
-            }
         }
         let (timeout, log_obstacle) = (context.config.failure_timeout, log_obstacle.as_ref());
         self.unsaved.observe(
@@ -622,21 +481,8 @@ impl Job {
             durability.upload_obstacle().or(log_obstacle),
         );
         self.sweeper.step(&self.io, &context.config.store_url, record);
-        let health = match self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter) {
-            Health::Sound if attempt.wants_donors() => {
-                Health::Over("former members have part of the newest checkpoint".into())
-            }
-            health => health,
-        };
-        let is_due = !record.keeps_segments()
-            && self.pacer.is_due(&self.io, context.store_transfers, record, attempt, self.meter.age());
-        let is_graph_saved = checkpoints::is_graph_saved(record, attempt);
-        attempt.order(record.newest_checkpoint(), is_graph_saved, is_due || self.monitor.wants_checkpoint());
-        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
-        let hurries = self.monitor.wants_checkpoint()
-            && attempt.furthest_phase() >= Phase::Halted
-            && Prospects { record, attempt, bars, footprint, context }.needs_leavers(&self.reserves);
-        attempt.hurry_upload(hurries);
+        let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
+        attempt.order(record.newest_checkpoint(), checkpoints::is_graph_saved(record, attempt));
         if let Health::Hopeless(reason) = health {
             return vec![failure(reason)];
         }
@@ -648,7 +494,7 @@ impl Job {
         // A checkup is to name a fault, not to get round it.
         let may_change = matches!(health, Health::Sound) && record.spec.checkup.is_none();
         // Members do not wait long for a move, so one that cannot be logged would show the job as paused while it computes on.
-        let may_move = may_change && !attempt.has_donors() && log_obstacle.is_none();
+        let may_move = may_change && log_obstacle.is_none();
         let moved = self.step_moves(record, may_move, context);
         // A job that needs a new team may count on its newcomers itself, so it takes them only once it has looked for one.
         if !matches!(health, Health::Over(_)) {
@@ -668,40 +514,24 @@ impl Job {
         }
 
         let is_over = matches!(health, Health::Over(_)) || moved.is_some();
-        let mut events = checkpoints::news(
-            record,
-            attempt,
-            uploaded,
-            is_over,
-            self.monitor.is_checkpoint_damaged(attempt),
-        );
-        for event in &events {
-            if let JobEvent::CheckpointComplete(checkpoint) = event {
-                self.meter.count_checkpoint(checkpoint, upload_time.unwrap_or_else(|| attempt.upload_time()));
-            }
-        }
+        let is_damaged = self.monitor.is_checkpoint_damaged(attempt);
+        let uploaded = uploaded.map(|(checkpoint, upload_time)| {
+            self.meter.count_checkpoint(&checkpoint, upload_time);
+            checkpoint
+        });
+        let mut events = checkpoints::news(record, attempt, uploaded, is_over, is_damaged);
         match health {
             Health::Waiting(reason) => {
                 self.meter.show_recovery(record, attempt, reason.clone());
                 self.meter.show_obstacle(Some(reason));
-                self.take_heirs(record, context);
             }
             Health::Failing(reason) => {
                 context.ahead.get_or_insert_with(|| self.id.clone());
                 self.meter.show_recovery(record, attempt, reason);
-                self.take_heirs(record, context);
-            }
-            Health::Over(reason) if record.keeps_segments() => {
-                let next = self.succeed_attempt(record, reason, &events, context);
-                events.extend(next);
-                self.take_newcomers(context);
             }
             Health::Over(reason) => {
-                let next = self.replace_attempt(record, reason.clone(), context);
-                let begins_paused =
-                    |it| self.reserves.are_called_in(it, record) && staffing::begins_paused(it, record);
-                let pauses = matches!(&next, Some(JobEvent::Attempt { roster, .. }) if begins_paused(roster));
-                events.extend(next.into_iter().chain(pauses.then_some(JobEvent::Paused(reason))));
+                let next = self.succeed_attempt(record, reason, &events, context);
+                events.extend(next);
                 self.take_newcomers(context);
             }
             _ => {
@@ -717,25 +547,13 @@ impl Job {
                         &self.pace,
                         congestion,
                     ));
-                    if self.monitor.wants_checkpoint() {
+                    if self.monitor.wants_snapshot() {
                         context.ahead.get_or_insert_with(|| self.id.clone());
-                        self.take_heirs(record, context);
                     }
                 }
             }
         }
         events
-    }
-
-    /// Keeps from younger jobs the free workers to which members with notice may soon have to give their states.
-    fn take_heirs(&self, record: &JobRecord, context: &mut Context) {
-        let attempt = self.attempt.as_ref().expect("the caller has checked");
-        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
-        let prospects = Prospects { record, attempt, bars, footprint, context };
-        let are_needed = !context.free.is_empty() && prospects.needs_leavers(&self.reserves);
-        if let Some(roster) = are_needed.then(|| prospects.hand_over(&self.reserves, false)).flatten() {
-            context.take_workers(&roster);
-        }
     }
 
     /// Keeps the workers of a move that is on its way to the log from other jobs.
@@ -776,204 +594,6 @@ impl Job {
                 stopped_at.map(|superstep| JobEvent::Move { roster, reason, superstep })
             }
         }
-    }
-
-    fn replace_attempt(
-        &mut self,
-        record: &JobRecord,
-        reason: String,
-        context: &mut Context,
-    ) -> Option<JobEvent> {
-        let is_obstructed = self.log_obstacle(context).is_some();
-        let attempt = self.attempt.as_mut().expect("the caller has checked");
-        let has_lent = record.seats().iter().any(|seat| context.lent.contains(&seat.worker.incarnation));
-        if self.keeps_workers && !has_lent {
-            let means = (self.monitor.bars(), &mut self.salvager);
-            self.rescue.step(&self.io, record, attempt, means, &mut self.rescue_retries, context);
-            if self.rescue == Rescue::Retrying {
-                for seat in attempt.seats() {
-                    if self.monitor.bars().is_cut_off(&seat.worker) {
-                        self.monitor.let_off(&seat.worker);
-                    }
-                }
-            }
-            if let Rescue::Asking(_) | Rescue::Saving(_) = self.rescue {
-                context.ahead.get_or_insert_with(|| self.id.clone());
-            }
-            if let Rescue::Saving(_) = self.rescue {
-                attempt.halt();
-                let why =
-                    "the job saves its checkpoint before it goes on without the workers that are cut off";
-                self.meter.show(JobState::Paused, Some(format!("{reason}; {why}")));
-                return record.paused_for().is_none().then_some(JobEvent::Paused(reason));
-            } else if let Rescue::Asking(_) = self.rescue {
-                self.meter.show_recovery(record, attempt, reason);
-                return None;
-            }
-        }
-        // After a further loss, an evicted worker may have the only copies left. If it is at fault, it is evicted again.
-        if attempt.risks_checkpoint_without(record, |rank| attempt.is_lost(rank, context.membership)) {
-            self.reserves.workers().for_each(|worker| self.monitor.let_off(worker));
-        }
-        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
-        let prospects = Prospects { record, attempt, bars, footprint, context };
-        let (measures, has_given_leavers_up) =
-            ((&self.meter, &self.pace), self.monitor.has_given_leavers_up());
-        let mut staffing =
-            self.vacancies.fill(&self.io, &prospects, &self.reserves, measures, has_given_leavers_up);
-        // A job that can only try the same workers in vain must not hold the queue up, unless its checkpoint needs them.
-        let turn_ends = self.kept_workers_at + QUEUES_TURN_TIMEOUTS * context.config.failure_timeout;
-        let gives_way = context.has_queue
-            && self.monitor.has_stalled()
-            && !prospects.can_spare(&[])
-            && if self.keeps_workers {
-                prospects.has_all_in_store()
-            } else {
-                !self.io.has_reached(turn_ends)
-            };
-        if has_lent && matches!(staffing, Staffing::Ready(_) | Staffing::FallBack(_) | Staffing::Afresh(_)) {
-            staffing = Staffing::Pause("the job will resume once a checkup has tried its workers".into());
-        } else if gives_way && matches!(staffing, Staffing::Ready(_)) {
-            staffing =
-                Staffing::Pause("the job lets younger ones go first, and will then be tried again".into());
-        }
-        let needs_only_busy_workers = matches!(staffing, Staffing::Pause(_))
-            && !gives_way
-            && self.vacancies.need_only_busy_workers(&self.io, &prospects, &self.meter);
-        let has_all_in_store = prospects.has_all_in_store();
-        let needs_leavers = prospects.needs_leavers(&self.reserves);
-        // A worker that is out of touch may yet be an heir, or have the rest of the checkpoint.
-        let awaits_donors = needs_leavers
-            && (prospects.has_heirs()
-                || self.vacancies.silent_holder(&self.io, &prospects, &self.reserves).is_some());
-        let with_reserves = (matches!(staffing, Staffing::Pause(_)) && !self.reserves.is_empty())
-            .then(|| prospects.hand_over(&self.reserves, has_given_leavers_up))
-            .flatten()
-            .filter(|roster| self.reserves.are_called_in(roster, record));
-        self.needs_reserves = with_reserves.is_some() && !has_all_in_store;
-        let has_saved_all = has_all_in_store || (prospects.has_salvaged() && with_reserves.is_none());
-        let with_reserves = with_reserves.filter(|_| context.older_needs_workers && !has_lent);
-        if needs_leavers {
-            let members = record.seats().iter().map(|seat| seat.worker.incarnation);
-            let workers = members.chain(self.reserves.workers().map(|worker| worker.incarnation));
-            context.recalled.extend(workers.filter(|worker| context.lent.contains(worker)));
-        }
-        if let Staffing::FallBack(_) | Staffing::Afresh(_) = staffing {
-            self.meter.fall_back(attempt);
-        }
-        match staffing {
-            Staffing::Ready(roster) | Staffing::FallBack(roster) | Staffing::Afresh(roster) => {
-                context.take_workers(&roster);
-                // The job then shows as paused, and a member that only we have lost must not keep it going.
-                if is_obstructed {
-                    attempt.halt();
-                }
-                self.meter.show_recovery(record, attempt, reason.clone());
-                Some(JobEvent::Attempt { roster, reason: Some(reason), resume_from: None })
-            }
-            Staffing::Wait(need) => {
-                context.ahead.get_or_insert_with(|| self.id.clone());
-                match attempt.is_halted() {
-                    true => self.meter.show(JobState::Paused, Some(format!("{reason}; {need}"))),
-                    false => self.meter.show_recovery(record, attempt, format!("{reason}; {need}")),
-                }
-                None
-            }
-            Staffing::Pause(need) => {
-                attempt.halt();
-                self.meter.show(JobState::Paused, Some(format!("{reason}; {need}")));
-                // Workers return one by one, and each alone may be enough for a job in the queue.
-                let (membership, timeout) = (context.membership, context.config.failure_timeout);
-                let are_returning = record.started().build == context.config.build
-                    && !membership.arrivals_have_stopped(WAVE_GAP);
-                if needs_only_busy_workers || are_returning {
-                    context.ahead.get_or_insert_with(|| self.id.clone());
-                }
-                let has_lasted = self.vacancies.have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * timeout)
-                    && membership.arrivals_have_stopped(YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout);
-                let superstep = self.meter.counters().superstep;
-                if self.first_pause.take_if(|(_, paused_at)| superstep > *paused_at).is_some() {
-                    self.first_refusal = None;
-                }
-                let (since, _) = *self.first_pause.get_or_insert((self.io.now(), superstep));
-                let is_long_ago = |time: Tick| self.io.has_reached(time + STRANDED_TIMEOUTS * timeout);
-                self.is_stranded = has_lasted && !needs_only_busy_workers && is_long_ago(since);
-                // A worker that has restarted finds the coordinator only through the store.
-                let could_have_returned = context.store_contact >= YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout;
-                let is_asked = context.older_needs_workers && has_lasted && could_have_returned;
-                // Age decides who yields, unless only the younger job has a checkpoint to lose.
-                let would_lose = self.keeps_workers && !has_saved_all;
-                let refuses = is_asked
-                    && would_lose
-                    && !context.older_would_lose
-                    && !is_long_ago(*self.first_refusal.get_or_insert(self.io.now()));
-                self.asks_older_jobs_to_yield = refuses && needs_only_busy_workers;
-                let is_wanted_elsewhere = (context.younger_needs_workers && has_lasted)
-                    || (context.several_wait && self.is_stranded);
-                let is_willing = gives_way || (is_wanted_elsewhere && has_all_in_store);
-                // The members know best what they hold, so they are asked even if the store seems to have it all.
-                let is_due = is_asked || (is_willing && attempt.has_begun_salvage());
-                let must_save = is_due && self.keeps_workers && record.spec.checkpoint_every != Some(0);
-                // Only members can save, so the reserves get seats first. Silent holders can be waited for no longer.
-                if let Some(roster) = with_reserves.filter(|_| must_save && !refuses) {
-                    context.take_workers(&roster);
-                    context.ahead.get_or_insert_with(|| self.id.clone());
-                    return Some(JobEvent::Attempt { roster, reason: Some(reason), resume_from: None });
-                }
-                // What workers with notice cannot hand to others may still reach the store. Their wait may have run out for want of
-                // a barrier, which a salvage does not need. A paused job computes nothing that a longer wait could waste.
-                let is_logged = record.paused_for().is_some();
-                // A halted attempt makes no copies again, so in a pause that lasts a single loss could take the checkpoint.
-                let is_exposed = would_lose && has_lasted && record.spec.checkpoint_every != Some(0) && !has_lent
-                    // The status of a paused job stands still, so it could not show a checkpoint that is further on.
-                    && checkpoints::holds_none_beyond(superstep, record, attempt, context);
-                let is_unsaved = if (must_save || needs_leavers || is_exposed) && is_logged && !has_lent {
-                    self.salvager.step(&self.io, record, attempt, context)
-                } else {
-                    self.salvager.rest();
-                    true
-                };
-                // Until the pause is in the log, an entry that seats the leavers may be on its way.
-                let keeps_leavers = !is_logged || awaits_donors || (needs_leavers && is_unsaved);
-                if !keeps_leavers {
-                    attempt.dismiss_leavers(membership);
-                    self.reserves.dismiss_leavers();
-                }
-                let is_saving = must_save && is_unsaved;
-                if is_saving {
-                    let why = "it saves its checkpoint, since another job needs its workers";
-                    self.meter.show(JobState::Paused, Some(format!("{reason}; {need}; {why}")));
-                }
-                let yields = (is_willing || (is_asked && !refuses)) && !is_saving;
-                if yields
-                    && must_save
-                    && !has_lent
-                    && let Some(roster) = self.hand_over_unsaved(record, context)
-                {
-                    context.take_workers(&roster);
-                    context.ahead.get_or_insert_with(|| self.id.clone());
-                    return Some(JobEvent::Attempt { roster, reason: Some(reason), resume_from: None });
-                }
-                let attempt = self.attempt.as_ref().expect("the caller has checked");
-                context.older_needs_workers |= needs_only_busy_workers;
-                context.older_would_lose |= needs_only_busy_workers && would_lose && !refuses;
-                // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
-                let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, context.membership));
-                match record.paused_for() {
-                    None => is_heard.then_some(JobEvent::Paused(reason)),
-                    Some(_) => (yields && self.keeps_workers).then_some(JobEvent::Yielded),
-                }
-            }
-            Staffing::Impossible(reason) => Some(failure(reason)),
-        }
-    }
-
-    /// Gives the roster of an attempt in which the members that could not salvage their states are donors.
-    fn hand_over_unsaved(&self, record: &JobRecord, context: &Context) -> Option<Roster> {
-        let attempt = self.attempt.as_ref()?;
-        let unable = self.salvager.newly_unable(record, attempt)?;
-        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
-        Prospects { record, attempt, bars, footprint, context }.hand_over_from(&unable, &self.reserves)
     }
 }
 

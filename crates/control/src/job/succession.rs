@@ -15,12 +15,21 @@ use lockstep_protocol::{CheckpointId, JobState};
 
 use super::durability::Resumption;
 use super::staffing::{self, Prospects, Staffing};
-use super::{
-    Context, Job, LiveAttempt, QUEUES_TURN_TIMEOUTS, STRANDED_TIMEOUTS, YIELD_AFTER_ARRIVAL_TIMEOUTS,
-    YIELD_AFTER_TIMEOUTS, failure,
-};
+use super::{Context, Job, LiveAttempt, failure};
 use crate::coordinator::membership::WAVE_GAP;
 use crate::ledger::{JobEvent, JobRecord, Roster};
+
+/// Yielding costs a job the graph that its members hold in memory, so restarting workers get this long to return.
+const YIELD_AFTER_TIMEOUTS: u32 = 4;
+
+/// That time may have passed in an outage, so it must also be this long since the store and the last worker have returned.
+const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
+
+/// A job is stranded once it has waited this long for workers that the cluster does not have, or has tried bad ones in vain.
+const STRANDED_TIMEOUTS: u32 = 24;
+
+/// A job that has stalled leaves the workers that it has let go to the queue for this long.
+const QUEUES_TURN_TIMEOUTS: u32 = 2;
 
 enum Next {
     Begin(Roster, Option<CheckpointId>),
@@ -75,13 +84,11 @@ impl Job {
         let attempt = self.attempt.as_ref().expect("the caller has checked");
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
         let prospects = Prospects { record, attempt, bars, footprint, context };
-        let staffing =
-            self.vacancies.fill(&self.io, &prospects, &self.reserves, (&self.meter, &self.pace), false);
+        let staffing = self.vacancies.fill(&self.io, &prospects, &self.meter, &self.pace);
         let (roster, falls_back, starts_over) = match staffing {
             Staffing::Ready(roster) => (roster, false, false),
             Staffing::FallBack(roster) => (roster, true, false),
             Staffing::Afresh(roster) => (roster, true, true),
-            Staffing::Wait(need) => return Next::Wait(need),
             Staffing::Pause(need) => return Next::Pause(need),
             Staffing::Impossible(reason) => return Next::Fail(reason),
         };
@@ -92,7 +99,7 @@ impl Job {
         }
         let stored = stored_after(record, news).and_then(|id| record.name_of(id));
         let is_damaged = self.monitor.is_checkpoint_damaged(attempt);
-        let stake = |superstep| staffing::stake(&prospects, &self.meter, &self.pace, superstep);
+        let stake = |superstep| staffing::stake(&prospects, &self.meter, &self.pace, Some(superstep));
         let durability = self.durability.as_mut().expect("an active job has that");
         let resume_from = match starts_over {
             true => stored,

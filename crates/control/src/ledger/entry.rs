@@ -68,11 +68,11 @@ pub enum JobEvent {
     InputPinned(Box<PinnedInput>),
     /// The output is claimed, the input is listed, and the job has its workers.
     Started(Start),
-    /// The next attempt, from the newest checkpoint. It fences all before it.
+    /// The next attempt. It fences all before it.
     Attempt {
         roster: Roster,
         reason: Option<String>,
-        /// In a job that keeps segments, the checkpoint to resume from. All later ones are abandoned.
+        /// The checkpoint to resume from. All later ones are abandoned.
         resume_from: Option<CheckpointId>,
     },
     /// The next attempt, after the members have stopped at the start of this superstep. It fences all before it too.
@@ -135,26 +135,15 @@ pub struct Start {
     /// The build of the coordinator that listed the input. Every member of every attempt has it, so the listing, the
     /// saved graph, the checkpoints and the messages are all read by the code that wrote them.
     pub build: Build,
-    /// See [`lockstep_protocol::AttemptPlan::keeps_segments`].
-    pub keeps_segments: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roster {
-    /// Indexed by rank. The last may be donors, which own no partition.
+    /// Indexed by rank.
     pub seats: Vec<Seat>,
     /// Indexed by partition.
     #[serde(with = "lockstep_protocol::runs")]
     pub owners: Arc<[Rank]>,
-    pub reserves: Vec<Reserve>,
-}
-
-/// A former member that keeps its executor, until the checkpoint on the peers has been copied again without it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Reserve {
-    /// The seat that it would have had as a member.
-    pub seat: Seat,
-    pub last_attempt: Attempt,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -202,10 +191,8 @@ pub struct Tally {
     pub counted_checkpoint: Option<CheckpointId>,
     /// What a committed job shows until its end, if it was halted there before all turned out to have finished.
     pub halted_superstep: Option<u64>,
-    /// Whether the members have ever had a checkpoint among themselves. If so, only they can tell where an attempt resumes.
-    pub has_peer_checkpoints: bool,
-    /// The superstep that the job had reached before a rollback, until the members have told where it ends.
-    pub rolled_back_from: Option<u64>,
+    /// Whether the workers have ever had all of a checkpoint.
+    pub has_local_checkpoints: bool,
     /// The input that the job has read, if it is done by its receipt. The log may have lost that start, or have another.
     pub input_by_receipt: Option<Fingerprint>,
 }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CheckpointName, CoordinatorId, Exchange, Incarnation, JobId, JobKey,
-    JobSpec, JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, SubmittedInput, Term, count_owners,
+    Attempt, Checkpoint, CheckpointId, CheckpointName, CoordinatorId, Exchange, JobId, JobKey,
+    JobSpec, JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, SubmittedInput, Term,
 };
 
 pub use self::ancestry::Ancestor;
@@ -108,16 +108,11 @@ pub struct Plan {
     pub owners: Arc<[Rank]>,
     /// Oldest first.
     pub graph: Vec<SavedFile>,
-    /// The store's newest checkpoint. The members resume from a newer one if they have it among themselves.
+    /// The store's files of the checkpoint to resume from, if it has any.
     pub restore: Option<Checkpoint>,
-    /// The superstep from which they are expected to resume.
-    pub expected_superstep: u64,
     /// Set if the job has had to fall back to this exchange.
     pub exchange: Option<Exchange>,
-    /// See [`lockstep_protocol::AttemptPlan::may_ask_for_donors`].
-    pub may_ask_for_donors: bool,
-    /// In a job that keeps segments, the checkpoint to resume from and the attempt that took it. `restore` is then set only if
-    /// the store has this very checkpoint.
+    /// The checkpoint to resume from, and the attempt that took it.
     pub resume_from: Option<(CheckpointName, Ancestor)>,
 }
 
@@ -131,8 +126,6 @@ impl Plan {
 pub struct AttemptRecord {
     pub plan: Arc<Plan>,
     pub seats: Vec<Seat>,
-    /// Each comes with its witnesses, which have been members of every attempt that it has missed.
-    pub reserves: Vec<(Reserve, BTreeSet<Incarnation>)>,
     /// Why the attempt before this one ended.
     pub reason: Option<String>,
     /// Set if a move began this attempt.
@@ -166,7 +159,7 @@ impl AttemptRecord {
     pub fn first_superstep(&self) -> u64 {
         match self.moved {
             Some(Moved::At(superstep) | Moved::BackTo(superstep)) => superstep,
-            None => self.plan.expected_superstep,
+            None => self.plan.resumed_name().map_or(0, |name| name.superstep),
         }
     }
 }
@@ -327,10 +320,6 @@ impl JobRecord {
         self.checkpoints.last().map(|checkpoint| checkpoint.id)
     }
 
-    pub fn keeps_segments(&self) -> bool {
-        self.start.as_ref().is_some_and(|start| start.keeps_segments)
-    }
-
     /// Returns the attempt that took a checkpoint, if the checkpoint is this job's and is not abandoned.
     pub fn ancestor_of(&self, name: CheckpointName) -> Option<&Ancestor> {
         self.ancestry.taker_of(name.id()).filter(|it| it.checkpoint(self.key, name.superstep) == name)
@@ -417,20 +406,6 @@ impl JobRecord {
         self.attempt.as_mut().expect("only a job with an attempt has such an event")
     }
 
-    /// Members compute on until they hear of the next attempt. If the leader knew of nothing beyond the store's checkpoint,
-    /// it has seated no donors, although the members that the roster drops may have both copies of some states by then.
-    fn may_drop_unseen_checkpoint(&self, roster: &Roster) -> bool {
-        let Some(before) = &self.attempt else { return false };
-        let stored = self.newest_checkpoint().map_or(0, |id| id.superstep);
-        let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
-        let dropped = before.seats.iter().filter(|seat| !seated.contains(&seat.worker.incarnation));
-        self.tally.status.superstep <= stored.min(before.first_superstep())
-            && count_owners(&before.plan.owners) == before.seats.len()
-            && count_owners(&roster.owners) == roster.seats.len()
-            && dropped.count() > 1
-            && roster.reserves.iter().any(|it| it.last_attempt == before.plan.attempt)
-    }
-
     fn begin_attempt(
         &mut self,
         roster: Roster,
@@ -439,48 +414,24 @@ impl JobRecord {
         resume_from: Option<CheckpointId>,
         author: CoordinatorId,
     ) {
-        let stored = self.newest_checkpoint().map(|id| id.superstep);
-        // If the last attempt never said where it resumed, what was expected of it is still the best guess.
-        let expected_before = self.tally.rolled_back_from.and(Some(self.tally.status.superstep));
-        let on_peers = self.tally.status.peer_checkpoint_superstep.or(expected_before);
-        let may_ask_for_donors = match moved {
-            Some(_) => !roster.reserves.is_empty(),
-            None => self.may_drop_unseen_checkpoint(&roster),
-        };
-        let mut plan = Plan {
-            expected_superstep: stored.max(on_peers).unwrap_or(0),
+        let with_taker = |id| self.name_of(id).zip(self.ancestry.taker_of(id).cloned());
+        let plan = Plan {
             attempt: self.next_attempt(),
             author,
             owners: roster.owners,
             graph: self.graph.clone(),
-            restore: self.checkpoints.last().cloned(),
+            restore: self.checkpoints.iter().find(|stored| Some(stored.id) == resume_from).cloned(),
             exchange: self.tally.exchange,
-            may_ask_for_donors,
-            resume_from: None,
+            resume_from: resume_from.and_then(with_taker),
         };
-        if self.keeps_segments() {
-            let with_taker = |id| self.name_of(id).zip(self.ancestry.taker_of(id).cloned());
-            plan.resume_from = resume_from.and_then(with_taker);
-            plan.expected_superstep = resume_from.map_or(0, |id| id.superstep);
-            plan.restore.take_if(|stored| Some(stored.id) != resume_from);
-            let (members, owners) = (roster.seats.len() as u32, plan.owners.clone());
-            let next = Ancestor { attempt: plan.attempt, author, members, owners, last_superstep: u64::MAX };
-            self.ancestry.begin_attempt(next, resume_from);
-        }
+        let (members, owners) = (roster.seats.len() as u32, plan.owners.clone());
+        let next = Ancestor { attempt: plan.attempt, author, members, owners, last_superstep: u64::MAX };
+        self.ancestry.begin_attempt(next, resume_from);
         self.last_attempt = plan.attempt;
         let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
         let before = self.attempt.iter().flat_map(|attempt| &attempt.seats).map(|seat| &seat.worker);
         let lost = before.filter(|worker| !kept.contains(&worker.incarnation));
-        let earlier = self.attempt.iter().flat_map(|attempt| &attempt.reserves);
-        let earlier =
-            BTreeMap::from_iter(earlier.map(|(it, witnesses)| (it.seat.worker.incarnation, witnesses)));
-        let with_witnesses = |reserve: Reserve| {
-            let witnesses =
-                earlier.get(&reserve.seat.worker.incarnation).map_or(kept.clone(), |it| *it & &kept);
-            (reserve, witnesses)
-        };
         self.attempt = Some(AttemptRecord {
-            reserves: roster.reserves.into_iter().map(with_witnesses).collect(),
             superstep_before: self.tally.status.superstep,
             lost: lost.map(|worker| worker.name.clone()).collect(),
             plan: Arc::new(plan),

@@ -223,7 +223,8 @@ pub(crate) async fn release(
     if !io.persist(delete_staging).await? {
         return Ok(());
     }
-    uploads::dismiss_witnesses(io, output).await;
+    // An earlier leader may be releasing the claim too, and take the tokens meanwhile.
+    uploads::dismiss_witnesses(io, &output.by_name()).await;
     io.persist(|| by_name.delete(&output.claim(key))).await?;
     // An empty directory or a token that stays behind is untidy but harmless.
     by_name.remove_folder_if_empty(&output.claims()).await.ok();

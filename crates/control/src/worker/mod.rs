@@ -263,12 +263,13 @@ impl Worker {
         if let Some(why) = self.reason_to_leave() {
             return self.leave(why);
         }
+        if let Some(post) = self.post.as_mut().filter(|_| self.leaves_at.is_some()) {
+            post.blame_shutdown();
+        }
         self.coordinators
             .step(|| (self.post.as_ref().map(Post::work), self.keeper.report()), &mut self.outbox);
     }
 
-    /// Its own trouble after the notice is not reported: it is more likely the shutdown's doing than the
-    /// program's, and if not, the next attempt will meet it again.
     fn reason_to_leave(&self) -> Option<&'static str> {
         let leaves_at = self.leaves_at?;
         let is_alone = self.io.has_reached(self.in_touch_at + SEARCH_TIME);
@@ -277,7 +278,7 @@ impl Worker {
             _ if self.keeper.is_needed() && !is_alone => None,
             None => Some("no job needs it"),
             Some(post) if post.has_failed() => Some("its attempt is over"),
-            Some(post) if is_alone && !post.is_donating() => Some("it has no coordinator to hand over to"),
+            Some(_) if is_alone => Some("it has no coordinator to hand over to"),
             Some(_) => None,
         }
     }

@@ -1,7 +1,7 @@
 //! A worker's place in one job, over an unbroken run of attempts.
 //!
 //! Invariant: each attempt is begun at most once, by one executor. If that executor is lost the attempt is in
-//! trouble, and the next attempt gets a fresh one, unless it [counts on the old one](Assignment::needs_its_executor).
+//! trouble, and the next attempt gets a fresh one.
 
 use std::time::Duration;
 
@@ -26,7 +26,6 @@ pub(super) struct Post {
     io: Io,
     job: JobId,
     work: Work,
-    is_donor: bool,
     input_check: InputCheck,
     /// Whether `work` should be reported now.
     has_news: bool,
@@ -55,7 +54,6 @@ impl Post {
             io: io.clone(),
             job: setup.id.clone(),
             work,
-            is_donor: false,
             input_check: InputCheck::default(),
             has_news: false,
             last_news_at: io.now(),
@@ -121,9 +119,12 @@ impl Post {
         }
     }
 
-    /// Whether this is a donor whose attempt goes on. Its transfers need no coordinator.
-    pub fn is_donating(&self) -> bool {
-        self.is_donor && !self.work.halted && self.work.progress.trouble.is_none()
+    /// A failure after the notice is more likely the shutdown's doing than the program's, and if not, the next attempt
+    /// will meet it again.
+    pub fn blame_shutdown(&mut self) {
+        if self.has_failed() {
+            self.work.progress.trouble = Some(Trouble::Unfit("it is shutting down".into()));
+        }
     }
 
     pub fn leave(self, outbox: &mut Outbox) {
@@ -134,9 +135,8 @@ impl Post {
         if !self.precedes(&assignment) {
             return;
         }
-        let Assignment { setup, plan, rank, needs_its_executor, .. } = assignment;
-        let has_lost_executor = self.executor.is_none() && self.work.progress.attempt.0 > 0;
-        let superstep = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
+        let Assignment { setup, plan, rank, .. } = assignment;
+        let superstep = plan.resume_from.as_ref().map_or(0, |it| it.checkpoint.superstep);
         let (attempt, members) = (plan.attempt.0, plan.members);
         tracing::info!(job = %self.job, attempt, superstep, "this worker has rank {rank} of {members}");
         let Share { input_bytes_read, peak_memory_bytes, .. } = self.work.progress.own;
@@ -145,17 +145,12 @@ impl Post {
         let before = &self.work.progress;
         let superstep_before = if before.attempt.0 + 1 == attempt { before.superstep } else { 0 };
         self.work = Work { job: setup.key, progress, superstep_before, ..Work::default() };
-        (self.attempt_began, self.orders, self.is_donor) = (self.io.clock().real, None, plan.is_donor(rank));
+        (self.attempt_began, self.orders) = (self.io.clock().real, None);
         self.input_check = InputCheck::new(&resources.store_url, &setup);
         self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
             true => Duration::ZERO,
             false => report_gap(plan.members),
         };
-        if needs_its_executor && has_lost_executor {
-            self.work.progress.trouble =
-                Some(Trouble::Broken("its executor ended before the attempt began".into()));
-            return;
-        }
         let executor = self.executor.get_or_insert_with(|| {
             let id = ExecutorId(self.io.nonce());
             outbox.extend([

@@ -1,14 +1,11 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{Engine, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span, Trouble};
+use lockstep_protocol::{Engine, JobSpec, JobState, Phase, Rank, Reply, Request, SavedFile, Series, Span, Trouble};
 use lockstep_store::Object;
 
 use crate::world::*;
 
-fn restored_superstep(world: &World) -> Option<u64> {
-    world.plan().restore.map(|checkpoint| checkpoint.id.superstep)
-}
 
 #[test]
 fn a_checkpoint_needs_every_part_of_one_superstep() {
@@ -29,29 +26,23 @@ fn a_checkpoint_needs_every_part_of_one_superstep() {
 }
 
 #[test]
-fn after_two_losses_a_status_names_a_checkpoint_on_the_peers_only_if_its_holders_are_known() {
-    let shown = |resumed_superstep, victims: &[usize]| {
+fn a_status_names_a_checkpoint_on_the_peers_only_while_they_can_give_it() {
+    let shown = |victims| {
         let mut world = World::running(40, JobSpec { min_workers: Some(40), ..spec("out", 40) });
-        for executor in world.executors.values_mut() {
-            let progress = &mut executor.progress;
-            (progress.resumed_superstep, progress.peer_checkpoint) = (Some(resumed_superstep), Some(7));
-        }
+        world.checkpoint_on_peers(7);
         world.advance_to(8);
-        victims.iter().for_each(|&victim| world.kill_worker(victim));
-        world.run(MOMENT);
+        (0..victims).for_each(|victim| world.kill_worker(victim));
+        world.run(TIMEOUT);
         world.status().peer_checkpoint_superstep
     };
-    // In this attempt, worker 1 is a holder of worker 0's, and worker 2 is not.
-    assert_eq!([shown(0, &[0, 1]), shown(0, &[0, 2])], [None, Some(7)]);
-    assert_eq!([shown(7, &[0]), shown(7, &[0, 2])], [Some(7), None]);
+    assert_eq!([shown(2), shown(20)], [Some(7), None]);
 }
 
 #[test]
-fn a_status_names_no_checkpoint_on_the_peers_of_which_a_member_has_shed_its_copies() {
+fn a_status_names_no_checkpoint_on_the_peers_that_they_have_lost() {
     let mut world = World::running(4, spec("out", 4));
     world.checkpoint_on_peers(7);
-    let progress = &mut world.executor(2).progress;
-    progress.shed_checkpoint = progress.peer_checkpoint.take();
+    world.wipe_disks();
     world.run(SECOND);
     assert_eq!(world.status().peer_checkpoint_superstep, None);
     world.checkpoint_on_peers(9);
@@ -65,26 +56,23 @@ fn a_member_is_told_only_of_the_files_that_hold_its_partitions() {
     world.kill_worker(1);
     world.run(MOMENT);
     let plan = world.executor(2).plan.clone().unwrap();
-    for files in [&plan.graph, &plan.restore.as_ref().unwrap().files] {
-        assert_eq!(
-            Vec::from_iter(files.iter().map(|file| file.path.rsplit(['/', '-', '.']).nth(1).unwrap())),
-            ["1", "2"]
-        );
-    }
+    let ranks = |files: &[SavedFile]| {
+        Vec::from_iter(files.iter().map(|it| it.path.rsplit('-').next().unwrap()[..1].to_owned()))
+    };
+    assert_eq!([ranks(&plan.graph), ranks(&plan.restore.as_ref().unwrap().files)], [["1", "2"]; 2]);
+    assert_eq!(plan.resume_from.as_ref().unwrap().segments.len(), 2);
 }
 
 #[test]
 fn the_status_counts_writers_and_each_checkpoint_once_under_any_leader() {
     let mut world = World::running(3, spec("out", 3));
-    let want_permits = |world: &mut World, wants| {
-        (0..3).for_each(|worker| world.executor(worker).progress.wants_permit = wants);
-    };
-    want_permits(&mut world, true);
-    world.run(2 * SECOND);
-    want_permits(&mut world, false);
-    world.checkpoint(3);
+    (0..3).for_each(|worker| world.save_graph(worker));
+    world.checkpoint_on_peers(3);
+    world.run(2 * SECOND - MOMENT);
+    world.open_store();
+    world.run(MOMENT);
     let saving = world.status().saving;
-    assert_eq!((saving.checkpoint_seconds, saving.peak_bytes_per_second), (2.0, 7));
+    assert_eq!((saving.checkpoint_seconds.round(), saving.peak_bytes_per_second), (2.0, 7));
 
     world.kill_coordinator(0);
     world.add_coordinator();
@@ -96,31 +84,45 @@ fn the_status_counts_writers_and_each_checkpoint_once_under_any_leader() {
 }
 
 #[test]
-fn only_the_last_two_checkpoints_and_the_one_being_written_are_kept() {
+fn only_the_last_two_checkpoints_and_those_that_may_follow_them_are_kept() {
     let mut world = World::running(3, spec("out", 3));
     [2, 4, 6].into_iter().for_each(|superstep| world.checkpoint(superstep));
-    world.save_snapshot(0, 8);
-    world.kill_worker(2);
-    world.run(MOMENT);
-    world.save_snapshot(0, 9);
+    for (superstep, members) in [(8, 3), (9, 2)] {
+        // The store takes only the first member's segment.
+        world.files.refused.extend(1..3);
+        world.files.isolated.extend(0..3);
+        (0..members).for_each(|worker| world.save_snapshot(worker, superstep));
+        world.run(SECOND);
+        if superstep == 8 {
+            world.kill_worker(2);
+            world.run(2 * SECOND);
+        }
+    }
     world.kill_coordinator(0);
     world.add_coordinator();
     world.run(2 * SECOND);
-    let key = world.executor(0).setup.as_ref().unwrap().key;
-    let mut folders = world.storage.under("/store/jobs/job/checkpoints");
-    folders.retain(|path| path.ends_with(&key.mark("/0")));
-    assert_eq!(folders, ["1-4/0", "1-6/0", "2-9/0"].map(|path| key.mark(path)));
+    let folders = |world: &World| {
+        let paths = world.storage.under("/store/jobs/job/checkpoints");
+        let mut folders = Vec::from_iter(paths.iter().map(|path| path.split('/').next().unwrap().to_owned()));
+        folders.dedup();
+        folders
+    };
+    assert_eq!(folders(&world), ["1-4", "1-6", "1-8", "2-9"]);
+    (world.files.refused, world.files.isolated) = Default::default();
+    world.run(2 * SECOND);
+    assert_eq!(folders(&world), ["1-6", "2-9"]);
 }
 
 #[test]
 fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
     let mut world = World::running(2, spec("out", 2));
     [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.wipe_disks();
     world.advance_to(5);
     world.kill_executor(0);
     for expected in [Some(4), Some(2), None] {
         world.run(MOMENT);
-        assert_eq!(restored_superstep(&world), expected);
+        assert_eq!(world.resumed_superstep(), expected);
         world.complain(1, Trouble::CheckpointDamaged("bad checksum".into()));
     }
     assert_eq!(world.status().supersteps_redone, 5);
@@ -137,10 +139,11 @@ fn call_corrupt(world: &mut World, worker: usize) -> String {
 fn a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_start_over() {
     let mut world = World::running(3, spec("out", 2));
     [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.wipe_disks();
     world.kill_executor(0);
     for _ in 0..4 {
         world.run(MOMENT);
-        assert_eq!(restored_superstep(&world), Some(4));
+        assert_eq!(world.resumed_superstep(), Some(4));
         if world.member_names().contains(&"w1".into()) {
             call_corrupt(&mut world, 1);
         }
@@ -151,6 +154,7 @@ fn a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_star
 fn lone_worker_that_restores() -> World {
     let mut world = World::running(1, spec("out", 1));
     [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.wipe_disks();
     world.kill_executor(0);
     world.run(MOMENT);
     world
@@ -163,7 +167,7 @@ fn damage_that_the_leader_finds_too_is_given_up_at_once_and_costs_no_worker() {
         let url = call_corrupt(&mut world, 0);
         world.storage.objects.insert(url, "damaged".into());
         world.run(MOMENT);
-        assert_eq!(restored_superstep(&world), expected);
+        assert_eq!(world.resumed_superstep(), expected);
     }
 }
 
@@ -178,7 +182,7 @@ fn a_worker_is_believed_if_the_leader_cannot_read_the_file_for_a_minute() {
     world.run(50 * SECOND);
     assert_eq!(world.status().checkpoint_superstep, Some(4));
     world.run(11 * SECOND);
-    assert_eq!(restored_superstep(&world), Some(2));
+    assert_eq!(world.resumed_superstep(), Some(2));
 }
 
 #[test]
@@ -187,7 +191,7 @@ fn damage_that_the_leaders_cache_hides_is_believed_in_the_fourth_attempt() {
     for expected in [4, 4, 4, 2, 2] {
         call_corrupt(&mut world, 0);
         world.run(60 * SECOND);
-        assert_eq!(restored_superstep(&world), Some(expected));
+        assert_eq!(world.resumed_superstep(), Some(expected));
     }
 }
 
@@ -249,22 +253,21 @@ fn a_pipe_in_the_place_of_a_checkpoint_file_costs_that_checkpoint_and_no_worker(
 }
 
 #[test]
-fn a_member_whose_saved_files_alone_never_reach_the_store_is_left_out() {
-    for (ranks, members) in [(&["/1."][..], ["w0", "w2"]), (&["/0.", "/1."], ["w0", "w1"])] {
+fn the_segment_of_a_member_whose_uploads_never_reach_the_store_is_uploaded_by_another() {
+    for (astray, expected) in [(&[1][..], 4), (&[0, 1, 2], 1)] {
         let mut world = World::running(3, spec("out", 2));
         world.checkpoint(1);
+        world.files.astray.extend(astray);
         for superstep in 2..5 {
-            assert_eq!(world.member_names(), ["w0", "w1"]);
             (0..2).for_each(|worker| world.save_snapshot(worker, superstep));
-            let is_astray = |url: &str| url.contains("/checkpoints/") && !url.contains("/1-1/");
-            world
-                .storage
-                .objects
-                .retain(|url, _| !(is_astray(url) && ranks.iter().any(|it| url.contains(it))));
             world.advance_to(superstep);
         }
+        world.run(2 * SECOND);
+        assert_eq!((world.status().checkpoint_superstep, world.member_names().len()), (Some(expected), 2));
+        world.files.astray.clear();
+        world.checkpoint(5);
         world.run(SECOND);
-        assert_eq!(world.member_names(), members);
+        assert_eq!(world.status().checkpoint_superstep, Some(5));
     }
 }
 
@@ -351,27 +354,27 @@ fn supersteps_count_as_redone_although_every_process_has_restarted_since_they_ra
 }
 
 #[test]
-fn the_first_checkpoint_is_due_before_the_graph_is_saved_and_the_next_when_it_is_affordable() {
+fn the_first_checkpoint_is_uploaded_before_the_graph_and_the_next_when_it_is_affordable() {
     let mut world = World::running(1, spec("out", 1));
-    assert!(world.executor(0).orders.checkpoint_due && !world.executor(0).orders.is_graph_saved);
-    world.checkpoint(1);
-    assert!(world.executor(0).orders.is_graph_saved);
-    // 90 ms are 3% of 3 s.
-    world.run(2 * SECOND);
-    assert!(!world.executor(0).orders.checkpoint_due);
-    world.run(SECOND);
-    assert!(world.executor(0).orders.checkpoint_due);
+    world.open_store();
+    world.write_segment(0, 1);
+    world.run(SECOND / 10);
+    world.write_segment(0, 2);
+    world.run(SECOND / 4);
+    assert!(world.status().checkpoint_superstep == Some(1) && !world.executor(0).orders.is_graph_saved);
+    world.run(SECOND / 2);
+    assert_eq!(world.status().checkpoint_superstep, Some(2));
 }
 
 #[test]
 fn a_checkpoint_that_took_longer_than_the_interval_is_soon_followed_by_the_next() {
     let mut world = World::running(1, spec("out", 1));
-    world.save_graph(0);
+    world.checkpoint_on_peers(1);
     world.run(20 * SECOND);
-    world.checkpoint(1);
-    assert!(!world.executor(0).orders.checkpoint_due);
+    world.checkpoint_on_peers(2);
+    world.open_store();
     world.run(SECOND);
-    assert!(world.executor(0).orders.checkpoint_due);
+    assert_eq!(world.status().checkpoint_superstep, Some(2));
 }
 
 #[test]
@@ -379,12 +382,12 @@ fn a_job_with_its_own_interval_is_hurried_only_when_failures_outrun_it() {
     let mut world = World::running(1, JobSpec { checkpoint_every: Some(1000), ..spec("out", 1) });
     for _ in 0..2 {
         (1..10).for_each(|superstep| world.advance_to(superstep));
-        assert!(!world.executor(0).orders.checkpoint_due);
+        assert!(world.executor(0).orders.longest_interval.is_none());
         world.kill_executor(0);
         world.run(MOMENT);
     }
     (1..4).for_each(|superstep| world.advance_to(superstep));
-    assert!(world.executor(0).orders.checkpoint_due);
+    assert!(world.executor(0).orders.longest_interval.is_some());
 }
 
 #[test]
@@ -504,23 +507,25 @@ fn a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped() {
 }
 
 #[test]
-fn a_checkpoint_that_has_lost_a_file_before_it_is_logged_gives_way_to_the_next_under_any_leader() {
-    let mut world = World::running(2, spec("out", 2));
-    world.checkpoint(2);
-    world.save_snapshot(0, 4);
-    world.run(MOMENT);
-    world.storage.objects.retain(|path, _| !path.contains("/1-4/"));
-    world.save_snapshot(1, 4);
-    for leader in 0..2 {
+fn a_file_that_is_lost_before_its_checkpoint_is_logged_is_uploaded_again_under_any_leader() {
+    for has_new_leader in [false, true] {
+        let mut world = World::running(2, spec("out", 2));
+        world.checkpoint(2);
+        world.files.refused.insert(1);
+        world.files.isolated.insert(1);
+        (0..2).for_each(|worker| world.save_snapshot(worker, 4));
         world.run(2 * SECOND);
+        world.storage.objects.retain(|path, _| !path.contains("/1-4/"));
         assert_eq!(world.status().checkpoint_superstep, Some(2));
-        assert_eq!(world.executor(1).orders.lost_checkpoint.map(|id| id.superstep), Some(4));
-        world.kill_coordinator(leader);
-        world.add_coordinator();
+        if has_new_leader {
+            world.kill_coordinator(0);
+            world.add_coordinator();
+        }
+        (world.files.refused, world.files.isolated) = Default::default();
+        world.run(4 * TIMEOUT);
+        let files = world.storage.under("/store/jobs/job/checkpoints/1-4").len();
+        assert_eq!((world.status().checkpoint_superstep, files), (Some(4), 2));
     }
-    world.run(2 * SECOND);
-    world.checkpoint(6);
-    assert_eq!(world.status().checkpoint_superstep, Some(6));
 }
 
 #[test]
@@ -551,4 +556,28 @@ fn a_job_that_has_lost_its_list_of_input_files_still_ignores_files_that_were_add
         world.finish();
         world.assert_job(JobState::Done, 1 + u32::from(rebuilds), "");
     }
+}
+
+#[test]
+fn a_job_goes_on_from_its_workers_disks_after_every_process_has_restarted() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
+    world.checkpoint(3);
+    world.checkpoint_on_peers(50);
+    world.kill_coordinator(0);
+    (0..4).for_each(|worker| world.kill_worker(worker));
+    world.add_coordinator();
+    (0..4).for_each(|worker| _ = world.restart_worker(worker));
+    world.assert_resumes_from(50);
+    assert!(!world.resumes_from_store());
+}
+
+#[test]
+fn a_job_goes_on_from_the_store_after_all_of_its_workers_are_lost_with_their_disks() {
+    let mut world = World::running(4, spec("out", 4));
+    world.checkpoint(3);
+    world.checkpoint_on_peers(50);
+    (0..4).for_each(|worker| world.kill_worker(worker));
+    (0..4).for_each(|_| world.add_worker());
+    world.run(12 * TIMEOUT + SECOND);
+    assert!(world.resumed_superstep() == Some(3) && world.resumes_from_store());
 }

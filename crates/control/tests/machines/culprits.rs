@@ -35,7 +35,7 @@ fn a_job_that_cannot_spare_a_worker_whose_executors_keep_dying_pauses_and_keeps_
     assert!(status.state == Paused && status.reason.unwrap().contains("worker w1 broke down"));
     world.add_worker();
     world.run(MOMENT);
-    assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+    assert_eq!((world.status().state, world.resumed_superstep().unwrap()), (Running, 7));
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn a_program_that_crashes_on_one_machine_only_costs_that_machines_workers() {
         world.checkpoint(7);
         let faulty = Vec::from_iter((0..workers).step_by(machines));
         keep_complaining(&mut world, &faulty, crash(), 100);
-        assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (state, 7));
+        assert_eq!((world.status().state, world.resumed_superstep().unwrap()), (state, 7));
     }
 }
 
@@ -376,7 +376,7 @@ fn a_refusal_that_finds_the_workers_one_by_one_is_waited_out_too() {
         keep_complaining(&mut world, &[uploader], refusal(), 1);
     }
     world.run(9 * TIMEOUT);
-    assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+    assert_eq!((world.status().state, world.resumed_superstep().unwrap()), (Running, 7));
 }
 
 #[test]
@@ -421,49 +421,25 @@ fn a_job_that_waits_for_room_on_scratch_lets_the_queue_pass_and_then_has_its_tur
         world.send(0, Request::Cancel(id("next")));
         world.run(TIMEOUT);
         assert_eq!([world.status().state, world.status_of("last").state], [Running, Queued]);
-        assert_eq!(world.plan().restore.unwrap().id.superstep, 7);
+        assert_eq!(world.resumed_superstep().unwrap(), 7);
     }
 }
 
 #[test]
-fn a_job_that_has_stalled_keeps_its_workers_while_they_alone_have_its_newest_checkpoint() {
-    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
-    world.checkpoint(7);
-    world.submit("next", spec("next", 1));
-    let survivor = world.executor(0).id;
-    for _ in 0..100 {
+fn a_job_that_has_stalled_lets_the_queue_pass_and_keeps_its_newest_checkpoint() {
+    for is_loading in [false, true] {
+        let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+        world.checkpoint(7);
+        world.submit("next", spec("next", 1));
         world.checkpoint_on_peers(50);
-        keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 1);
+        world.begins_by_loading = is_loading;
+        keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 100);
+        assert_ne!(world.status_of("next").state, Queued);
+        world.assert_resumes_from(50);
     }
-    assert_eq!((world.executor(0).id, world.status_of("next").state), (survivor, Queued));
 }
 
-#[test]
-fn a_job_that_stalls_before_it_has_resumed_keeps_workers_that_may_have_a_newer_checkpoint_than_the_log_expects()
- {
-    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
-    world.checkpoint(7);
-    world.submit("next", spec("next", 1));
-    world.executor(0).progress.shed_checkpoint = Some(50);
-    world.checkpoint_on_peers(50);
-    (world.begins_by_loading, world.never_resumes) = (true, true);
-    let survivor = world.executor(0).id;
-    keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 100);
-    assert_eq!((world.executor(0).id, world.status_of("next").state), (survivor, Queued));
-}
 
-#[test]
-fn a_job_that_stalls_before_it_has_resumed_keeps_workers_that_may_have_passed_a_barrier_since_they_reported()
-{
-    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
-    world.checkpoint(7);
-    world.submit("next", spec("next", 1));
-    world.checkpoint_on_peers(7);
-    (world.begins_by_loading, world.never_resumes) = (true, true);
-    let survivor = world.executor(0).id;
-    keep_complaining(&mut world, &[1], Trouble::Unfit("no space left on device".into()), 100);
-    assert_eq!((world.executor(0).id, world.status_of("next").state), (survivor, Queued));
-}
 
 #[test]
 fn a_refusal_of_all_members_fails_the_job_at_once_and_one_that_follows_a_file_soon() {
@@ -586,7 +562,7 @@ fn one_small_scratch_disk_never_fails_a_job() {
         keep_overflowing(&mut world, |_| vec![1]);
         world.add_worker();
         world.run(SECOND);
-        assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+        assert_eq!((world.status().state, world.resumed_superstep().unwrap()), (Running, 7));
     }
 }
 

@@ -40,8 +40,8 @@ fn a_worker_that_the_job_can_spare_leaves_by_a_move_even_if_nothing_is_ever_save
         world.run(MOMENT);
         let orders = [0, 1, 2].map(|worker| world.executor(worker).orders);
         assert_eq!(
-            orders.map(|it| (it.stop.unwrap().is_leaving, it.checkpoint_due)),
-            [(false, false), (true, false), (false, false)]
+            orders.map(|it| it.stop.unwrap().is_leaving),
+            [false, true, false]
         );
         world.ignores_stops = false;
         world.run(MOMENT);
@@ -82,68 +82,55 @@ fn logging_a_move(leavers: usize) -> World {
     let spec = JobSpec { min_workers: Some(1), ..spec("out", leavers as u32 + 1) };
     let mut world = World::running(leavers + 1, spec);
     world.checkpoint_on_peers(50);
-    (world.hanging_prefix, world.begins_by_loading, world.never_resumes) = (Some("log/"), true, true);
+    (world.hanging_prefix, world.begins_by_loading) = (Some("log/"), true);
     (1..=leavers).for_each(|worker| world.give_notice(worker));
     world.run(MOMENT);
     assert!(world.executors.values().all(|it| it.progress.stopped.is_some()) && world.status().moves == 0);
     world
 }
 
-/// Once the log answers, worker 1 is a donor with the executor that it had. It leaves when the members compute again.
+/// Once the log answers, the job resumes from the move's checkpoint without its leavers.
 fn assert_leaver_hands_on(mut world: World) {
-    let executor = world.executor(1).id;
-    world.answer_late();
-    world.run(MOMENT);
-    assert!(!world.workers[1].is_dead, "the leaver has gone with the only copies");
-    let (plan, leaver) = (world.plan(), world.executor(1));
-    assert_eq!((leaver.id, leaver.progress.attempt), (executor, plan.attempt));
-    assert!(plan.is_donor(leaver.rank));
-    (world.begins_by_loading, world.never_resumes) = (false, false);
-    world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
-    world.run(MOMENT);
-    assert!(world.workers[1].is_dead);
-    assert_eq!(world.member_names(), ["w0"]);
+world.answer_late();
+world.assert_resumes_from(50);
+assert!(world.workers[1].is_dead);
+assert_eq!(world.member_names(), ["w0"]);
 }
 
-/// Two leavers hold copies for each other, and have handed over only the checkpoint at which they stopped. The members
-/// have taken a newer one by the time that the move is logged. No further entry is logged for now.
+/// The members have taken a newer checkpoint by the time that the move of two leavers is logged. No further entry is logged for now.
 fn after_a_late_move() -> World {
     let mut world = logging_a_move(2);
     world.ignores_stops = true;
     world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
     world.checkpoint_on_peers(70);
+    assert!(world.status().peer_checkpoint_superstep <= Some(50), "the move will abandon a later one");
     world.answer_late();
     world.run(MOMENT);
-    assert!(world.plan().may_ask_for_donors);
     world.hanging_prefix = Some("log/");
     world
 }
 
 #[test]
 fn a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logged() {
-    let mut world = after_a_late_move();
-    world.executor(0).progress.wants_donors = true;
-    assert_leaver_hands_on(world);
+assert_leaver_hands_on(after_a_late_move());
 }
 
 #[test]
 fn a_leaver_stays_while_the_attempt_after_a_late_move_is_slow_to_be_logged_too() {
     let mut world = after_a_late_move();
-    world.executor(0).progress.wants_donors = true;
     world.run(4 * SECOND);
     assert_leaver_hands_on(world);
 }
 
 #[test]
-fn a_leaver_hands_on_if_its_move_fails_before_the_members_can_tell_whether_they_need_it() {
+fn a_leaver_hands_on_if_its_move_fails_before_the_members_have_read_the_checkpoint() {
     let mut world = logging_the_move_of_one_of_four(2);
-    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.begins_by_loading = true;
     world.answer_late();
     world.run(MOMENT);
     world.complain(0, Trouble::Unreachable(Rank(1)));
     world.run(MOMENT);
-    let (plan, leaver) = (world.plan(), world.executor(1));
-    assert!(leaver.progress.attempt == plan.attempt && plan.is_donor(leaver.rank));
+world.assert_resumes_from(50);
 }
 
 #[test]
@@ -152,7 +139,7 @@ fn a_late_move_is_no_rollback_if_the_members_have_all_that_they_had_reached() {
     world.ignores_stops = true;
     world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
     world.run(MOMENT);
-    (world.begins_by_loading, world.never_resumes) = (false, false);
+    world.begins_by_loading = false;
     world.answer_late();
     world.run(MOMENT);
     let status = world.status();
@@ -160,7 +147,7 @@ fn a_late_move_is_no_rollback_if_the_members_have_all_that_they_had_reached() {
 }
 
 #[test]
-fn a_leaver_in_reserve_stays_when_it_has_to_connect_again() {
+fn a_leaver_that_is_being_read_from_stays_when_it_has_to_connect_again() {
     let mut world = logging_a_move(1);
     world.answer_late();
     world.run(SECOND);
@@ -211,21 +198,18 @@ fn assert_spares_get_the_checkpoint(superstep_time: Duration) {
         world.run(superstep_time);
         world.checkpoint_on_peers(superstep);
     }
-    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.begins_by_loading = true;
     (0..2).for_each(|worker| world.give_notice(worker));
     world.run(SECOND);
-    let plan = world.plan();
-    assert_eq!((plan.attempt.0, plan.members), (2, 4));
-    assert!((0..2).all(|worker| plan.is_donor(world.executor(worker).rank)));
-    (world.begins_by_loading, world.never_resumes) = (false, false);
-    world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
+assert_eq!((world.plan().attempt.0, world.resumed_superstep()), (2, Some(50)));
+world.executors.values_mut().for_each(|it| it.progress.phase = Phase::Running);
     world.run(MOMENT);
     assert!(world.workers[0].is_dead && world.workers[1].is_dead);
     assert_eq!(world.member_names(), ["w2", "w3"]);
 }
 
 #[test]
-fn a_younger_job_does_not_take_the_only_worker_to_which_leavers_can_hand_their_checkpoint() {
+fn leavers_hand_their_checkpoint_to_a_worker_that_a_younger_job_wants() {
     for is_paused in [false, true] {
         let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 2) });
         if !is_paused {
@@ -241,16 +225,9 @@ fn a_younger_job_does_not_take_the_only_worker_to_which_leavers_can_hand_their_c
         }
         world.checkpoint_on_peers(50);
         (0..2).for_each(|worker| world.give_notice(worker));
-        world.run(2 * SECOND);
-        world.assert_job(Running, 1, "");
-        world.add_worker();
-        world.run(SECOND);
-        assert_ne!(world.status_of("younger").state, Running);
-        (world.begins_by_loading, world.never_resumes) = (true, true);
-        world.run(6 * SECOND);
-        let served = world.executor(3).setup.as_ref().map(|setup| setup.id.clone());
-        assert_eq!(served, Some(id("job")), "the younger job is paused: {is_paused}");
-        assert_eq!(world.plan().members, 3);
+world.run(2 * SECOND);
+world.add_worker();
+world.assert_resumes_from(50);
     }
 }
 
@@ -327,29 +304,31 @@ fn a_job_waits_for_a_move_no_longer_than_the_grace_allows() {
 
 #[test]
 fn a_worker_stays_until_a_checkpoint_holds_all_that_came_before_its_notice() {
-    let mut world = indispensable_at(150, seldom_saved());
-    world.give_notice(1);
-    world.run(MOMENT);
-    assert!(world.executor(0).orders.checkpoint_due);
-    // One that was already on its way.
-    (0..3).for_each(|worker| world.save_snapshot(worker, 120));
-    world.run(MOMENT);
-    world.assert_job(Running, 1, "");
-    world.checkpoint(151);
-    assert!(world.workers[1].is_dead);
-    world.add_worker();
-    world.run(MOMENT);
-    assert_eq!(world.member_names(), ["w0", "w4", "w2"]);
-    assert_eq!(world.plan().restore.unwrap().id.superstep, 151);
-    assert!(!world.executor(0).orders.checkpoint_due);
+let mut world = indispensable_at(150, seldom_saved());
+world.ignores_stops = true;
+world.give_notice(1);
+world.run(MOMENT);
+assert!(world.executor(0).orders.stop.is_some());
+// This one was already on its way.
+(0..3).for_each(|worker| world.save_snapshot(worker, 120));
+world.advance_to(151);
+world.assert_job(Running, 1, "");
+world.ignores_stops = false;
+world.run(MOMENT);
+assert!(world.workers[1].is_dead);
+world.add_worker();
+world.run(MOMENT);
+assert_eq!(world.member_names(), ["w0", "w4", "w2"]);
+assert_eq!((world.resumed_superstep(), world.executor(0).orders.stop), (Some(151), None));
 }
 
 #[test]
-fn a_job_waits_no_longer_than_a_rollback_would_set_it_back_nor_beyond_the_grace() {
-    for (superstep, patience) in [(104, 4 * SECOND), (199, 15 * SECOND)] {
+fn a_job_that_must_pause_waits_for_a_barrier_no_longer_than_the_grace_allows() {
+    for superstep in [104, 199] {
         let mut world = indispensable_at(superstep, seldom_saved());
-        world.give_notice(1);
-        world.run(patience - MOMENT);
+world.ignores_stops = true;
+world.give_notice(1);
+        world.run(15 * SECOND - MOMENT);
         world.assert_job(Running, 1, "");
         world.run(2 * MOMENT);
         world.assert_job(Paused, 1, "worker w1 is leaving");
@@ -407,8 +386,10 @@ fn a_leader_that_is_given_notice_with_its_workers_logs_their_checkpoint_before_i
     world.coordinators[0].inbox.push_back(coordinator::Event::Notice);
     world.run(MOMENT / 4);
     (0..4).for_each(|worker| world.give_notice(worker));
-    world.run(3 * SECOND);
-    world.checkpoint(151);
+world.advance_to(151);
+world.run(3 * SECOND);
+world.open_store();
+world.run(SECOND);
     assert!(world.coordinators[0].is_dead && world.workers.iter().all(|worker| worker.is_dead));
     world.run(SECOND);
     world.assert_job(Paused, 1, "worker w0 and 2 more are leaving");
@@ -440,14 +421,13 @@ fn a_worker_whose_notice_came_while_loading_hands_over_if_the_attempt_has_got_un
     world.begins_by_loading = false;
     world.answer_late();
     world.run(2 * SECOND);
-    // The two may have the only copies, so they leave by a move.
-    assert_eq!((world.status().moves, world.member_names().len()), (1, 1));
+assert_eq!((world.resumed_superstep(), world.member_names().len()), (Some(1), 1));
 }
 
 #[test]
 fn a_new_leader_counts_the_supersteps_that_a_late_move_has_undone() {
     let mut world = logging_a_move(1);
-    (world.ignores_stops, world.never_resumes) = (true, false);
+    world.ignores_stops = true;
     world.executors.values_mut().for_each(|executor| executor.progress.stopped = None);
     world.checkpoint_on_peers(70);
     world.kill_coordinator(0);

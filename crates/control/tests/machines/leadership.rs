@@ -335,10 +335,10 @@ fn the_lead_moves_only_for_a_job_that_waits_and_to_a_standby_that_reaches_more()
 
 #[test]
 fn holders_that_only_the_leader_has_lost_are_waited_for_until_a_standby_has_taken_over() {
-    let mut world = World::running(6, spec("out", 4));
+    let mut world = World::running(7, spec("out", 4));
     world.checkpoint_on_peers(50);
     world.add_coordinator();
-    world.cut_pairs = vec![(0, 2), (0, 3)];
+    world.cut_pairs = vec![(0, 1), (0, 2), (0, 3)];
     world.run(12 * TIMEOUT);
     world.assert_job(Running, 1, "");
 }

@@ -18,7 +18,7 @@ mod outages;
 mod output;
 mod queue;
 mod recovery;
-mod reserves;
+mod former_members;
 mod restores;
 mod resubmission;
 mod retention;

@@ -50,7 +50,7 @@ fn a_job_that_has_loaded_pauses_for_memory_and_tries_its_first_workers_again_whe
     world.add_worker_with(|config| config.name = "w2".into());
     world.run(MOMENT);
     world.assert_job(Running, 3, "");
-    assert_eq!(world.plan().restore.unwrap().id.superstep, 5);
+    assert_eq!(world.resumed_superstep().unwrap(), 5);
     assert!(world.status().workers.iter().any(|member| member.name == "w2"));
 }
 

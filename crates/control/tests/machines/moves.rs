@@ -260,56 +260,49 @@ fn a_slow_worker_that_does_not_get_to_leave_by_a_move_is_left_behind_by_a_rollba
 }
 
 #[test]
-fn a_slow_worker_that_has_left_by_a_move_brings_its_states_back_if_their_holder_dies_in_that_move() {
+fn the_checkpoint_of_a_move_that_leaves_a_slow_worker_out_outlasts_a_loss_in_that_move() {
     let mut job = sixteen();
-    let executor = job.world.executor(5).id;
     job.slownesses.insert(5, 5.0);
     job.start_time = 2 * SECOND;
     assert!((0..1000).any(|_| {
         job.run(SECOND / 10);
         job.world.plan().members == 15
     }));
+    let stopped_at = job.world.resumed_superstep();
     job.world.kill_worker(6);
     job.run(SECOND);
-    assert_eq!((job.world.executor(5).id, job.world.executor(5).progress.attempt.0), (executor, 3));
+    assert_eq!((job.world.plan().attempt.0, job.world.resumed_superstep()), (3, stopped_at));
 }
 
 #[test]
-fn a_new_leader_waits_for_a_slow_worker_that_a_late_move_has_left_out_if_the_members_need_it() {
+fn a_new_leader_that_cannot_reach_a_slow_worker_which_has_just_left_repeats_nothing() {
     let mut job = sixteen();
-    let executor = job.world.executor(5).id;
     job.world.add_coordinator();
-    job.world.never_resumes = true;
     job.slownesses.insert(5, 5.0);
     assert!((0..1000).any(|_| {
         job.run(SECOND / 10);
         job.world.plan().members == 15
     }));
-    let mut world = job.world;
-    world.kill_coordinator(0);
-    world.executor(0).progress.wants_donors = true;
-    world.cut_pairs.push((1, 5));
-    world.run(2 * TIMEOUT);
-    assert!(world.status().reason.unwrap().contains("waiting a moment for worker w5"));
-    world.cut_pairs.clear();
-    world.run(TIMEOUT);
-    let (plan, straggler) = (world.plan(), world.executor(5));
-    assert_eq!((straggler.id, straggler.progress.attempt), (executor, plan.attempt));
+    job.world.kill_coordinator(0);
+    job.world.cut_pairs.push((1, 5));
+    job.run(3 * TIMEOUT);
+    assert_eq!(counts(&mut job), (1, 1, 0));
 }
 
 #[test]
-fn a_slow_worker_whose_holder_dies_before_its_move_stays_for_the_next_attempt() {
+fn a_loss_just_before_a_slow_worker_is_left_out_costs_no_checkpoint() {
     let mut job = sixteen();
-    let executor = job.world.executor(5).id;
     job.world.ignores_stops = true;
     job.slownesses.insert(5, 5.0);
     assert!((0..1000).any(|_| {
         job.run(SECOND / 10);
         has_stop_order(&mut job)
     }));
+    let superstep = job.world.executor(0).progress.superstep;
+    job.world.checkpoint_on_peers(superstep);
     job.world.kill_worker(6);
     job.run(SECOND / 2);
-    assert_eq!((job.world.executor(5).id, job.world.executor(5).progress.attempt.0), (executor, 2));
+    assert_eq!((job.world.plan().attempt.0, job.world.resumed_superstep()), (2, Some(superstep)));
 }
 
 #[test]
@@ -387,7 +380,7 @@ fn joiners_that_are_spoken_for_go_to_no_other_job() {
 #[test]
 fn no_move_is_logged_until_every_member_has_stopped_under_the_present_order() {
     let mut job = ordered_to_stop();
-    (0..4).for_each(|worker| _ = job.world.executor(worker).obey_stop());
+    (0..4).for_each(|worker| job.world.obey_stop(worker));
     job.world.executor(3).progress.stopped.as_mut().unwrap().id += 1;
     job.run(SECOND);
     assert_eq!(counts(&mut job), (2, 0, 0));
@@ -419,17 +412,16 @@ fn an_order_is_withdrawn_if_the_members_do_not_stop_the_joiner_goes_or_the_log_i
 }
 
 #[test]
-fn a_move_that_resumes_from_an_older_checkpoint_counts_as_a_rollback_under_every_leader() {
+fn no_move_is_logged_while_a_segment_of_its_checkpoint_is_missing() {
     let mut job = ordered_to_stop();
     job.world.add_coordinator();
-    let stopped_at = job.world.executor(0).progress.superstep;
-    (0..4).for_each(|worker| _ = job.world.executor(worker).obey_stop());
+    (0..3).for_each(|worker| job.world.obey_stop(worker));
+    job.world.executor(3).obey_stop();
     job.run(SECOND);
-    assert_eq!(counts(&mut job), (3, 1, stopped_at - 5));
-    assert_eq!(events(&mut job, EventKind::Rollback).last().unwrap().to_superstep, Some(5));
+    assert_eq!(counts(&mut job), (2, 0, 0));
     job.world.kill_coordinator(0);
     job.run(3 * TIMEOUT);
-    assert_eq!(counts(&mut job), (3, 1, stopped_at - 5));
+    assert_eq!(counts(&mut job), (2, 0, 0));
 }
 
 #[test]
@@ -488,5 +480,5 @@ fn moves_do_not_hurry_checkpoints_as_failures_would() {
     }
     job.run(20 * SECOND);
     assert_eq!(counts(&mut job), (1, 4, 0));
-    assert!(!job.world.executor(0).orders.checkpoint_due);
+    assert!(job.world.executor(0).orders.longest_interval.is_none());
 }

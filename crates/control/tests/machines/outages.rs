@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::JobState::{Done, Paused, Queued, Recovering, Running};
-use lockstep_protocol::{CheckpointId, Footprint, JobSpec, Phase, Rank, Trouble};
+use lockstep_protocol::JobState::{Done, Queued, Recovering, Running};
+use lockstep_protocol::{Footprint, JobSpec, Phase, Rank, Trouble};
 
 use crate::world::*;
 
@@ -17,50 +17,65 @@ fn with_copies(workers: usize, members: u32) -> World {
     world
 }
 
+/// Checks that the job computes on from the checkpoint that [`with_copies`] took, and that it has not had to take this
+/// worker back for that.
+#[track_caller]
+fn assert_goes_on_without(world: &mut World, name: &str) {
+    assert!(!world.member_names().contains(&name.to_owned()), "{:?}", world.member_names());
+    world.assert_resumes_from(50);
+}
+
+fn refusal() -> Trouble {
+    Trouble::Refused("read-only file system".into())
+}
+
+fn full_disk() -> Trouble {
+    Trouble::Unfit("its scratch disk is full".into())
+}
+
 fn executor_ids(world: &World) -> Vec<(usize, u64)> {
     world.executors.iter().map(|(&worker, executor)| (worker, executor.id.0)).collect()
 }
 
-/// Gives those of the newest attempt, each with its executor's id.
-fn donors(world: &World) -> Vec<(usize, u64)> {
-    let plan = world.plan();
-    let is_donor = |it: &Executor| it.progress.attempt == plan.attempt && plan.is_donor(it.rank);
-    executor_ids(world).into_iter().filter(|(worker, _)| is_donor(&world.executors[worker])).collect()
-}
 
 #[test]
 fn spares_do_not_replace_members_that_come_back_from_an_outage_a_little_later() {
-    let mut world = with_copies(12, 8);
-    let before = executor_ids(&world);
-    set_silent(&mut world, 0..12, true);
-    world.run(7 * SECOND);
-    set_silent(&mut world, 3..12, false);
-    world.run(4 * SECOND);
-    set_silent(&mut world, 0..3, false);
-    world.run(SECOND);
-    world.assert_job(Running, 2, "");
-    assert_eq!(executor_ids(&world), before);
+    for late in [3, 6] {
+        let mut world = with_copies(14, 8);
+        let before = executor_ids(&world);
+        set_silent(&mut world, 0..14, true);
+        world.run(7 * SECOND);
+        set_silent(&mut world, late..14, false);
+        world.run(4 * SECOND);
+        set_silent(&mut world, 0..late, false);
+        world.run(SECOND);
+        world.assert_job(Running, 2, "");
+        assert_eq!(world.resumed_superstep(), Some(50));
+        // The job waits only for those without which it has no checkpoint.
+        assert!(late == 3 || executor_ids(&world) == before);
+    }
 }
 
 #[test]
-fn silent_holders_are_waited_for_only_a_while_and_dead_ones_not_at_all() {
-    let mut world = with_copies(6, 4);
-    set_silent(&mut world, 0..2, true);
+fn silent_holders_are_waited_for_only_a_while_and_dead_ones_only_for_the_work_at_stake() {
+    let mut world = with_copies(7, 4);
+    set_silent(&mut world, 0..3, true);
     world.run(3 * TIMEOUT - SECOND);
     world.assert_job(Recovering, 1, "waiting a moment for worker w0");
     world.run(2 * SECOND);
     world.assert_job(Running, 2, "");
 
-    let mut world = with_copies(6, 4);
-    (0..2).for_each(|worker| world.kill_worker(worker));
-    world.run(MOMENT);
+    let mut world = with_copies(7, 4);
+    (0..3).for_each(|worker| world.kill_worker(worker));
+    // Redoing fifty supersteps takes less than a second.
+    world.run(SECOND);
     world.assert_job(Running, 2, "");
 }
 
 #[test]
 fn silent_holders_are_waited_for_as_long_under_a_new_leader_or_during_a_recovery() {
     for (is_recovering, has_new_leader) in [(false, true), (true, false), (true, true)] {
-        let mut world = World::running(7, spec("out", 4));
+        let mut world = World::running(8, spec("out", 4));
         world.checkpoint(10);
         for superstep in 11..=50 {
             for timing in world.executors.values_mut().map(|it| &mut it.progress.own.timing) {
@@ -69,12 +84,12 @@ fn silent_holders_are_waited_for_as_long_under_a_new_leader_or_during_a_recovery
             world.checkpoint_on_peers(superstep);
             world.run(SECOND - MOMENT);
         }
-        (world.begins_by_loading, world.never_resumes) = (true, true);
+        world.begins_by_loading = true;
         if is_recovering {
             world.kill_worker(3);
             world.run(SECOND);
         }
-        set_silent(&mut world, 0..2, true);
+        set_silent(&mut world, 0..3, true);
         if has_new_leader {
             world.kill_coordinator(0);
             world.add_coordinator();
@@ -116,21 +131,18 @@ fn links_that_all_break_together_are_tried_again_before_evictions_cost_the_check
 }
 
 #[test]
-fn a_link_that_stays_cut_during_a_recovery_is_tried_only_twice_more() {
+fn a_link_that_stays_cut_during_a_recovery_costs_one_of_its_ends_at_once() {
     let mut world = with_copies(10, 6);
-    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.begins_by_loading = true;
     world.kill_worker(5);
     world.run(SECOND);
-    let members = world.member_names();
-    for attempt in 2..=4 {
-        assert_eq!((world.plan().attempt.0, &world.member_names()), (attempt, &members));
-        world.run(TIMEOUT);
-        world.complain(4, Trouble::Unreachable(Rank(0)));
-        world.run(2 * SECOND);
-    }
+    world.run(TIMEOUT);
+    world.complain(4, Trouble::Unreachable(Rank(0)));
+    world.run(2 * SECOND);
     let left = world.member_names();
     let ends = left.iter().filter(|name| ["w0", "w4"].contains(&name.as_str())).count();
-    assert_eq!((world.plan().attempt.0, left.len(), ends), (5, 6, 1), "{left:?}");
+    assert_eq!((world.plan().attempt.0, left.len(), ends), (3, 6, 1), "{left:?}");
+    world.assert_resumes_from(50);
 }
 
 /// Once the links have been silent for the failure timeout, each member names the first that it cannot reach.
@@ -155,7 +167,6 @@ fn joiners_that_cannot_reach_the_members_go_at_once_however_many_they_are() {
         job.run(3 * SECOND);
         job.world.checkpoint_on_peers(50);
         let before = executor_ids(&job.world);
-        job.world.never_resumes = true;
         (members..8).for_each(|_| job.world.add_worker());
         while job.world.status().moves == 0 {
             job.run(SECOND / 10);
@@ -171,7 +182,7 @@ fn joiners_that_cannot_reach_the_members_go_at_once_however_many_they_are() {
 #[test]
 fn a_newcomer_is_not_blamed_for_a_member_that_is_cut_off_from_others_too() {
     let mut world = with_copies(7, 6);
-    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.begins_by_loading = true;
     world.kill_worker(0);
     world.run(SECOND);
     (0..3).for_each(|_| break_links(&mut world, |a, b| a == 3 || b == 3));
@@ -179,66 +190,39 @@ fn a_newcomer_is_not_blamed_for_a_member_that_is_cut_off_from_others_too() {
     assert!(names.contains(&"w6".into()) && !names.contains(&"w3".into()), "{names:?}");
 }
 
-/// The job's four workers split into two halves for good, and its third attempt ends in evictions. Each has the states
-/// of its own rank, and of so many before it.
-fn split_in_halves(copies: u32, prepare: fn(&mut Executor)) -> World {
+/// The job's four workers split into two halves for good, and its third attempt ends in evictions.
+fn split_in_halves(prepare: fn(&mut World)) -> World {
     let mut world = with_copies(4, 4);
-    (world.begins_by_loading, world.never_resumes) = (true, true);
-    (0..4).for_each(|rank| {
-        world.hold(rank as usize, 50, &Vec::from_iter((0..=copies).map(|it| (rank + 4 - it) % 4)))
-    });
-    for attempt in 1..=3 {
-        world.executors.values_mut().filter(|_| attempt == 3).for_each(prepare);
-        break_links(&mut world, |a, b| a / 2 != b / 2);
-    }
+    world.begins_by_loading = true;
+    prepare(&mut world);
+    (0..3).for_each(|_| break_links(&mut world, |a, b| a / 2 != b / 2));
     world
 }
 
 #[test]
-fn members_that_are_cut_off_from_each_other_save_the_checkpoint_before_evictions_would_lose_it() {
-    let world = split_in_halves(0, |_| {});
-    let plan = world.plan();
-    assert!(plan.members < 4);
-    assert_eq!(plan.restore.map(|it| it.id.superstep), Some(50));
+fn members_that_are_cut_off_from_each_other_go_on_from_what_the_store_has_got() {
+    let mut world = split_in_halves(|world| {
+        world.files.isolated.extend(0..4);
+        world.open_store();
+    });
+    assert!(world.plan().members < 4);
+    assert_eq!((world.resumed_superstep(), world.status().checkpoint_superstep), (Some(50), Some(50)));
 }
 
 #[test]
-fn nothing_is_saved_before_evictions_that_leave_the_job_all_of_its_checkpoint() {
-    let plan = split_in_halves(2, |_| {}).plan();
-    assert!(plan.members < 4 && plan.restore.is_none());
+fn evictions_that_leave_the_job_all_of_its_checkpoint_do_not_wait_for_the_store() {
+    let mut world = split_in_halves(|_| {});
+    assert!(world.plan().members < 4);
+    assert_eq!((world.resumed_superstep(), world.status().checkpoint_superstep), (Some(50), None));
 }
 
 #[test]
 fn members_that_are_cut_off_and_cannot_save_hold_the_job_up_only_for_a_while() {
-    let mut world = split_in_halves(0, |it| it.progress.cannot_save = Some("the store is down".into()));
-    world.assert_job(Paused, 3, "saves its checkpoint");
+    let mut world = split_in_halves(|world| world.files.refused.extend(0..4));
     world.run(24 * TIMEOUT);
     assert!(world.plan().attempt.0 == 4 && world.plan().members < 4);
 }
 
-#[test]
-fn a_slow_salvage_gives_way_to_a_trial_of_the_links_at_doubling_intervals() {
-    let upload_slowly: fn(&mut Executor) = |it| it.progress.wants_permit = true;
-    let mut world = split_in_halves(0, upload_slowly);
-    let executors = executor_ids(&world);
-    for timeouts in [4, 8, 16] {
-        let attempt = world.plan().attempt;
-        world.run((timeouts - 1) * TIMEOUT);
-        assert_eq!((world.status().state, world.plan().attempt), (Paused, attempt));
-        world.run(TIMEOUT);
-        assert_eq!((world.status().state, world.plan().members), (Recovering, 4));
-        assert_eq!(executor_ids(&world), executors);
-        while world.status().state != Paused {
-            assert!(world.plan().members == 4 && world.plan().attempt.0 <= attempt.0 + 3);
-            world.executors.values_mut().for_each(upload_slowly);
-            break_links(&mut world, |a, b| a / 2 != b / 2);
-        }
-    }
-    world.executors.values_mut().for_each(|it| it.progress.wants_permit = false);
-    world.run(TIMEOUT);
-    assert!(world.plan().members < 4);
-    assert_eq!(world.plan().restore.map(|it| it.id.superstep), Some(50));
-}
 
 #[test]
 fn a_younger_job_does_not_yield_to_an_older_one_as_an_outage_ends() {
@@ -292,27 +276,22 @@ fn a_member_that_others_miss_too_goes_although_only_one_was_waiting_for_it() {
 #[test]
 fn a_worker_that_was_evicted_for_anothers_fault_comes_back_with_what_it_held() {
     let mut world = with_copies(9, 8);
-    let (executor, plan) = (world.executor(3).id, world.plan());
     world.begins_by_loading = true;
-    world.last_stop = Some(CheckpointId { attempt: plan.attempt, superstep: 50 });
     world.run(TIMEOUT);
     world.complain(3, Trouble::Unreachable(Rank(7)));
     world.run(2 * SECOND);
-    assert!(world.executor(3).orders.halt && world.executor(3).progress.attempt == plan.attempt);
+    assert!(!world.member_names().contains(&"w3".to_owned()));
     world.add_worker_with(|config| config.name = "another spare".into());
     for _ in 0..2 {
         world.run(TIMEOUT);
         [0, 1, 2, 4, 5].into_iter().for_each(|worker| world.complain(worker, Trouble::Unreachable(Rank(7))));
         world.run(2 * SECOND);
-        if world.executor(3).progress.attempt > plan.attempt {
+        if !world.member_names().contains(&"w7".to_owned()) {
             break;
         }
-        world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
     }
-    assert_eq!((world.executor(3).id, world.executor(3).progress.attempt), (executor, world.plan().attempt));
-    assert!(world.executors.contains_key(&7));
-    world.checkpoint_on_peers(50);
-    assert!(!world.executors.contains_key(&7), "it is let go once the copies have been made again");
+    assert_eq!(world.kept_supersteps(3), [50]);
+    assert_goes_on_without(&mut world, "w7");
 }
 
 #[test]
@@ -335,28 +314,22 @@ fn a_worker_whose_notice_comes_as_a_move_is_logged_leaves_by_a_second_move() {
 }
 
 #[test]
-fn a_worker_that_has_notice_stays_for_the_recovery_from_the_loss_of_its_holder() {
+fn a_checkpoint_outlasts_a_loss_while_another_worker_has_notice() {
     for lose in [World::kill_worker, World::kill_executor] {
         let mut world = with_copies(6, 4);
-        let executor = world.executor(1).id;
         world.ignores_stops = true;
         world.give_notice(1);
         world.run(MOMENT);
         lose(&mut world, 2);
         world.complain(1, Trouble::Unreachable(Rank(2)));
         world.run(SECOND);
-        assert!(world.member_names().contains(&"w1".to_owned()), "it has the only copy of its partitions");
-        assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, 2));
-
         world.ignores_stops = false;
-        world.run(20 * SECOND);
-        assert_eq!(world.status().state, Running);
-        assert!(!world.member_names().contains(&"w1".to_owned()));
+        assert_goes_on_without(&mut world, "w1");
     }
 }
 
 #[test]
-fn an_owner_and_its_holder_that_have_notice_stay_for_an_attempt_that_another_trouble_calls_for() {
+fn a_checkpoint_outlasts_two_notices_and_a_broken_link() {
     let mut world = with_copies(6, 4);
     world.ignores_stops = true;
     [1, 2].into_iter().for_each(|worker| world.give_notice(worker));
@@ -365,100 +338,83 @@ fn an_owner_and_its_holder_that_have_notice_stay_for_an_attempt_that_another_tro
     world.complain(3, Trouble::Unreachable(Rank(0)));
     world.run(2 * TIMEOUT);
     assert!(world.plan().attempt.0 > 1);
-    assert!(["w1", "w2"].iter().all(|name| world.member_names().contains(&name.to_string())));
+    world.ignores_stops = false;
+    world.assert_resumes_from(50);
 }
 
 #[test]
-fn a_worker_that_has_notice_stays_through_losses_although_nobody_has_reported_the_first_checkpoint() {
+fn a_first_checkpoint_outlasts_a_notice_and_three_losses() {
     let mut world = World::running(8, spec("out", 5));
-    world.advance_to(1);
-    let executor = world.executor(1).id;
-    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.checkpoint_on_peers(1);
+    world.begins_by_loading = true;
     world.kill_worker(4);
     world.run(SECOND);
     world.give_notice(1);
-    for (attempt, lost) in [(3, 3), (4, 0)] {
+    for lost in [3, 0] {
         world.kill_worker(lost);
         world.run(SECOND);
-        assert_eq!(world.plan().attempt.0, attempt);
-        assert!(world.member_names().contains(&"w1".to_owned()), "it may have the only copies");
-        assert_eq!(world.executor(1).id, executor);
     }
+    world.assert_resumes_from(1);
 }
 
 #[test]
-fn a_silent_member_is_waited_for_while_nobody_knows_which_checkpoint_the_peers_still_have() {
+fn a_member_that_falls_silent_in_the_recovery_from_two_losses_costs_no_checkpoint() {
     let mut world = with_copies(8, 4);
     world.begins_by_loading = true;
     world.kill_worker(0);
     world.kill_worker(1);
-    world.run(MOMENT);
-    world.executors.values_mut().for_each(|executor| executor.progress.resumed_superstep = None);
-    world.run(SECOND);
+    world.run(MOMENT + SECOND);
     set_silent(&mut world, [2], true);
     world.run(TIMEOUT + SECOND);
-    world.assert_job(Recovering, 2, "waiting a moment for worker w2");
+    world.assert_resumes_from(50);
 }
 
 #[test]
-fn a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_made_again() {
+fn a_worker_that_storage_refuses_as_another_dies_goes_at_once_and_costs_no_checkpoint() {
     let mut world = with_copies(6, 4);
-    let (executor, refusal) = (world.executor(1).id, Trouble::Refused("read-only file system".into()));
-    world.complain(1, refusal.clone());
-    world.kill_worker(2);
-    world.run(SECOND);
-    assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, 2));
-
-    world.complain(1, refusal);
-    world.run(SECOND);
-    world.assert_job(Running, 3, "");
-    assert!(!world.member_names().contains(&"w1".to_owned()));
-}
-
-#[test]
-fn a_worker_whose_scratch_disk_fills_as_its_holder_dies_stays_for_one_attempt_to_hand_its_copies_on() {
-    let mut world = with_copies(6, 4);
-    let (executor, full) = (world.executor(1).id, Trouble::Unfit("its scratch disk is full".into()));
     world.begins_by_loading = true;
-    world.complain(1, full.clone());
+    world.complain(1, refusal());
     world.kill_worker(2);
     world.run(SECOND);
-    assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, 2));
-
-    world.complain(1, full);
-    world.run(SECOND);
-    assert_eq!(world.plan().attempt.0, 3);
-    assert!(!world.member_names().contains(&"w1".to_owned()));
+    assert_eq!(world.plan().attempt.0, 2);
+    assert_goes_on_without(&mut world, "w1");
 }
 
 #[test]
-fn a_worker_that_was_kept_for_its_copies_once_is_kept_again_when_its_next_holder_dies() {
+fn a_worker_whose_scratch_disk_fills_as_another_dies_goes_at_once_and_costs_no_checkpoint() {
     let mut world = with_copies(6, 4);
-    let executor = world.executor(1).id;
-    world.complain(1, Trouble::Refused("read-only file system".into()));
-    for (attempt, kill) in (2..).zip([World::kill_worker, World::kill_worker, World::kill_executor]) {
-        let holder = world.member_names()[2][1..].parse().unwrap();
-        kill(&mut world, holder);
-        world.run(SECOND);
-        assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, attempt));
-    }
+    world.begins_by_loading = true;
+    world.complain(1, full_disk());
+    world.kill_worker(2);
+    world.run(SECOND);
+    assert_eq!(world.plan().attempt.0, 2);
+    assert_goes_on_without(&mut world, "w1");
 }
 
 #[test]
-fn an_unfit_worker_hands_its_states_on_each_time_that_it_has_the_only_copies() {
+fn a_checkpoint_outlasts_an_eviction_and_three_losses_in_a_row() {
+    let mut world = with_copies(6, 4);
+    world.complain(1, refusal());
+    for kill in [World::kill_worker, World::kill_worker, World::kill_executor] {
+        let member = world.member_names()[2][1..].parse().unwrap();
+        kill(&mut world, member);
+        world.run(SECOND);
+    }
+    world.assert_resumes_from(50);
+}
+
+#[test]
+fn a_checkpoint_outlasts_an_unfit_worker_and_the_executors_of_all_others_each_time() {
     let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 3) });
     for (superstep, third) in [(50, 2), (60, 3)] {
         world.checkpoint_on_peers(superstep);
-        let (executor, attempt) = (world.executor(1).id, world.plan().attempt.0);
+        let attempt = world.plan().attempt.0;
         world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
         let others = Vec::from_iter(world.executors.keys().copied().filter(|&worker| worker != 1));
         others.into_iter().for_each(|worker| world.kill_executor(worker));
         world.run(SECOND);
-        assert_eq!(donors(&world), [(1, executor.0)]);
-
-        world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(superstep));
-        world.run(SECOND);
-        world.assert_job(Running, attempt + 2, "");
+        world.assert_job(Running, attempt + 1, "");
+        assert_eq!(world.resumed_superstep(), Some(superstep));
         assert_eq!(world.member_names(), ["w0".to_owned(), format!("w{third}")]);
 
         // The job takes it back once it cannot do without it.
@@ -471,35 +427,31 @@ fn an_unfit_worker_hands_its_states_on_each_time_that_it_has_the_only_copies() {
 }
 
 #[test]
-fn a_donor_does_not_show_as_one_of_the_jobs_workers() {
+fn an_evicted_worker_that_still_has_segments_does_not_show_as_one_of_the_jobs_workers() {
     let mut world = with_copies(6, 4);
     world.complain(1, Trouble::Refused("read-only file system".into()));
     world.kill_executor(2);
     world.run(SECOND);
-    assert_eq!(donors(&world).len(), 1);
     let names = Vec::from_iter(world.status().workers.into_iter().map(|it| it.name));
     assert!(names.len() == 4 && !names.contains(&"w1".to_owned()), "{names:?}");
 }
 
 #[test]
-fn an_evicted_worker_hands_its_states_on_when_the_executor_of_their_holder_ends_in_the_recovery() {
+fn a_checkpoint_outlasts_an_eviction_and_the_end_of_the_only_other_executor_in_the_recovery() {
     let mut world = with_copies(2, 2);
-    let (executor, attempt) = (world.executor(0).id, world.plan().attempt);
-    (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
-    world.complain(0, Trouble::Refused("read-only file system".into()));
+    world.begins_by_loading = true;
+    world.complain(0, refusal());
     world.run(SECOND);
     world.kill_executor(1);
     world.run(SECOND);
-    assert_eq!(donors(&world), [(0, executor.0)]);
+    assert_goes_on_without(&mut world, "w0");
 }
 
 #[test]
-fn an_evicted_worker_hands_its_states_on_when_the_executor_of_their_holder_ends_while_the_eviction_is_logged()
-{
+fn a_checkpoint_outlasts_the_end_of_the_only_other_executor_while_an_eviction_is_logged() {
     for loses_leader in [false, true] {
         let mut world = with_copies(2, 2);
-        let (executor, attempt) = (world.executor(0).id, world.plan().attempt);
-        (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
+        world.begins_by_loading = true;
         world.hanging_prefix = Some("log/");
         world.complain(0, Trouble::Refused("read-only file system".into()));
         world.run(SECOND / 2);
@@ -513,90 +465,70 @@ fn an_evicted_worker_hands_its_states_on_when_the_executor_of_their_holder_ends_
             world.add_coordinator();
         }
         world.run(TIMEOUT);
-        // A new leader knows of no eviction, so it takes the worker back as an owner.
-        assert_eq!((world.executor(0).id, world.executor(0).progress.attempt.0), (executor, 3));
-        assert_eq!(donors(&world).is_empty(), loses_leader);
+        world.assert_resumes_from(50);
     }
 }
 
 #[test]
-fn a_worker_whose_holder_has_had_no_room_since_a_recovery_hands_its_states_on_when_it_is_evicted() {
+fn a_checkpoint_outlasts_an_eviction_that_follows_a_recovery() {
     let mut world = with_copies(6, 4);
-    world.last_stop = Some(CheckpointId { attempt: world.plan().attempt, superstep: 50 });
     world.kill_worker(3);
     world.run(SECOND);
     world.advance_to(55);
-    let executor = world.executor(1).id;
-    world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
+    world.complain(1, full_disk());
     world.run(SECOND);
-    assert_eq!(donors(&world), [(1, executor.0)]);
+    assert_goes_on_without(&mut world, "w1");
 }
 
 #[test]
-fn a_donor_that_an_owner_cannot_reach_is_given_up_if_the_job_cannot_do_without_that_owner() {
-    for [reporter, named] in [[0, 1], [1, 0]] {
-        let mut world = World::running(4, JobSpec { min_workers: Some(3), ..spec("out", 4) });
-        world.checkpoint_on_peers(50);
-        world.complain(1, Trouble::Unfit("its scratch disk is full".into()));
-        world.kill_executor(2);
-        world.run(SECOND);
-        assert_eq!(donors(&world).len(), 1);
-        for _ in 0..10 {
-            if !donors(&world).is_empty() {
-                let named = world.executor(named).rank;
-                world.complain(reporter, Trouble::Unreachable(named));
-            }
-            world.run(TIMEOUT);
-        }
-        assert_eq!((world.status().state, donors(&world)), (Running, Vec::new()));
-    }
+fn a_job_goes_on_from_fragments_if_nobody_can_reach_an_evicted_worker() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(3), ..spec("out", 4) });
+    world.checkpoint_on_peers(50);
+    world.files.isolated.insert(1);
+    world.complain(1, full_disk());
+    world.kill_executor(2);
+    world.run(SECOND);
+    let segment = &world.plan().resume_from.unwrap().segments[0];
+    assert!(!segment.sources.fragments.is_empty() || !segment.sources.holders.contains(&"worker 1".into()));
+    assert_goes_on_without(&mut world, "w1");
 }
 
 #[test]
-fn a_donor_that_is_too_small_to_take_the_place_of_an_owner_which_cannot_reach_it_is_given_up() {
-    for [reporter, named] in [[0, 4], [4, 0]] {
-        let mut world = World::running(4, JobSpec { min_workers: Some(3), ..spec("out", 4) });
-        world.add_worker_with(|config| config.memory_bytes = 20 << 20);
-        world.run(SECOND);
-        world.kill_worker(1);
-        world.run(SECOND);
-        let footprint = Some(Footprint::in_memory(30 << 20, 1));
-        world.executor(0).progress.own.footprint = footprint;
-        world.checkpoint_on_peers(50);
-        world.complain(4, Trouble::Unfit("its scratch disk is full".into()));
-        world.kill_executor(2);
-        world.run(SECOND);
-        assert_eq!(donors(&world).len(), 1);
-        for _ in 0..10 {
-            if !donors(&world).is_empty() {
-                let named = world.executor(named).rank;
-                world.complain(reporter, Trouble::Unreachable(named));
-            }
-            world.run(TIMEOUT);
-        }
-        assert_eq!((world.status().state, donors(&world)), (Running, Vec::new()));
-    }
+fn a_small_evicted_worker_that_nobody_can_reach_holds_nothing_up() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(3), ..spec("out", 4) });
+    world.add_worker_with(|config| config.memory_bytes = 20 << 20);
+    world.run(SECOND);
+    world.kill_worker(1);
+    world.run(SECOND);
+    world.executor(0).progress.own.footprint = Some(Footprint::in_memory(30 << 20, 1));
+    world.checkpoint_on_peers(50);
+    world.files.isolated.insert(4);
+    world.complain(4, full_disk());
+    world.kill_executor(2);
+    world.run(SECOND);
+    assert_goes_on_without(&mut world, "w4");
 }
 
 #[test]
-fn a_worker_that_storage_refuses_as_its_holder_has_notice_is_not_left_out_together_with_it() {
+fn a_checkpoint_outlasts_an_eviction_while_another_worker_has_notice() {
     let mut world = with_copies(6, 4);
     world.ignores_stops = true;
     world.give_notice(2);
     world.run(MOMENT);
     world.complain(1, Trouble::Refused("read-only file system".into()));
     world.run(SECOND);
-    assert_eq!(world.executor(1).progress.attempt.0, 2);
+    assert_goes_on_without(&mut world, "w1");
 }
 
 #[test]
-fn a_silent_worker_is_waited_for_if_the_executor_of_its_holder_has_died() {
+fn a_silent_worker_is_not_waited_for_because_an_executor_has_died() {
     let mut world = with_copies(6, 4);
     set_silent(&mut world, [1], true);
     world.run(TIMEOUT / 2);
     world.kill_executor(2);
     world.run(TIMEOUT);
-    world.assert_job(Recovering, 1, "waiting a moment for worker w1");
+    world.assert_job(Running, 2, "");
+    assert_goes_on_without(&mut world, "w1");
 }
 
 #[test]
@@ -626,101 +558,71 @@ fn members_that_have_heard_no_leader_for_a_failure_timeout_are_held_until_they_d
 }
 
 #[test]
-fn an_evicted_worker_is_recalled_when_another_is_lost_before_the_copies_are_made_again() {
+fn a_checkpoint_outlasts_a_loss_just_after_an_eviction() {
     let mut world = with_copies(10, 8);
-    let (executor, attempt) = (world.executor(3).id, world.plan().attempt);
-    (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
-    world.complain(3, Trouble::Refused("read-only file system".into()));
+    world.begins_by_loading = true;
+    world.complain(3, refusal());
     world.run(MOMENT);
-    assert!(world.executor(3).orders.halt);
     world.kill_worker(4);
     world.run(MOMENT);
-    assert_eq!((world.executor(3).id, world.executor(3).progress.attempt.0), (executor, 3));
+    assert_goes_on_without(&mut world, "w3");
 }
 
 #[test]
-fn a_worker_that_was_given_up_is_recalled_when_its_holder_turns_unfit() {
+fn a_checkpoint_outlasts_a_silence_and_then_a_disk_that_does_not_answer() {
     let mut world = with_copies(10, 8);
-    let (executor, attempt) = (world.executor(3).id, world.plan().attempt);
-    (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
+    world.begins_by_loading = true;
     set_silent(&mut world, [3], true);
     world.run(TIMEOUT + SECOND);
     set_silent(&mut world, [3], false);
     world.run(SECOND);
-    assert!(world.plan().attempt.0 == 2 && world.executor(3).orders.halt);
+    world.files.isolated.insert(4);
     world.complain(4, Trouble::Unfit("its scratch disk does not answer".into()));
     world.run(SECOND);
-    assert_eq!((world.plan().attempt.0, world.executor(3).id), (3, executor));
-    assert_eq!(world.executor(3).progress.attempt.0, 3, "the reserve is not recalled");
+    assert_eq!(world.plan().attempt.0, 3);
+    assert_goes_on_without(&mut world, "w4");
 }
 
 #[test]
-fn an_evicted_worker_is_recalled_with_its_copies_when_the_only_other_member_is_lost() {
+fn an_evicted_worker_gives_the_checkpoint_when_the_only_other_member_is_lost() {
     let mut world = with_copies(2, 2);
-    let (executor, attempt) = (world.executor(0).id, world.plan().attempt);
-    (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
-    world.complain(0, Trouble::Refused("read-only file system".into()));
+    world.begins_by_loading = true;
+    world.complain(0, refusal());
     world.run(SECOND);
     assert_eq!(world.member_names(), ["w1"]);
     world.kill_worker(1);
-    world.run(TIMEOUT);
-    assert_eq!((world.executor(0).id, world.executor(0).progress.attempt.0), (executor, 3));
+    world.assert_resumes_from(50);
 }
 
 #[test]
-fn a_new_leader_keeps_and_recalls_a_worker_that_the_old_one_evicted() {
+fn a_new_leader_counts_on_the_disk_of_a_worker_that_the_old_one_evicted() {
     for is_late in [false, true] {
         let mut world = with_copies(10, 8);
-        let (executor, attempt) = (world.executor(3).id, world.plan().attempt);
-        (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
-        world.complain(3, Trouble::Refused("read-only file system".into()));
+        world.begins_by_loading = true;
+        world.complain(3, refusal());
         world.run(MOMENT);
         world.kill_coordinator(0);
         set_silent(&mut world, [3], is_late);
         world.add_coordinator();
         world.run(TIMEOUT);
-        assert!(world.executors.get(&3).is_some_and(|it| it.orders.halt), "the reserve was let go");
+        assert_eq!(world.kept_supersteps(3), [50]);
         world.kill_worker(4);
         world.run(SECOND);
         set_silent(&mut world, [3], false);
-        world.run(TIMEOUT);
-        assert_eq!((world.executor(3).id, world.executor(3).progress.attempt.0), (executor, 3));
+        world.assert_resumes_from(50);
     }
 }
 
 #[test]
-fn a_job_in_the_queue_does_not_take_an_evicted_worker_before_the_copies_are_made_again() {
-    for is_loading_stuck in [false, true] {
-        let mut world = with_copies(4, 4);
-        let executor = world.executor(3).id;
-        world.submit("second", spec("second", 1));
-        world.run(20 * TIMEOUT);
-        world.begins_by_loading = true;
-        world.complain(3, Trouble::Refused("read-only file system".into()));
-        world.run(11 * TIMEOUT);
-        assert!(!world.member_names().contains(&"w3".to_owned()));
-        assert_eq!(world.executor(3).id, executor, "a job from the queue has taken the reserve");
-        if is_loading_stuck {
-            world.run(2 * TIMEOUT);
-        } else {
-            (0..3).for_each(|worker| world.executor(worker).progress.phase = Phase::Running);
-            world.run(SECOND);
-        }
-        assert_ne!(world.executor(3).id, executor, "the queue still waits");
-    }
+fn a_job_in_the_queue_takes_an_evicted_worker_and_leaves_its_segments() {
+    let mut world = with_copies(4, 4);
+    world.submit("second", spec("second", 1));
+    world.run(20 * TIMEOUT);
+    world.begins_by_loading = true;
+    world.complain(3, refusal());
+    world.run(11 * TIMEOUT);
+    assert_ne!(world.status_of("second").state, Queued);
+    assert_eq!(world.kept_supersteps(3), [50]);
+    world.assert_resumes_from(50);
 }
 
-#[test]
-fn a_worker_that_is_evicted_in_the_first_superstep_keeps_what_is_computed_while_that_is_being_logged() {
-    let mut world = World::running(4, spec("out", 4));
-    let executor = world.executor(3).id;
-    (world.hanging_prefix, world.begins_by_loading, world.never_resumes) = (Some("log/"), true, true);
-    world.complain(3, Trouble::Refused("the store is read-only".into()));
-    world.run(MOMENT);
-    world.checkpoint_on_peers(4);
-    world.kill_worker(0);
-    world.answer_late();
-    world.run(SECOND);
-    let (plan, evicted) = (world.plan(), world.executor(3));
-    assert_eq!((evicted.id, evicted.progress.attempt), (executor, plan.attempt));
-}

@@ -1319,25 +1319,22 @@ fn a_committed_job_that_its_output_holds_up_gives_its_workers_to_the_next_and_ca
 /// Gives a job whose output holds it up, whose members alone have its last checkpoint, and whose workers another job waits for.
 fn in_the_way_with_its_last_checkpoint() -> World {
     let mut world = half_published();
-    (0..2).for_each(|worker| world.hold(worker, 50, &[0, 1]));
     world.submit("next", spec("next", 2));
     world
 }
 
 #[test]
-fn a_committed_job_saves_its_last_checkpoint_before_it_gives_its_workers_up() {
+fn a_committed_job_gives_its_workers_up_and_they_keep_its_last_checkpoint() {
     for is_taken_over in [false, true] {
-        let mut world = in_the_way_with_its_last_checkpoint();
-        // Their uploads take long.
-        (0..2).for_each(|worker| world.executor(worker).progress.wants_permit = true);
+        let mut world = half_published();
+        (0..2).for_each(|worker| _ = world.write_segment(worker, 50));
+        world.submit("next", spec("next", 2));
         world.run(200 * SECOND);
-        assert_eq!(world.status_of("next").state, Queued);
         if is_taken_over {
             world.kill_coordinator(0);
             world.add_coordinator();
+            world.run(70 * SECOND + 4 * TIMEOUT);
         }
-        (0..2).for_each(|worker| world.executor(worker).progress.wants_permit = false);
-        world.run(if is_taken_over { 70 * SECOND + 4 * TIMEOUT } else { SECOND });
         assert_eq!(world.status_of("next").state, Running);
 
         world.storage.objects.remove(&staged(&world, "part-00001"));
@@ -1345,7 +1342,7 @@ fn a_committed_job_saves_its_last_checkpoint_before_it_gives_its_workers_up() {
         world.run(3 * SECOND);
         world.finish();
         world.run(3 * TIMEOUT);
-        assert_eq!(world.plan().restore.map(|it| it.id.superstep), Some(50));
+        assert_eq!(world.resumed_superstep(), Some(50));
         world.storage.delete_under("/data/next");
         assert_written_again(&mut world);
     }

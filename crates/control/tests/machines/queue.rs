@@ -1,6 +1,5 @@
 //! Jobs that want the same workers.
 
-use std::time::Duration;
 
 use lockstep_control::io::StoreCall;
 use lockstep_protocol::JobState::{self, Paused, Queued, Running};
@@ -36,25 +35,15 @@ fn a_paused_job_gets_the_worker_that_it_has_evicted_back_from_a_younger_paused_j
     assert_eq!(world.status_of("younger").state, Running);
 }
 
-/// Both jobs have a checkpoint on their peers alone, and have just lost their last member. The younger has workers 2 and up,
-/// each of which holds its own states and those of the member before it.
+/// Both jobs have a checkpoint on the workers alone, and have just lost their last member. The younger has workers 2 and up.
 fn rivals(younger_workers: u32) -> World {
     let mut world = World::running(2 + younger_workers as usize, all_of("out", 2));
     world.submit("younger", all_of("younger", younger_workers));
     world.checkpoint_on_peers(50);
-    for rank in 0..younger_workers {
-        world.hold(2 + rank as usize, 50, &[rank, (rank + younger_workers - 1) % younger_workers]);
-    }
     [1, 1 + younger_workers as usize].into_iter().for_each(|worker| world.kill_worker(worker));
     world
 }
 
-#[track_caller]
-fn assert_younger_keeps_its_workers(world: &mut World, duration: Duration) {
-    let holder = world.executor(2).id;
-    world.run(duration);
-    assert_eq!((states(world, ["job", "younger"]), world.executor(2).id), ([Paused; 2], holder));
-}
 
 #[track_caller]
 fn assert_younger_has_yielded(world: &mut World, stored_superstep: Option<u64>) {
@@ -62,165 +51,112 @@ fn assert_younger_has_yielded(world: &mut World, stored_superstep: Option<u64>) 
     assert_eq!(world.status_of("younger").checkpoint_superstep, stored_superstep);
 }
 
-#[test]
-fn a_younger_paused_job_keeps_the_workers_that_alone_have_its_checkpoint() {
-    let mut world = rivals(2);
-    // Its upload takes long.
-    world.executor(2).progress.wants_permit = true;
-    assert_younger_keeps_its_workers(&mut world, 40 * TIMEOUT);
-    assert!(world.status_of("younger").reason.unwrap().contains("saves its checkpoint"));
-    world.executor(2).progress.wants_permit = false;
-    world.run(SECOND);
-    assert_younger_has_yielded(&mut world, Some(50));
-
-    (0..2).for_each(|_| world.add_worker());
-    world.run(TIMEOUT);
-    let executor = world.executor(4);
-    assert_eq!(executor.plan.as_ref().unwrap().restore.as_ref().map(|it| it.id.superstep), Some(50));
-    assert!(!executor.orders.is_graph_saved, "it has yet to save its graph");
+/// Once the younger job has workers again, it resumes from this superstep.
+#[track_caller]
+fn assert_younger_resumes_from(world: &mut World, superstep: u64) {
+(0..4).for_each(|_| world.add_worker());
+world.run(13 * TIMEOUT);
+let younger = world.status_of("younger");
+assert_eq!((younger.state, younger.superstep), (Running, superstep));
 }
 
 #[test]
-fn a_new_leader_carries_a_salvage_on_after_an_outage_of_the_store() {
-    let mut world = rivals(3);
-    world.executor(2).progress.cannot_save = Some("the store is down".into());
-    assert_younger_keeps_its_workers(&mut world, 20 * TIMEOUT);
-    world.storage.is_down = true;
-    world.run(40 * TIMEOUT);
-    world.kill_coordinator(0);
-    world.storage.is_down = false;
-    world.add_coordinator();
-    assert_younger_keeps_its_workers(&mut world, 20 * TIMEOUT);
-    // What a member has saved counts even if it is lost.
-    world.kill_worker(3);
-    world.executor(2).progress.cannot_save = None;
-    world.run(TIMEOUT);
-    assert_younger_has_yielded(&mut world, Some(50));
+fn a_younger_paused_job_yields_before_the_store_has_its_checkpoint_and_loses_nothing() {
+let mut world = rivals(2);
+world.run(5 * TIMEOUT);
+assert_younger_has_yielded(&mut world, None);
+assert_younger_resumes_from(&mut world, 50);
 }
 
 #[test]
-fn a_salvage_outlasts_a_store_that_is_full() {
+fn a_new_leader_carries_the_upload_of_a_paused_job_on_after_an_outage_of_the_store() {
+let mut world = rivals(3);
+world.run(20 * TIMEOUT);
+world.storage.is_down = true;
+world.run(40 * TIMEOUT);
+world.kill_coordinator(0);
+world.storage.is_down = false;
+world.add_coordinator();
+world.run(20 * TIMEOUT);
+world.kill_worker(3);
+world.open_store();
+world.run(TIMEOUT);
+assert_younger_has_yielded(&mut world, Some(50));
+}
+
+#[test]
+fn the_upload_of_a_paused_job_outlasts_a_store_that_is_full() {
     let mut world = rivals(2);
     world.run(TIMEOUT);
-    world.executor(2).progress.cannot_save = Some("the store is full".into());
+    world.files.refused.extend(0..4);
+world.open_store();
     world.storage.meddler = Some(|_, call| {
         let is_write = matches!(call, StoreCall::Put(_) | StoreCall::Create(_));
         is_write.then(|| Err(lockstep_store::Error::Unavailable("it is full".into())))
     });
     world.run(40 * TIMEOUT);
     world.storage.meddler = None;
-    assert_younger_keeps_its_workers(&mut world, TIMEOUT);
-    world.executor(2).progress.cannot_save = None;
-    world.run(SECOND);
+world.files.refused.clear();
+world.run(5 * TIMEOUT);
     assert_younger_has_yielded(&mut world, Some(50));
 }
 
 #[test]
-fn a_job_salvages_the_newest_checkpoint_of_which_its_survivors_have_every_partition() {
-    let mut world = rivals(3);
-    world.hold(2, 40, &[0, 1, 2]);
-    world.hold(2, 60, &[0]);
-    world.hold(3, 60, &[0, 1]);
-    world.run(5 * TIMEOUT);
-    assert_younger_has_yielded(&mut world, Some(50));
+fn a_paused_job_uploads_the_newest_checkpoint_of_which_the_workers_have_every_segment() {
+let mut world = rivals(3);
+(2..4).for_each(|worker| _ = world.write_segment(worker, 60));
+world.open_store();
+world.run(5 * TIMEOUT);
+assert_younger_has_yielded(&mut world, Some(50));
 }
 
-#[test]
-#[should_panic(expected = "known bug: the superstep is behind the checkpoint")]
-fn a_paused_job_shows_no_superstep_behind_the_checkpoint_that_it_has_salvaged() {
-    let mut world = rivals(2);
-    // No report has named this one.
-    world.hold(2, 51, &[0, 1]);
-    world.run(5 * TIMEOUT);
-    assert_younger_has_yielded(&mut world, Some(51));
-    assert!(world.status_of("younger").superstep >= 51, "known bug: the superstep is behind the checkpoint");
-}
 
 #[test]
 fn a_job_whose_survivors_lack_part_of_its_checkpoint_yields_at_once() {
-    let mut world = rivals(3);
-    world.kill_worker(3);
-    world.run(5 * TIMEOUT);
-    assert_younger_has_yielded(&mut world, None);
+let mut world = rivals(3);
+world.kill_worker(3);
+world.open_store();
+world.run(5 * TIMEOUT);
+assert_younger_has_yielded(&mut world, None);
+assert_younger_resumes_from(&mut world, 0);
 }
 
 #[test]
-fn an_older_job_does_not_wait_for_ever_for_a_member_that_cannot_save() {
-    let mut world = rivals(2);
-    let progress = &mut world.executor(2).progress;
-    (progress.wants_permit, progress.cannot_save) = (true, Some("it is refused".into()));
-    assert_younger_keeps_its_workers(&mut world, 27 * TIMEOUT);
-    world.run(2 * TIMEOUT);
-    assert_younger_has_yielded(&mut world, None);
+fn an_older_job_does_not_wait_for_workers_that_cannot_save() {
+for younger_workers in [2, 3] {
+let mut world = rivals(younger_workers);
+world.files.refused.extend(0..5);
+world.run(5 * TIMEOUT);
+assert_younger_has_yielded(&mut world, None);
+assert_younger_resumes_from(&mut world, 50);
 }
-
-/// Of the survivors, only worker 3 has its own states, and could hand them to worker 2.
-#[test]
-fn a_survivor_that_the_store_refuses_hands_its_states_to_one_that_can_save_them() {
-    let mut world = rivals(3);
-    let progress = &mut world.executor(3).progress;
-    (progress.wants_permit, progress.cannot_save) = (true, Some("it is refused".into()));
-    let holder = world.executor(3).id;
-    while world.executor(3).plan.as_ref().is_none_or(|plan| plan.first_donor().is_none()) {
-        world.run(MOMENT);
-        let is_kept = world.executors.get(&3).is_some_and(|it| it.id == holder);
-        assert!(is_kept, "the younger job has given up its only checkpoint");
-    }
-    gather_at_worker_2(&mut world);
-    world.executor(3).progress.cannot_save = Some("it is refused".into());
-    world.run(5 * TIMEOUT);
-    assert_younger_has_yielded(&mut world, Some(50));
 }
 
 #[test]
-fn a_hand_over_from_a_refused_survivor_is_tried_again_if_it_is_interrupted_but_not_for_ever() {
-    for (interruptions, saved) in [(2, Some(50)), (3, None)] {
-        let mut world = rivals(3);
-        let holder = world.executor(3).id;
-        let is_kept = |world: &World| world.executors.get(&3).is_some_and(|it| it.id == holder);
-        let await_hand_over = |world: &mut World| {
-            let attempt = world.executor(3).progress.attempt;
-            world.executor(3).progress.cannot_save = Some("it is refused".into());
-            while is_kept(world) && world.executor(3).progress.attempt == attempt {
-                world.run(MOMENT);
-            }
-        };
-        await_hand_over(&mut world);
-        for _ in 0..interruptions {
-            assert!(is_kept(&world), "the younger job has given up its only checkpoint");
-            world.workers[3].is_frozen = true;
-            world.run(2 * TIMEOUT);
-            world.workers[3].is_frozen = false;
-            await_hand_over(&mut world);
-        }
-        assert_eq!(is_kept(&world), saved.is_some());
-        if saved.is_some() {
-            gather_at_worker_2(&mut world);
-            world.executor(3).progress.cannot_save = Some("it is refused".into());
-        }
-        world.run(5 * TIMEOUT);
-        assert_younger_has_yielded(&mut world, saved);
-    }
-}
-
-/// It is the only owner of an attempt with donors.
-fn gather_at_worker_2(world: &mut World) {
-    let whole = world.executor(2).partitions();
-    world.executor(2).held.iter_mut().for_each(|part| (part.partitions, part.file) = (whole.clone(), None));
-    (2..4).for_each(|worker| world.executor(worker).progress.resumed_superstep = Some(50));
+fn another_worker_uploads_the_segment_of_one_that_the_store_refuses() {
+let mut world = rivals(3);
+world.files.refused.insert(3);
+world.open_store();
+world.run(5 * TIMEOUT);
+assert_younger_has_yielded(&mut world, Some(50));
 }
 
 #[test]
-fn an_older_job_does_not_wait_for_ever_if_the_store_refuses_the_heir_too() {
-    let mut world = rivals(3);
-    world.executor(3).progress.cannot_save = Some("it is refused".into());
-    world.run(29 * TIMEOUT);
-    assert!(world.plan().first_donor().is_some());
-    gather_at_worker_2(&mut world);
-    (2..4).for_each(|worker| world.executor(worker).progress.cannot_save = Some("it is refused".into()));
-    world.run(29 * TIMEOUT);
-    assert_younger_has_yielded(&mut world, None);
+fn the_segment_of_a_refused_worker_is_uploaded_however_often_that_worker_falls_silent() {
+let mut world = rivals(3);
+world.files.refused.insert(3);
+for _ in 0..3 {
+world.run(TIMEOUT);
+world.workers[3].is_frozen = true;
+world.run(2 * TIMEOUT);
+world.workers[3].is_frozen = false;
 }
+world.open_store();
+world.run(7 * TIMEOUT);
+assert_younger_has_yielded(&mut world, Some(50));
+}
+
+
 
 #[test]
 fn a_job_that_is_paused_for_memory_gets_the_workers_that_fitted_back_from_a_younger_paused_job() {
@@ -264,50 +200,47 @@ fn a_younger_job_does_not_yield_while_an_outage_of_the_store_keeps_restarted_wor
 }
 
 #[test]
-fn an_older_job_that_has_nothing_to_lose_yields_to_a_younger_one_that_has() {
-    for time_between_losses in [MOMENT, 30 * TIMEOUT] {
-        let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
-        world.submit("younger", all_of("younger", 2));
-        (2..4).for_each(|worker| world.executor(worker).progress.peer_checkpoint = Some(7));
-        world.advance_to(7);
-        let holder = world.executor(3).id;
-        world.kill_worker(2);
-        world.run(time_between_losses);
-        world.kill_worker(0);
-        world.run(5 * TIMEOUT);
-        assert_eq!(states(&mut world, ["job", "younger"]), [Paused, Running]);
-        assert_eq!(world.executor(3).id, holder);
-        (0..2).for_each(|_| world.add_worker());
-        world.run(TIMEOUT);
-        assert_eq!(states(&mut world, ["job", "younger"]), [Running; 2]);
-    }
+fn a_younger_job_yields_to_an_older_one_that_has_nothing_to_lose_and_keeps_its_checkpoint() {
+for time_between_losses in [MOMENT, 30 * TIMEOUT] {
+let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
+world.submit("younger", all_of("younger", 2));
+(2..4).for_each(|worker| _ = world.write_segment(worker, 7));
+world.advance_to(7);
+world.kill_worker(2);
+world.run(time_between_losses);
+world.kill_worker(0);
+world.run(5 * TIMEOUT);
+assert_younger_has_yielded(&mut world, None);
+assert_younger_resumes_from(&mut world, 7);
+}
 }
 
 #[test]
-fn no_third_job_yields_its_checkpoint_while_the_oldest_has_nothing_to_lose() {
-    let mut world = World::running(6, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
-    ["second", "third"].into_iter().for_each(|name| _ = world.submit(name, all_of(name, 2)));
-    (2..6).for_each(|worker| world.executor(worker).progress.peer_checkpoint = Some(7));
-    world.advance_to(7);
-    let holders = [3, 5].map(|worker| world.executor(worker).id);
-    [0, 2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
-    world.run(5 * TIMEOUT);
-    assert_eq!(states(&mut world, ["job", "second", "third"]), [Paused, Running, Paused]);
-    assert_eq!([3, 5].map(|worker| world.executor(worker).id), holders);
+fn jobs_that_yield_to_the_oldest_keep_their_checkpoints() {
+let mut world = World::running(6, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
+["second", "younger"].into_iter().for_each(|name| _ = world.submit(name, all_of(name, 2)));
+(2..6).for_each(|worker| _ = world.write_segment(worker, 7));
+world.advance_to(7);
+for worker in [0, 2, 4] {
+world.kill_worker(worker);
+world.run(MOMENT);
+}
+world.run(5 * TIMEOUT);
+assert_eq!(states(&mut world, ["job", "second", "younger"]), [Running, Paused, Paused]);
+assert_younger_resumes_from(&mut world, 7);
+assert_eq!(world.status_of("second").superstep, 7);
 }
 
 #[test]
-fn a_younger_job_that_cannot_resume_keeps_its_checkpoint_from_an_older_one_only_for_a_while() {
-    let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 1) });
-    world.submit("younger", all_of("younger", 3));
-    (1..4).for_each(|worker| world.executor(worker).progress.peer_checkpoint = Some(7));
-    world.advance_to(7);
-    let holder = world.executor(3).id;
-    (0..2).for_each(|worker| world.kill_worker(worker));
-    world.run(25 * TIMEOUT);
-    assert_eq!((states(&mut world, ["job", "younger"]), world.executor(3).id), ([Paused; 2], holder));
-    world.run(5 * TIMEOUT);
-    assert_eq!(states(&mut world, ["job", "younger"]), [Running, Paused]);
+fn a_younger_job_that_cannot_resume_yields_to_an_older_one_and_keeps_its_checkpoint() {
+let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 1) });
+world.submit("younger", all_of("younger", 3));
+(1..4).for_each(|worker| _ = world.write_segment(worker, 7));
+world.advance_to(7);
+(0..2).for_each(|worker| world.kill_worker(worker));
+world.run(5 * TIMEOUT);
+assert_younger_has_yielded(&mut world, None);
+assert_younger_resumes_from(&mut world, 7);
 }
 
 /// The job needs all of its six workers, and has lost all but two. The rest of the cluster is idle.
@@ -332,26 +265,23 @@ fn a_job_that_the_cluster_has_long_been_too_small_for_gives_its_workers_up_if_th
     world.finish();
     (0..4).for_each(|_| world.add_worker());
     world.run(TIMEOUT);
-    assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+    assert_eq!((world.status().state, world.resumed_superstep().unwrap()), (Running, 7));
 }
 
 #[test]
-fn a_queued_job_that_needs_the_workers_of_a_long_paused_one_lets_others_pass() {
+fn a_queued_job_gets_the_workers_of_a_long_paused_one() {
     let mut world = stranded(2, false);
-    let kept = [0, 1].map(|worker| world.executor(worker).id);
     world.submit("large", all_of("large", 4));
     world.submit("small", spec("small", 3));
     world.run(12 * TIMEOUT);
     assert_eq!(states(&mut world, ["large", "small"]), [Queued; 2]);
     world.run(14 * TIMEOUT);
-    assert_eq!(states(&mut world, ["job", "large", "small"]), [Paused, Queued, Running]);
-    assert!(world.status_of("large").reason.unwrap().contains("job job is paused"));
-    assert_eq!([0, 1].map(|worker| world.executor(worker).id), kept);
+    assert_eq!(states(&mut world, ["job", "large", "small"]), [Paused, Running, Queued]);
 }
 
 #[test]
-fn a_paused_job_that_needs_the_workers_of_an_older_one_gets_them_or_lets_others_pass() {
-    for (superstep, expected) in [(7, [Paused, Running, Queued]), (50, [Paused, Paused, Running])] {
+fn a_paused_job_gets_the_workers_of_an_older_one_that_has_long_been_paused() {
+    for superstep in [7, 50] {
         let mut world = World::running(9, all_of("out", 6));
         world.checkpoint(7);
         world.checkpoint_on_peers(superstep);
@@ -360,7 +290,7 @@ fn a_paused_job_that_needs_the_workers_of_an_older_one_gets_them_or_lets_others_
         world.add_worker();
         world.submit("third", all_of("third", 1));
         world.run(26 * TIMEOUT);
-        assert_eq!(states(&mut world, ["job", "second", "third"]), expected);
+        assert_eq!(states(&mut world, ["job", "second", "third"]), [Paused, Running, Queued]);
     }
 }
 
@@ -378,7 +308,7 @@ fn the_job_of_a_run_gets_back_its_workers_although_a_stranded_job_was_submitted_
     world.add_coordinator();
     world.kill_coordinator(0);
     world.run(4 * TIMEOUT);
-    (3..9).for_each(|worker| world.kill_worker(worker));
+    (1..9).for_each(|worker| world.kill_worker(worker));
     world.run(30 * TIMEOUT);
     assert_eq!(states(&mut world, ["job", "own"]), [Paused; 2]);
     (0..3).for_each(|_| _ = add_worker_for(&mut world, "own"));
@@ -455,22 +385,25 @@ fn a_job_that_keeps_trying_a_bad_worker_gives_way_to_a_younger_paused_job() {
 }
 
 #[test]
-fn a_job_that_has_paused_in_a_recovery_yields_as_soon_as_it_has_saved_its_checkpoint() {
+fn a_job_that_has_paused_in_a_recovery_yields_and_keeps_its_checkpoint() {
     let mut world = World::running(7, all_of("out", 2));
     world.checkpoint(3);
     world.submit("younger", all_of("younger", 4));
     for worker in 2..6 {
-        let progress = &mut world.executor(worker).progress;
-        (progress.superstep, progress.peer_checkpoint) = (50, Some(50));
+world.executor(worker).progress.superstep = 50;
+world.write_segment(worker, 50);
     }
-    world.hold(2, 50, &[0, 1, 2, 3]);
     world.run(MOMENT);
-    (world.begins_by_loading, world.never_resumes) = (true, true);
+    world.begins_by_loading = true;
     world.kill_worker(3);
     world.run(SECOND);
     // The older job's last worker would not be enough for the younger.
-    [1, 4, 6].into_iter().for_each(|worker| world.kill_worker(worker));
-    (world.begins_by_loading, world.never_resumes) = (false, false);
+for worker in [1, 4, 6] {
+world.kill_worker(worker);
+world.run(MOMENT);
+}
+    world.begins_by_loading = false;
     world.run(6 * TIMEOUT);
-    assert_younger_has_yielded(&mut world, Some(50));
+    assert_younger_has_yielded(&mut world, None);
+assert_younger_resumes_from(&mut world, 50);
 }

@@ -106,29 +106,26 @@ fn losing_a_worker_that_has_written_its_part_costs_nothing() {
 }
 
 #[test]
-fn the_copies_of_a_worker_that_is_lost_after_writing_its_part_are_made_again_if_the_others_write_for_long() {
-    let mut world = World::running(4, JobSpec { checkpoint_every: Some(100), ..spec("out", 3) });
-    world.checkpoint_on_peers(50);
-    world.executors.values_mut().for_each(|executor| executor.progress.phase = Phase::Writing);
-    world.write_part(1);
-    world.run(MOMENT);
-    world.kill_worker(1);
+fn the_last_checkpoint_is_protected_again_when_a_worker_is_lost_after_writing_its_part() {
+    let mut world = World::running(5, JobSpec { checkpoint_every: Some(100), ..spec("out", 4) });
+    write_from_the_last_checkpoint(&mut world);
+    lose_after_writing(&mut world, 1);
     world.run(24 * TIMEOUT);
-    let is_remedied = world.plan().attempt.0 > 1 || world.executor(0).orders.checkpoint_due;
-    assert!(is_remedied, "the last checkpoint is left with single copies");
+    assert_eq!((world.plan().attempt.0, world.status().peer_checkpoint_superstep), (1, Some(50)));
+    [2, 3].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.assert_resumes_from(50);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a drain has cost a rollback")]
 fn a_member_that_leaves_on_notice_after_writing_costs_no_rollback_however_long_the_others_write() {
     let mut world = writing(4, 2);
     world.give_notice(1);
     lose_after_writing(&mut world, 1);
     world.run(24 * TIMEOUT);
-    assert!(world.plan().attempt.0 == 1, "known bug: a drain has cost a rollback");
+    assert_eq!(world.plan().attempt.0, 1);
 }
 
-/// The members write, and have their last checkpoint on the peers alone. Each holds for the one before it.
+/// The members write, and have their last checkpoint on their disks alone.
 fn writing(members: u32, min_workers: u32) -> World {
     let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", members) };
     let mut world = World::running(members as usize, spec);
@@ -149,19 +146,15 @@ fn lose_after_writing(world: &mut World, worker: usize) {
 }
 
 #[test]
-fn a_job_bears_single_copies_for_as_long_as_it_had_been_writing_and_twice_as_long_the_next_time() {
+fn no_part_is_written_again_however_long_the_others_write_after_a_loss() {
     let mut world = writing(5, 1);
-    for (attempt, worker) in [(1, 1), (2, 2)] {
+    for worker in [1, 2] {
         world.run(6 * TIMEOUT);
         lose_after_writing(&mut world, worker);
-        world.run(attempt * 6 * TIMEOUT);
-        assert_eq!(world.plan().attempt.0, attempt);
-        world.run(TIMEOUT / 2);
-        assert_eq!(world.plan().attempt.0, attempt + 1);
-        write_from_the_last_checkpoint(&mut world);
+        world.run(13 * TIMEOUT);
     }
     world.finish();
-    world.assert_job(Done, 3, "");
+    world.assert_job(Done, 1, "");
 }
 
 #[test]
@@ -190,14 +183,12 @@ fn no_part_is_written_again_for_single_copies_if_that_is_needless_or_would_do_ha
 }
 
 #[test]
-#[should_panic(expected = "known bug: the last checkpoint is left with single copies")]
 fn a_job_that_needs_all_its_workers_saves_the_states_of_one_that_is_lost_during_a_long_write() {
     let mut world = writing(4, 4);
     lose_after_writing(&mut world, 1);
+    world.open_store();
     world.run(24 * TIMEOUT);
-    let is_remedied = world.executors.values().any(|it| it.orders.salvage.is_some())
-        || world.status().checkpoint_superstep == Some(50);
-    assert!(is_remedied, "known bug: the last checkpoint is left with single copies");
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
 }
 
 #[test]

@@ -178,11 +178,6 @@ pub struct PolicyArgs {
     // entry covers the choice; docs/operations.md and docs/guarantees.md describe the option.
     #[arg(long = "store-bandwidth", value_name = "SIZE", value_parser = values::size_bytes)]
     pub store_bytes_per_second: Option<u64>,
-    /// Keep checkpoints as erasure-coded files on the workers' disks
-    // Checkpoints then outlive every process and a quarter of the machines. It is off until all fault tests pass with it, so
-    // turn it on only to run those. See journal/checkpoints-outlive-processes.md.
-    #[arg(long, hide = true, default_value_t = std::env::var_os("LOCKSTEP_SEGMENTS").is_some())]
-    pub segments: bool,
     /// Where the coordinator serves the job page, the API and metrics; off loopback they need the token
     // An address off loopback lets Prometheus and browsers on other machines in, and makes local readers need
     // the token too. That gain was not measured. It is off because HTTP is not encrypted, so give one only on

@@ -23,7 +23,6 @@ pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
         max_queued_jobs: args.policy.max_queued_jobs,
         max_store_transfers: args.policy.max_store_transfers,
         store_bytes_per_second: args.policy.store_bytes_per_second,
-        keeps_segments: args.policy.segments,
         retention: args.policy.retention,
         ephemeral: args.ephemeral,
         ignore_fstab: args.fstab.is_ignored,

@@ -45,8 +45,6 @@ pub struct CoordinatorOptions {
     pub max_store_transfers: Option<u32>,
     /// For all of those together.
     pub store_bytes_per_second: Option<u64>,
-    /// Whether new jobs keep their checkpoints as files on the workers' disks.
-    pub keeps_segments: bool,
     /// How long an ended job stays listed, with its history.
     pub retention: Duration,
     /// The cluster ends with this process's parent, so its claims on outputs are void once that is gone.
@@ -86,7 +84,6 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         max_queued_jobs: options.max_queued_jobs,
         max_store_transfers: options.max_store_transfers,
         store_bytes_per_second: options.store_bytes_per_second,
-        keeps_segments: options.keeps_segments,
         retention: options.retention,
         ephemeral: options.ephemeral.then(|| host::process_name(parent_id())).flatten(),
         unix_time_at_zero: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),

@@ -50,8 +50,7 @@ fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
         .map(|it| world.times_seen(it))
         .iter()
         .sum::<u64>();
-    let has_loaded =
-        !job.stored_supersteps.is_empty() || job.attempts.iter().any(|it| !it.on_peers.is_empty());
+    let has_loaded = !job.stored_supersteps.is_empty() || job.attempts.iter().any(|it| it.has_spread);
     let has_run = job.attempts.iter().any(|attempt| attempt.has_run);
     let lacks_memory =
         !has_loaded && !has_run && (!fits(job, memories(world, job)) || lacks_absentees(world, job));

@@ -31,6 +31,8 @@ pub enum Measure {
     /// In the message that begins an attempt.
     BytesToAWorker,
     BytesInAReport,
+    /// What either of those says about the files on the workers' disks, which is not counted there.
+    BytesAboutFiles,
     /// All that a coordinator sends and gets, added up over the coordinators.
     MessagesASecond,
     LinksOfAWorker,
@@ -39,7 +41,7 @@ pub enum Measure {
 use Measure::*;
 
 impl Measure {
-    pub const ALL: [Measure; 12] = [
+    pub const ALL: [Measure; 13] = [
         SearchRequestsAtStart,
         SearchesASecond,
         ProbesASecond,
@@ -50,6 +52,7 @@ impl Measure {
         TransfersAtOnce,
         BytesToAWorker,
         BytesInAReport,
+        BytesAboutFiles,
         MessagesASecond,
         LinksOfAWorker,
     ];
@@ -68,6 +71,8 @@ impl Measure {
             // A run of partitions for each member, and the addresses of a few.
             BytesToAWorker => 4 * workers + 3000,
             BytesInAReport => 400,
+            // A few segments, each with an address on every machine of its group, which has 128 at most.
+            BytesAboutFiles => 16_000,
             MessagesASecond => 10 * workers + 12_000,
             LinksOfAWorker => 4 * workers.isqrt(),
         }
@@ -128,15 +133,19 @@ pub fn store_asked(world: &World, operation: &Operation) {
 
 pub fn coordinator_hears(world: &World, message: &ToCoordinator) {
     count(world, MessagesASecond, world.now().as_secs());
-    if let ToCoordinator::Report(Report { work: Some(_), .. }) = message {
-        note(world, BytesInAReport, || channel::encode(message).len() as u64);
+    if let ToCoordinator::Report(report @ Report { work: Some(_), .. }) = message {
+        let about_files = || channel::encode(&report.files).len() as u64;
+        note(world, BytesInAReport, || channel::encode(message).len() as u64 - about_files());
+        note(world, BytesAboutFiles, about_files);
     }
 }
 
 pub fn coordinator_says(world: &World, message: &FromCoordinator) {
     count(world, MessagesASecond, world.now().as_secs());
-    if let FromCoordinator::Directive(Directive { assignment: Some(_), .. }) = message {
-        note(world, BytesToAWorker, || channel::encode(message).len() as u64);
+    if let FromCoordinator::Directive(Directive { assignment: Some(assignment), files, .. }) = message {
+        let about_files = || channel::encode(&(files, &assignment.plan.resume_from)).len() as u64;
+        note(world, BytesToAWorker, || channel::encode(message).len() as u64 - about_files());
+        note(world, BytesAboutFiles, about_files);
     }
 }
 

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat, Start};
 use lockstep_control::log;
-use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile, Term, count_owners,
-};
+use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile, Term};
 
 use super::{AttemptFacts, JobFacts, Verdict, ending, judge, moves, output, segments, wide};
 use crate::coverage::Seen;
@@ -76,13 +74,12 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
         Entry::Job { id, events, tally } => {
             let index = world.scenario.jobs.iter().position(|job| job.cluster == cluster && job.id == id);
             let job = index.and_then(|index| jobs.get_mut(&index)).ok_or("an entry names no job")?;
-            let pauses = matches!(events.last(), Some(JobEvent::Paused(_)));
             for event in events {
                 let is_end = event == JobEvent::Ended;
                 if job.is_active() {
                     job.memories_in_sight = memories_in_sight.to_vec();
                 }
-                apply_event(world, job, event, pauses).map_err(|complaint| format!("{id}: {complaint}"))?;
+                apply_event(world, job, event).map_err(|complaint| format!("{id}: {complaint}"))?;
                 if is_end {
                     job.end = Some((tally.status.state, world.now()));
                     ending::job_ended(world, job, &tally.status).map_err(|it| format!("{id}: {it}"))?;
@@ -93,8 +90,7 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
     Ok(())
 }
 
-/// The job `pauses` if the entry that has this event ends with that.
-fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool) -> Verdict {
+fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     let plan = &world.scenario.jobs[job.index];
     ensure!(job.end.is_none(), "{event:?} is logged after the job's end");
     let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published(_) | JobEvent::Ended);
@@ -106,10 +102,6 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
             | JobEvent::Retracted
             | JobEvent::Yielded
     );
-    // A committed job salvages its checkpoint before it gives its workers up.
-    let is_of_commit = is_of_commit
-        || (matches!(event, JobEvent::GraphSaved(_) | JobEvent::CheckpointComplete(_))
-            && may_yield(world, job));
     let is_of_ending = is_of_ending || (is_of_commit && job.commit.is_some() && !job.is_stopping);
     ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
     if let JobEvent::Attempt { roster, .. } | JobEvent::Move { roster, .. } = &event {
@@ -131,29 +123,22 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
             ensure!(job.start.replace(start).is_none(), "the job starts twice");
         }
         JobEvent::Attempt { roster, resume_from, .. } => {
-            if job.keeps_segments() {
-                let term = world.checks.logs.borrow()[plan.cluster].term;
-                segments::check_choice(world, job, term, resume_from)
-                    .map_err(|it| format!("an attempt is to resume from {resume_from:?}, but {it}"))?;
-            }
-            check_roster(job, &plan.spec, &roster, is_hand_over(world, job, &roster, pauses))?;
+            let term = world.checks.logs.borrow()[plan.cluster].term;
+            segments::check_choice(world, job, term, resume_from)
+                .map_err(|it| format!("an attempt is to resume from {resume_from:?}, but {it}"))?;
+            check_roster(job, &plan.spec, &roster)?;
             check_succession(world, job, &roster)?;
             wide::check_attempt(world, job, &roster)?;
-            if owner_seats(&roster).len() < roster.seats.len() {
-                world.see(Seen::DonorSeated);
-            }
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
             job.attempts.push(AttemptFacts::next(world, job, roster, None, resume_from));
         }
         JobEvent::Move { roster, superstep, .. } => {
-            check_roster(job, &plan.spec, &roster, false)?;
+            check_roster(job, &plan.spec, &roster)?;
             wide::check_attempt(world, job, &roster)?;
             let stop = Some(CheckpointId { attempt: Attempt(job.attempts.len() as u32), superstep });
-            if job.keeps_segments() {
-                let term = world.checks.logs.borrow()[plan.cluster].term;
-                segments::check_choice(world, job, term, stop)
-                    .map_err(|it| format!("a move is to resume from {stop:?}, but {it}"))?;
-            }
+            let term = world.checks.logs.borrow()[plan.cluster].term;
+            segments::check_choice(world, job, term, stop)
+                .map_err(|it| format!("a move is to resume from {stop:?}, but {it}"))?;
             let attempt = AttemptFacts::next(world, job, roster, Some(superstep), stop);
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
@@ -166,10 +151,6 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
         }
         JobEvent::CheckpointComplete(checkpoint) => {
             check_checkpoint(world, job, &checkpoint)?;
-            if !job.keeps_segments() {
-                check_recency(world, job, &checkpoint)?;
-            }
-            job.store_ready_at = job.attempts.last().map(|attempt| (job.attempts.len(), attempt.furthest));
             world.see(Seen::CheckpointLogged);
             job.stored_supersteps.insert(checkpoint.id.superstep);
             job.newest_ever_stored = job.newest_ever_stored.max(Some(checkpoint.id));
@@ -250,36 +231,6 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent, pauses: bool)
     Ok(())
 }
 
-/// Whether the job has been committed for so long that it may have to give its workers up.
-fn may_yield(world: &World, job: &JobFacts) -> bool {
-    job.commit.is_some() && job.decided_at.is_some_and(|at| world.now() > at + Duration::from_secs(50))
-}
-
-/// A job that must pause may first have an attempt, with however few owners, for a donor that has notice or whose
-/// salvage is refused or stuck, or for a reserve. [`computing`] sees to it that no such attempt runs a superstep.
-fn is_hand_over(world: &World, job: &JobFacts, roster: &Roster, pauses: bool) -> bool {
-    let donors = &roster.seats[owner_seats(roster).len()..];
-    let mut reserves = job.attempts.last().into_iter().flat_map(|attempt| &attempt.roster.reserves);
-    let seats_a_reserve = reserves.any(|reserve| roster.seats.contains(&reserve.seat));
-    let is_overdue = |began: &Duration| world.now() > *began + world.scenario.failure_timeout;
-    let cannot_salvage = |donor: &Seat| {
-        let attempt = Attempt(job.attempts.len() as u32);
-        job.attempts.last().is_some_and(|last| {
-            last.participants.iter().any(|(rank, member)| {
-                last.roster.seats[rank.index()].worker == donor.worker
-                    && world
-                        .checks
-                        .open_salvages
-                        .borrow()
-                        .get(&(member.process, attempt))
-                        .is_some_and(is_overdue)
-            })
-        })
-    };
-    donors.iter().any(|it| world.checks.reach.is_leaving(it.worker.incarnation) || cannot_salvage(it))
-        || (seats_a_reserve && (!donors.is_empty() || pauses))
-}
-
 fn least_owners(spec: &JobSpec, start: &Start) -> u32 {
     spec.min_workers.unwrap_or(spec.workers.unwrap_or(start.workers).div_ceil(2))
 }
@@ -294,22 +245,19 @@ pub fn computing(executor: &Process, key: JobKey, attempt: Attempt) {
     let job = jobs.values().find(|job| job.key == key).expect("its attempt is in the log");
     let roster = &job.attempts[attempt.0 as usize - 1].roster;
     let start = job.start.as_ref().expect("an attempt comes after the start");
-    let (owners, least) =
-        (owner_seats(roster).len(), least_owners(&world.scenario.jobs[job.index].spec, start));
-    if owners < roster.seats.len() {
-        judge(world, Err(format!("attempt {attempt} computes although it has donors")));
-    } else if owners < least as usize {
+    let (owners, least) = (roster.seats.len(), least_owners(&world.scenario.jobs[job.index].spec, start));
+    if owners < least as usize {
         judge(world, Err(format!("attempt {attempt} computes on {owners} members, and needs {least}")));
     }
 }
 
-fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster, may_be_short: bool) -> Verdict {
+fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
     let start = job.start.as_ref().ok_or("an attempt comes before the start")?;
-    let members = owner_seats(roster).len() as u32;
+    let members = roster.seats.len() as u32;
     let owners = BTreeSet::from_iter(roster.owners.iter());
-    ensure!(owners.len() as u32 == members, "a member that is no donor owns no partition");
+    ensure!(owners.len() as u32 == members, "a member owns no partition");
     let workers = spec.workers.unwrap_or(start.workers);
-    let least = if may_be_short { 1 } else { least_owners(spec, start) };
+    let least = least_owners(spec, start);
     // A job that has not said how many workers it wants may take more for their memory.
     let is_tight = roster.seats.iter().any(|seat| seat.worker.memory_bytes < AMPLE_MEMORY_BYTES);
     let workers = if spec.workers.is_none() && is_tight { start.partitions } else { workers };
@@ -323,21 +271,16 @@ fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster, may_be_short: b
     Ok(())
 }
 
-/// Leaves the donors out.
-fn owner_seats(roster: &Roster) -> &[Seat] {
-    &roster.seats[..count_owners(&roster.owners)]
-}
-
 /// A rollback disturbs the survivors as little as it can.
 fn check_succession(world: &World, job: &JobFacts, roster: &Roster) -> Verdict {
-    let seats = owner_seats(roster);
+    let seats = &roster.seats;
     let names: BTreeSet<_> = seats.iter().map(|seat| &seat.worker.name).collect();
-    let Some(before) = job.attempts.last().map(|attempt| owner_seats(&attempt.roster)) else { return Ok(()) };
+    let Some(before) = job.attempts.last().map(|attempt| &attempt.roster.seats) else { return Ok(()) };
     let is_ample =
         |roster: &Roster| roster.seats.iter().all(|it| it.worker.memory_bytes == AMPLE_MEMORY_BYTES);
     let first = &job.attempts[0].roster;
     let has_moved_by_speed = world.times_seen(Seen::MovedForSpeed) > 0;
-    if job.attempts.iter().all(|attempt| owner_seats(&attempt.roster).len() == seats.len())
+    if job.attempts.iter().all(|attempt| attempt.roster.seats.len() == seats.len())
         && is_ample(first)
         && !has_moved_by_speed
     {
@@ -365,10 +308,7 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
     ensure!(job.checkpoints.last().is_none_or(|last| last.id < id), "checkpoint {id:?} is not the newest");
     if id.attempt.0 as usize != job.attempts.len() {
         // The job's line goes back from each attempt to the checkpoint that it resumed from.
-        let origin = |attempt: usize| match job.keeps_segments() {
-            true => job.attempts[attempt - 1].resume_from,
-            false => job.attempts[attempt - 1].resumed_from.flatten(),
-        };
+        let origin = |attempt: usize| job.attempts[attempt - 1].resume_from;
         let mut line = std::iter::successors(origin(job.attempts.len()), |it| origin(it.attempt.0 as usize));
         ensure!(
             line.any(|it| it.attempt == id.attempt && it.superstep >= id.superstep),
@@ -378,17 +318,8 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
     }
     check_files(world, job, &checkpoint.files, id.superstep)
         .map_err(|it| format!("checkpoint {id:?} {it}"))?;
-    // The names of salvaged files are numbered beyond the partitions.
-    let is_salvaged = |file: &SavedFile| {
-        let name = file.path.rsplit('/').next().and_then(|name| name.split_once('-')?.1.split_once('.'));
-        name.and_then(|(number, _)| number.parse::<usize>().ok()) >= Some(job.reference[0].len())
-    };
-    if job.keeps_segments() && job.attempts.last().is_some_and(|it| it.has_paused) {
-        world.see(Seen::Salvaged);
-    } else if checkpoint.files.iter().all(is_salvaged) {
-        let is_paused = job.attempts.last().is_some_and(|it| it.has_paused);
-        ensure!(is_paused || may_yield(world, job), "a job that is not paused salvages");
-        world.see(Seen::Salvaged);
+    if job.attempts.last().is_some_and(|it| it.has_paused) {
+        world.see(Seen::StoredWhilePaused);
     } else if uses_prepared(world, job) {
         world.see(Seen::CheckpointOfPreparedGraph);
     }
@@ -397,29 +328,6 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
             ensure!(world.storage.list(&old.folder(&job.folder)).is_empty(), "old checkpoint {old:?} stays");
         }
     }
-    Ok(())
-}
-
-/// However long the last checkpoint has taken, the one that follows is the newest that the job's interval allows.
-/// So the store lags by two uploads at most.
-fn check_recency(world: &World, job: &JobFacts, Checkpoint { id, .. }: &Checkpoint) -> Verdict {
-    let Some((_, reached)) = job.store_ready_at.filter(|(attempt, _)| *attempt == id.attempt.0 as usize)
-    else {
-        return Ok(());
-    };
-    let plan = &world.scenario.jobs[job.index];
-    let newest = match plan.spec.checkpoint_every {
-        // A member that has no room for another snapshot goes without it.
-        Some(_) if !plan.has_spare_memory && world.times_seen(Seen::ScratchFull) > 0 => 0,
-        Some(every) => reached.saturating_sub(1) / every * every,
-        // A member that is leaving cannot wait for the store.
-        None if world.times_seen(Seen::WorkerGivenNotice) > 0 => 0,
-        None => reached,
-    };
-    ensure!(
-        id.superstep >= newest,
-        "the store gets {id:?}, but was ready for it only at superstep {reached}"
-    );
     Ok(())
 }
 

@@ -8,7 +8,6 @@
 //! | `log` | At each entry: leadership, attempts, checkpoints, the commit. At each superstep: the attempt's team |
 //! | `moves` | When a move is logged, and while its attempt begins |
 //! | `output` | At each change to an output folder |
-//! | `peers` | When a member calls a checkpoint complete on the peers, and when an attempt resumes |
 //! | `segments` | When a checkpoint is released, deleted, chosen or restored |
 //! | `permits` | At the start of each transfer |
 //! | `replies` | At each answer that a client accepts |
@@ -31,7 +30,6 @@ mod load;
 mod log;
 mod moves;
 mod output;
-mod peers;
 mod permits;
 mod reach;
 mod replies;
@@ -41,27 +39,23 @@ mod wide;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_control::ledger::{Commit, Roster, Seat, Start};
+use lockstep_control::ledger::{Commit, Roster, Start};
 use lockstep_protocol::{
-    Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Incarnation, JobKey, JobState, Rank,
-    SavedFile,
+    Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Incarnation, JobKey, JobState, Phase,
+    Progress, Rank, SavedFile,
 };
 
 pub use self::ending::at_the_end;
 pub use self::load::{Load, Measure, coordinator_hears, coordinator_says, linked, store_asked};
 pub use self::log::computing;
 pub use self::moves::loading;
-use self::peers::{Participant, Successor};
-pub use self::peers::{letting_go, progress_shown, resuming, uploading};
 pub use self::permits::{Mover, Transfer};
 pub use self::replies::Witness;
 pub use self::restore::check_losses;
 pub use self::segments::{Releases, directing, file_written, restoring};
 use crate::coverage::Seen;
-use crate::executor::Holdings;
 use crate::graph::{File, Vertex};
 use crate::scenario::{OUTPUTS, STORES};
 use crate::world::{Host, Process, World};
@@ -88,8 +82,6 @@ pub struct Checks {
     /// The workers that have had an executor killed, and those that a store has refused.
     pub crashed: RefCell<BTreeSet<Host>>,
     pub refused: RefCell<BTreeSet<Host>>,
-    /// When each executor began the salvage that it has not finished in an attempt, or has finished too late.
-    pub open_salvages: RefCell<BTreeMap<(u32, Attempt), Duration>>,
     /// The jobs that a client has asked to cancel.
     pub cancelled: RefCell<BTreeSet<usize>>,
     /// The workers that a job may lose to partitions that never heal.
@@ -111,8 +103,6 @@ struct JobFacts {
     attempts: Vec<AttemptFacts>,
     segments: segments::SegmentFacts,
     graph: Vec<SavedFile>,
-    /// The attempt in which the log got its last checkpoint, and how many supersteps were behind it then.
-    store_ready_at: Option<(usize, u64)>,
     /// The last two.
     checkpoints: Vec<Checkpoint>,
     /// Each with the time at which it stopped being one of those.
@@ -144,9 +134,14 @@ struct JobFacts {
     end: Option<(JobState, Duration)>,
 }
 
+/// An executor that has begun an attempt.
+struct Participant {
+    process: u32,
+    host: Host,
+}
+
 struct AttemptFacts {
     roster: Roster,
-    restore: Option<CheckpointId>,
     /// The checkpoint that its entry names.
     resume_from: Option<CheckpointId>,
     /// This is set when the first member begins it.
@@ -154,26 +149,10 @@ struct AttemptFacts {
     logged_at: Duration,
     has_paused: bool,
     participants: BTreeMap<Rank, Participant>,
-    /// This is set when the first member restores.
-    resumed_from: Option<Option<CheckpointId>>,
+    /// Whether the workers have spread any checkpoint of it over several hosts.
+    has_spread: bool,
     /// Whether all members have restored.
     has_run: bool,
-    /// The superstep from which a member has agreed to resume, which it does long before it restores.
-    agreed_superstep: Option<u64>,
-    /// The executors that know of that agreement.
-    witnesses: BTreeSet<u32>,
-    /// The checkpoints that a member has called complete on the peers, oldest first.
-    on_peers: Vec<CheckpointId>,
-    /// When it did so for the last of those.
-    copied_at: Duration,
-    /// The newest checkpoint that a member has begun to send to the store.
-    uploaded: Option<CheckpointId>,
-    /// By partition, the executors that have had a sound state of it in the last of those.
-    keepers: Vec<BTreeSet<u32>>,
-    /// This is set when leavers are let go on the strength of a newer checkpoint than that.
-    successor: RefCell<Option<Successor>>,
-    /// The executors of earlier attempts that were within the leader's reach when it logged this one.
-    within_reach: BTreeMap<u32, (Host, Duration)>,
     /// The most supersteps that any member has had behind it.
     furthest: u64,
     /// Each member that has stopped for a move, and the superstep at which it did.
@@ -197,26 +176,13 @@ impl AttemptFacts {
         let shown_before = job.attempts.last().map_or(0, |before| before.shown_as.0);
         AttemptFacts {
             roster,
-            restore: job
-                .checkpoints
-                .last()
-                .map(|it| it.id)
-                .filter(|&id| !job.keeps_segments() || Some(id) == resume_from),
             resume_from,
             author: None,
             logged_at: world.now(),
             has_paused: false,
             participants: BTreeMap::new(),
-            resumed_from: None,
+            has_spread: false,
             has_run: false,
-            uploaded: None,
-            agreed_superstep: None,
-            witnesses: BTreeSet::new(),
-            on_peers: Vec::new(),
-            copied_at: Duration::ZERO,
-            keepers: Vec::new(),
-            successor: RefCell::default(),
-            within_reach: peers::within_reach(world, job),
             furthest: 0,
             stops: BTreeSet::new(),
             moved_at,
@@ -240,10 +206,6 @@ impl AttemptFacts {
 }
 
 impl JobFacts {
-    fn keeps_segments(&self) -> bool {
-        self.start.as_ref().is_some_and(|start| start.keeps_segments)
-    }
-
     fn is_active(&self) -> bool {
         self.decided_at.is_none()
     }
@@ -338,18 +300,11 @@ fn needed_files_stay(world: &World, path: &str, bytes: Option<&[u8]>) -> Verdict
     Ok(())
 }
 
-/// An executor runs only what is in the log, and only if the job has not gone on without it since it started. The
-/// exception is one that the log has recalled beside a member of all the attempts that it missed.
-pub fn attempt_begun(
-    executor: &Process,
-    holdings: &Rc<Holdings>,
-    key: JobKey,
-    plan: &AttemptPlan,
-    rank: Rank,
-) {
+/// An executor runs only what is in the log, and only if the job has not gone on without it since it started.
+pub fn attempt_begun(executor: &Process, key: JobKey, plan: &AttemptPlan, rank: Rank) {
     let mut jobs = executor.world.checks.jobs.borrow_mut();
     let attempts = jobs.values_mut().find(|job| job.key == key).map_or(&mut [][..], |job| &mut job.attempts);
-    let member = Participant { process: executor.id, host: executor.host, holdings: holdings.clone() };
+    let member = Participant { process: executor.id, host: executor.host };
     let verdict = check_beginning(&executor.world, attempts, member, plan, rank);
     judge(&executor.world, verdict.map_err(|it| format!("{} begins an attempt {it}", executor.name)));
 }
@@ -369,7 +324,7 @@ fn check_beginning(
     let Some((logged, earlier)) = logged.filter(|(logged, _)| {
         logged.roster.owners == plan.owners
             && logged.roster.seats[rank.index()].worker.name == format!("worker{}", member.host.0)
-            && logged.restore == plan.restore.as_ref().map(|checkpoint| checkpoint.id)
+            && logged.resume_from == plan.resume_from.as_ref().map(|it| it.checkpoint.id())
     }) else {
         return Err("that is not the log's".to_owned());
     };
@@ -377,18 +332,8 @@ fn check_beginning(
     if let Some(missed) = earlier.iter().rposition(|attempt| !attempt.has_member(worker)) {
         let took_part =
             |attempt: &AttemptFacts| attempt.participants.values().any(|it| it.process == member.process);
-        let is_recalled = |last: usize| {
-            let is_witness = |seat: &Seat| {
-                earlier[last + 1..=missed].iter().all(|it| it.has_member(seat.worker.incarnation))
-            };
-            let recalled_in = &earlier.get(missed + 1).unwrap_or(logged).roster;
-            logged.roster.seats[rank.index()].since.0 as usize <= last + 1
-                && (missed == last + 1 || recalled_in.seats.iter().any(is_witness))
-        };
-        // It may have been a member of later attempts than the last that it began.
-        let last_as_member = earlier[..missed].iter().rposition(|attempt| attempt.has_member(worker));
         ensure!(
-            !earlier[..missed].iter().any(took_part) || last_as_member.is_some_and(is_recalled),
+            !earlier[..missed].iter().any(took_part),
             "with its state from before attempt {}, which it missed",
             missed + 1
         );
@@ -396,10 +341,24 @@ fn check_beginning(
             world.see(Seen::WorkerReturned);
         }
     }
-    peers::count_keeper(earlier, &member);
     logged.participants.insert(rank, member);
     logged.author = Some(plan.author);
     Ok(())
+}
+
+/// This is called after each event that a member handles, and whenever it waits.
+pub fn progress_shown(executor: &Process, key: JobKey, rank: Rank, progress: &Progress) {
+    if executor.world.checks.is_lost(executor) {
+        return;
+    }
+    let mut jobs = executor.world.checks.jobs.borrow_mut();
+    let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
+    let attempt = &mut job.attempts[progress.attempt.0 as usize - 1];
+    attempt.has_run |= progress.phase > Phase::Loading;
+    attempt.furthest = attempt.furthest.max(progress.superstep + u64::from(progress.phase >= Phase::Halted));
+    if progress.stopped.is_some_and(|stopped| attempt.stops.insert((rank, stopped.superstep))) {
+        executor.world.see(Seen::MemberStopped);
+    }
 }
 
 /// Whatever a member holds between supersteps is what one machine would have computed.

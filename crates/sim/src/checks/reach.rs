@@ -15,12 +15,8 @@ pub struct Reach {
     dropped_at: RefCell<BTreeMap<Incarnation, Duration>>,
     /// When a fault last killed or paused a process on each host, or had one of its links cut.
     struck_at: RefCell<BTreeMap<Host, Duration>>,
-    /// The workers that a coordinator has heard to have notice, and when it first did.
-    leavers: RefCell<BTreeMap<Incarnation, Duration>>,
-    /// For each of those that has been let go, whether a pause excuses that.
-    pub(super) excuses: RefCell<BTreeMap<Incarnation, bool>>,
-    /// The workers that had notice, and have exited earlier than they had to.
-    dismissed: RefCell<BTreeSet<Incarnation>>,
+    /// The workers that a coordinator has heard to have notice.
+    leavers: RefCell<BTreeSet<Incarnation>>,
     /// When each worker was first heard to follow the leader of each term.
     followed_at: RefCell<BTreeMap<(Incarnation, Term), Duration>>,
     /// The memory of each worker that follows a leader now, with that leader's term.
@@ -34,16 +30,12 @@ impl Reach {
         self.struck_at.borrow_mut().insert(victim.host, victim.world.now());
     }
 
-    pub fn hear_of_notice(&self, world: &World, worker: Incarnation) {
-        self.leavers.borrow_mut().entry(worker).or_insert(world.now());
-    }
-
-    pub(super) fn had_notice_at(&self, worker: Incarnation, time: Duration) -> bool {
-        self.leavers.borrow().get(&worker).is_some_and(|heard| *heard <= time)
+    pub fn hear_of_notice(&self, worker: Incarnation) {
+        self.leavers.borrow_mut().insert(worker);
     }
 
     pub(super) fn is_leaving(&self, worker: Incarnation) -> bool {
-        self.leavers.borrow().contains_key(&worker)
+        self.leavers.borrow().contains(&worker)
     }
 
     /// Whether the leader may count on this worker, for all that it has heard.
@@ -51,13 +43,10 @@ impl Reach {
         self.followers.borrow().contains_key(&worker) && !self.is_leaving(worker)
     }
 
-    pub fn is_excused(&self, worker: Incarnation) -> bool {
-        self.excuses.borrow().get(&worker) == Some(&true)
-    }
-
-    /// The end of this worker's connection is then no excuse, since the leader could have kept it.
-    pub fn dismiss(&self, worker: Incarnation) {
-        self.dismissed.borrow_mut().insert(worker);
+    /// Whether the worker follows the present leader, and has no notice.
+    pub(super) fn is_led(&self, world: &World, worker: Incarnation) -> bool {
+        let term = world.checks.logs.borrow()[0].term;
+        self.is_staying(worker) && self.followers.borrow()[&worker].0 == term
     }
 
     pub fn heal(&self, world: &World, (from, to): (Host, Host)) {
@@ -70,9 +59,7 @@ impl Reach {
 
     pub fn dropped(&self, coordinator: &Process, worker: Incarnation) {
         if coordinator.world.checks.leader() == Some(coordinator.id) {
-            if !self.dismissed.borrow().contains(&worker) {
-                self.dropped_at.borrow_mut().insert(worker, coordinator.world.now());
-            }
+            self.dropped_at.borrow_mut().insert(worker, coordinator.world.now());
             self.followers.borrow_mut().remove(&worker);
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus, Reply, Request, Term};
 
-use super::{JobFacts, Verdict, judge, peers};
+use super::{JobFacts, Verdict, judge, segments};
 use crate::coverage::Seen;
 use crate::scenario::Theme;
 use crate::world::{World, seconds};
@@ -90,7 +90,7 @@ impl Witness {
         ensure!(status.moves as usize <= moves, "the log has only {moves} moves");
         let redoes_nothing = world.scenario.theme == Theme::Moves && status.attempt.0 == 1;
         ensure!(!redoes_nothing || status.supersteps_redone == 0, "supersteps are redone without a rollback");
-        peers::check_status(world, job, status)?;
+        segments::check_status(world, job, status)?;
         let needs_reason = {
             use JobState::*;
             matches!(status.state, Queued | Recovering | Paused | Failed)

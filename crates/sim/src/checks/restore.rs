@@ -12,7 +12,6 @@ pub struct Backup {
     log: LogFacts,
     attempts: usize,
     graph: Vec<SavedFile>,
-    store_ready_at: Option<(usize, u64)>,
     checkpoints: Vec<Checkpoint>,
 }
 
@@ -25,8 +24,8 @@ pub fn check_losses(world: &World, message: &FromCoordinator) {
     };
     let jobs = world.checks.jobs.borrow();
     let Some(job) = jobs.values().find(|job| job.key == *key && job.is_active()) else { return };
-    let is_lost = orders.lost_checkpoint > job.checkpoints.last().map(|checkpoint| checkpoint.id)
-        || orders.lost_graph_file.is_some_and(|hash| job.graph.iter().all(|file| file.path_hash() != hash));
+    let is_lost =
+        orders.lost_graph_file.is_some_and(|hash| job.graph.iter().all(|file| file.path_hash() != hash));
     if is_lost
         && orders.attempt.0 as usize == job.attempts.len()
         && world.times_seen(Seen::StoreRestored) == 0
@@ -41,13 +40,7 @@ impl Checks {
         let jobs = self.jobs.borrow();
         let job = jobs.get(&0).filter(|job| job.start.is_some())?;
         let (log, attempts) = (self.logs.borrow()[0].clone(), job.attempts.len());
-        Some(Backup {
-            log,
-            attempts,
-            graph: job.graph.clone(),
-            store_ready_at: job.store_ready_at,
-            checkpoints: job.checkpoints.clone(),
-        })
+        Some(Backup { log, attempts, graph: job.graph.clone(), checkpoints: job.checkpoints.clone() })
     }
 
     /// Gives false, and does nothing, once the job's fate is decided: a restore cannot take its output back.
@@ -57,8 +50,7 @@ impl Checks {
         let lost =
             job.attempts.drain(backup.attempts..).flat_map(|attempt| attempt.participants.into_values());
         self.lost_executors.borrow_mut().extend(lost.map(|member| member.process));
-        (job.graph, job.checkpoints, job.store_ready_at) =
-            (backup.graph, backup.checkpoints, backup.store_ready_at);
+        (job.graph, job.checkpoints) = (backup.graph, backup.checkpoints);
         job.segments.forget_after(backup.attempts);
         // Workers that join afresh drop their copies.
         job.has_damaged_state = true;

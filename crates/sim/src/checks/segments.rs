@@ -96,7 +96,7 @@ pub fn file_written(worker: &Process, FileName { segment, .. }: FileName) {
     if hosts.insert(worker.host) && hosts.len() <= 2 {
         written.counts[hosts.len() - 1] += 1;
         if written.is_spread() {
-            job.attempts[id.attempt.0 as usize - 1].on_peers.push(id);
+            job.attempts[id.attempt.0 as usize - 1].has_spread = true;
             world.see(Seen::PeerCheckpointComplete);
         }
     }
@@ -221,11 +221,9 @@ pub fn restoring(executor: &Process, key: JobKey, attempt: Attempt, checkpoint: 
     let mut jobs = executor.world.checks.jobs.borrow_mut();
     let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
     let index = attempt.0 as usize - 1;
-    let (logged, is_first) =
-        (job.attempts[index].resume_from, job.attempts[index].resumed_from.replace(checkpoint).is_none());
+    let logged = job.attempts[index].resume_from;
     let verdict = match checkpoint == logged {
-        true if is_first => moves::check_resumption(&executor.world, job, index, checkpoint),
-        true => Ok(()),
+        true => moves::check_resumption(&executor.world, job, index, checkpoint),
         false => Err(format!("its entry names {logged:?}")),
     };
     judge(
@@ -289,6 +287,13 @@ impl Checks {
         newest.map_or(Vec::new(), |written| dice.pick(&written.hosts).into_iter().collect())
     }
 
+    /// Returns the members' hosts for each job whose present attempt has a checkpoint that is on several.
+    pub fn teams_with_copies(&self) -> Vec<Vec<Host>> {
+        let jobs = self.jobs.borrow();
+        let attempts = jobs.values().filter_map(|job| job.attempts.last()).filter(|it| it.has_spread);
+        attempts.map(|attempt| attempt.participants.values().map(|member| member.host).collect()).collect()
+    }
+
     pub fn damage_files(&self, is_hit: impl Fn() -> bool) {
         for (_, disk) in self.disks.live() {
             disk.files.borrow_mut().values_mut().for_each(|kept| kept.is_damaged |= is_hit());
@@ -299,7 +304,7 @@ impl Checks {
 
 /// Once all jobs have ended, a worker that follows a leader keeps nothing.
 pub(super) fn check_tidiness(world: &World) -> Verdict {
-    for (_, disk) in world.checks.disks.live().iter().filter(|(it, _)| world.checks.reach.is_staying(*it)) {
+    for (_, disk) in world.checks.disks.live().iter().filter(|(it, _)| world.checks.reach.is_led(world, *it)) {
         let left = disk.files.borrow().keys().next().map(|name| name.segment);
         ensure!(left.is_none(), "{} still keeps {left:?}", disk.worker.name);
     }

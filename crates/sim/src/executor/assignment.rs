@@ -30,7 +30,6 @@ pub struct Assignment {
     /// The neighbours that the background thread is to dial again.
     pub redials: RefCell<Vec<Rank>>,
     pub is_saving_checkpoint: Cell<bool>,
-    pub is_salvaging: Cell<bool>,
     is_abandoned: Cell<bool>,
 }
 
@@ -54,7 +53,6 @@ impl Assignment {
             links_due_at: Cell::default(),
             redials: RefCell::default(),
             is_saving_checkpoint: Cell::new(false),
-            is_salvaging: Cell::new(false),
             is_abandoned: Cell::new(false),
         }
     }

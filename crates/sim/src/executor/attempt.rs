@@ -122,11 +122,13 @@ impl Executor {
                 Event::SnapshotTaken(assignment.line.holdings.new_snapshot(id, state.clone()))
             }
             Task::Checkpoint(segment) => {
+assignment.is_saving_checkpoint.set(true);
                 let disk = &assignment.line.disk;
                 assignment.work_for(self.world.scenario.copy_time).await?;
                 assignment.wait_for(|| (!disk.worker.is_paused()).then_some(())).await?;
                 if disk.worker.is_alive() {
                     disk.put(segment.into(), Rc::new(state.clone()));
+assignment.is_saving_checkpoint.set(false);
                 }
                 Event::CheckpointWritten
             }
@@ -221,8 +223,7 @@ impl Executor {
 
     async fn restore(&self, assignment: &Assignment, restore: Option<Restore<Data>>) -> Result<File> {
         let resumed_from = restore.as_ref().map(|restore| restore.id);
-        let check = if assignment.plan.keeps_segments { checks::restoring } else { checks::resuming };
-        check(&assignment.line.process, self.graph.job, assignment.plan.attempt, resumed_from);
+        checks::restoring(&assignment.line.process, self.graph.job, assignment.plan.attempt, resumed_from);
         let state = match restore {
             Some(_) if let Some(from) = &assignment.plan.resume_from => save::fetch(assignment, from).await?,
             Some(restore) => save::restore(assignment, restore).await?,

@@ -24,10 +24,8 @@ use lockstep_recovery::Member;
 
 use self::assignment::Assignment;
 use self::attempt::Executor;
-#[cfg(test)]
-pub use self::holdings::Content;
 use self::holdings::Data;
-pub use self::holdings::Holdings;
+use self::holdings::Holdings;
 use self::mesh::{End, Neighbour};
 pub use self::mesh::{PeerMessage, PeerSocket};
 pub use self::round::Exchanges;
@@ -172,13 +170,6 @@ impl Listener {
         if !self.line.member.borrow().is_live(current.plan.attempt) {
             current.abandon();
         }
-        let orders = self.line.member.borrow().orders();
-        if orders.attempt == current.plan.attempt
-            && orders.salvage.is_some()
-            && !current.is_salvaging.replace(true)
-        {
-            self.line.process.spawn(save::run_salvage(current.clone()));
-        }
     }
 
     fn begin(&mut self, plan: Arc<AttemptPlan>, rank: Rank) {
@@ -187,7 +178,7 @@ impl Listener {
             return;
         }
         line.process.trace(format_args!("begins attempt {} at rank {rank}", plan.attempt));
-        crate::checks::attempt_begun(&line.process, &line.holdings, line.job.key, &plan, rank);
+        crate::checks::attempt_begun(&line.process, line.job.key, &plan, rank);
         if let Some(older) = self.current.take() {
             older.abandon();
             older.retire_links();

@@ -4,19 +4,15 @@ use std::rc::Rc;
 
 use lockstep_control::io::StoreCall;
 use lockstep_protocol::{CheckpointId, PartitionId, ResumeFrom, SavedFile, SegmentToRead, Trouble};
-use lockstep_recovery::{Item, Member, Need, Restore, SalvageUpload, State, Upload};
+use lockstep_recovery::{Member, Need, Restore, State, Upload};
 use lockstep_store::Error as StoreError;
 
 use super::attempt::of_store;
 use super::holdings::Content;
 use super::{Assignment, Data, Error, Event, Line, Result};
-use crate::checks;
 use crate::coverage::Seen;
 use crate::graph::{File, Graph, Vertex};
 use crate::world::{World, millis, storage};
-
-/// A leader may have given a salvage up if it takes this many failure timeouts, which is a little less than it waits.
-const LATE_SALVAGE_TIMEOUTS: u32 = 23;
 
 /// The uploading thread, which ends with the attempt.
 pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
@@ -28,7 +24,6 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
                 upload(&assignment, path, &File { superstep: 0, vertices }).await.map(Event::GraphSaved)
             }
             Upload::Snapshot { path, id, states } => {
-                checks::uploading(&assignment.line.process, graph.job, assignment.plan.attempt, id);
                 let state = File { superstep: id.superstep, vertices: vertices_of(world, id, states) };
                 assignment.is_saving_checkpoint.set(true);
                 let file =
@@ -42,51 +37,6 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
             Err(Error::Trouble(trouble)) => return assignment.tell(Event::GaveUp(trouble)),
             Err(_) => {}
         }
-    }
-}
-
-/// The thread that salvages a checkpoint, which ends when a newer attempt begins.
-pub async fn run_salvage(assignment: Rc<Assignment>) {
-    let (line, attempt) = (&assignment.line, assignment.plan.attempt);
-    let (process, world) = (&line.process, &line.process.world);
-    while let Some(upload) = assignment.next(|member, _, attempt| member.poll_salvage(attempt)).await {
-        let SalvageUpload { path, id, states } = upload;
-        let damaged =
-            states.iter().filter(|(_, state)| matches!(state, State::Copy(it) if it.is_damaged.get()));
-        let damaged = Vec::from_iter(damaged.map(|&(partition, _)| Item::State(id, partition)));
-        if !damaged.is_empty() {
-            line.drive(|member, _| member.handle_damage(&damaged));
-            continue;
-        }
-        let file = File { superstep: id.superstep, vertices: vertices_of(world, id, states) };
-        let put = async |delay| {
-            process.sleep(delay).await;
-            let call = StoreCall::Put(file.encode().into());
-            let result = storage::call(process, &line.resources.store_url, &path, call).await;
-            result.map_err(|error| Error::Unavailable(error.to_string()))
-        };
-        let open_salvages = &world.checks.open_salvages;
-        let began = *open_salvages.borrow_mut().entry((process.id, attempt)).or_insert(world.now());
-        let mut retry = line.drive(|member, now| member.begin_retry(now, Need::Background));
-        loop {
-            let ends = (Member::poll_salvage_permit, Member::release_salvage_permit);
-            match assignment.with_permit_of(ends, put).await {
-                Ok(_) => {
-                    if world.now() < began + LATE_SALVAGE_TIMEOUTS * world.scenario.failure_timeout {
-                        open_salvages.borrow_mut().remove(&(process.id, attempt));
-                    }
-                    let file = SavedFile { path: path.clone(), partitions: file.partitions(), bytes: 1 };
-                    break line.drive(|member, _| member.handle_salvaged(attempt, id, file));
-                }
-                Err(Error::Unavailable(why)) => {
-                    let pause =
-                        line.drive(|member, now| member.handle_outage(now, attempt, &mut retry, &why));
-                    process.sleep(pause / 2 + world.dice.up_to(pause)).await;
-                }
-                Err(_) => break,
-            }
-        }
-        line.drive(|member, _| member.end_retry(attempt, retry));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Faults for which a worker is evicted while it has the only copies of some states.
+//! Faults that take a worker out of a job while its files still matter.
 
 use super::Saboteur;
 use crate::coverage::Seen;
@@ -10,8 +10,8 @@ impl Saboteur {
     pub(super) async fn hang_a_write(&self) {
         let world = self.world();
         world.await_seeing(&self.process, Seen::MemberWriting, seconds(60)).await;
-        let keepers = self.workers_on(&world.checks.keepers_of_a_partition(self.dice()));
-        let [victim, holder] = &keepers[..] else { return };
+        let keepers = self.workers_on(&world.checks.keepers_of_a_segment(self.dice()));
+        let [victim, holder, ..] = &keepers[..] else { return };
         let ailment = Ailment { symptom: Symptom::Slow(seconds(3600)), prefix: "/", host: Some(victim.host) };
         world.storage.ailments.borrow_mut().push(ailment);
         self.process.sleep(seconds(1)).await;
@@ -19,13 +19,14 @@ impl Saboteur {
         holder.kill();
     }
 
-    /// An owner and its holder sleep until the job has agreed to go back behind their checkpoint. They wake while it loads,
-    /// and a member dies, so that they are recalled from the reserve.
+    /// Three workers, members first, sleep until the job has gone back behind their checkpoint. They wake while it loads,
+    /// and a member dies, so that another checkpoint is chosen.
     pub(super) async fn bring_back_an_abandoned_checkpoint(&self) {
         let world = self.world();
-        world.await_seeing(&self.process, Seen::PeerCheckpointComplete, seconds(60)).await;
-        let keepers = self.workers_on(&world.checks.keepers_of_a_partition(self.dice()));
-        let sleepers = Vec::from_iter(keepers.iter().flat_map(|it| [it.process(), it.executor()]).flatten());
+        world.await_seeing(&self.process, Seen::PeerCheckpointShown, seconds(60)).await;
+        let (members, mut keepers) = (world.checks.members(), self.workers().to_vec());
+        keepers.sort_by_key(|it| !members.contains(&it.name));
+        let sleepers = Vec::from_iter(keepers[..3].iter().flat_map(|it| [it.process(), it.executor()]).flatten());
         world.see(Seen::WorkerPaused);
         sleepers.iter().for_each(|process| process.pause());
         world.await_seeing(&self.process, Seen::InputRead, seconds(90)).await;

@@ -39,7 +39,7 @@ impl Saboteur {
             }
             6..=7 => {
                 world.see(Seen::OwnerAndHoldersKilled);
-                self.kill(self.workers_on(&world.checks.keepers_of_a_partition(dice))).await;
+                self.kill(self.workers_on(&world.checks.keepers_of_a_segment(dice))).await;
             }
             8 => {
                 world.see(Seen::AllWorkersKilled);
@@ -103,7 +103,7 @@ impl Saboteur {
 
     /// The owner of a partition and its holder fall silent together, and may be back before the job has given them up.
     async fn silence_keepers(&self) {
-        let keepers = self.workers_on(&self.world().checks.keepers_of_a_partition(self.dice()));
+        let keepers = self.workers_on(&self.world().checks.keepers_of_a_segment(self.dice()));
         let processes = Vec::from_iter(keepers.iter().flat_map(|it| [it.process(), it.executor()]).flatten());
         self.world().see(Seen::WorkerPaused);
         processes.iter().for_each(|process| process.pause());
@@ -111,17 +111,11 @@ impl Saboteur {
         processes.iter().for_each(|process| process.resume());
     }
 
-    /// A worker is killed too, so that the copies are needed. They may first serve as the bases of the next ones.
+    /// A worker is killed too, so that the copies are needed.
     async fn damage_copies(&self) {
         self.world().see(Seen::CopyDamaged);
         let odds = self.dice().pick(&[1, 10, 50]);
-        self.world().checks.damage_copies(|| self.dice().one_in(odds));
-        if self.world().scenario.keeps_segments {
-            self.world().checks.damage_files(|| self.dice().one_in(odds));
-        }
-        if self.dice().one_in(2) {
-            self.world().await_seeing(&self.process, Seen::DamagedBaseFound, seconds(2)).await;
-        }
+        self.world().checks.damage_files(|| self.dice().one_in(odds));
         self.kill(vec![self.worker()]).await;
     }
 

@@ -14,7 +14,7 @@ enum Loss {
     TenKilled,
     Frozen,
     CutOff,
-    /// The owner of a partition and its holders, so that only the store has its state.
+    /// A third of the workers that keep a segment, so that only the store has a whole checkpoint.
     KeepersKilled,
 }
 
@@ -65,7 +65,10 @@ impl Saboteur {
         let some_members = |count| Vec::from_iter(self.some_members(count).into_iter().cloned());
         let (victims, attempts) = match loss {
             Loss::TenKilled => (some_members(10), 2),
-            Loss::KeepersKilled => (self.workers_on(&world.checks.keepers_of_a_partition(dice)), 1),
+            Loss::KeepersKilled => {
+                let keepers = world.checks.keepers_of_a_segment(dice);
+                (self.workers_on(&keepers[..keepers.len().div_ceil(3)]), 1)
+            }
             _ => (some_members(1), 1),
         };
         world.checks.allowance.renew(victims.iter().map(|victim| victim.name.clone()), attempts);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lockstep_control::coordinator::{Action, Config, Coordinator, Event};
 use lockstep_control::io::{Operation, StoreCall};
 use lockstep_control::{ConnectionId, Machine};
-use lockstep_protocol::{Directive, FromCoordinator, Report, ToCoordinator, WorkerInfo};
+use lockstep_protocol::{FromCoordinator, Report, ToCoordinator, WorkerInfo};
 
 use super::{Answers, Clock, Node, Notice};
 use crate::world::network::{Listener, Received, Socket};
@@ -43,7 +43,6 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         max_queued_jobs: world.scenario.max_queued_jobs,
         max_store_transfers: world.scenario.max_store_transfers,
         store_bytes_per_second: world.scenario.store_bytes_per_second,
-        keeps_segments: world.scenario.keeps_segments,
         retention: RETENTION,
         ephemeral: None,
         store_id: Default::default(),
@@ -90,9 +89,7 @@ impl Driver {
                 };
                 crate::checks::coordinator_hears(&process.world, &message);
                 if let ToCoordinator::Report(Report { is_leaving: true, .. }) = &message {
-                    self.workers
-                        .get(&id)
-                        .inspect(|worker| reach.hear_of_notice(&process.world, worker.incarnation));
+                    self.workers.get(&id).inspect(|worker| reach.hear_of_notice(worker.incarnation));
                 }
                 match &message {
                     ToCoordinator::Hello(_, worker) => drop(self.workers.insert(id, worker.clone())),
@@ -116,11 +113,6 @@ impl Driver {
                     crate::checks::coordinator_says(&process.world, &message);
                     crate::checks::directing(&process.world, process, &message);
                     crate::checks::check_losses(&process.world, &message);
-                    if let FromCoordinator::Directive(Directive { duty: None, .. }) = &message
-                        && let Some(worker) = self.workers.get(&id)
-                    {
-                        crate::checks::letting_go(&process.world, worker.incarnation);
-                    }
                     if let Some(socket) = self.sockets.get(&id) {
                         socket.send(message);
                     }

@@ -4,6 +4,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ use crate::checks;
 use crate::coverage::Seen;
 use crate::graph::File;
 use crate::world::{Process, millis, storage};
+
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How often a caller looks whether a worker that does not answer has come back.
 const RETRY_GAP: Duration = millis(50);
@@ -153,9 +158,14 @@ impl Disk {
     pub async fn upload(&self, order: Upload, store_url: &str) -> Result<u64, TransferFailure> {
         let (content, world) = (self.obtain(order.segment, &order.sources).await?, &self.worker.world);
         self.worker.sleep(world.dice.up_to(world.scenario.transfer_time)).await;
-        let put =
-            storage::call(&self.worker, store_url, &order.path, StoreCall::Put(content.encode().into()));
-        put.await.map_err(|error| TransferFailure::Store(error.to_string()))?;
+        let call = StoreCall::Put(content.encode().into());
+        let mut put = pin!(storage::call(&self.worker, store_url, &order.path, call));
+        let mut timeout = pin!(self.worker.sleep(UPLOAD_TIMEOUT));
+        let outcome = poll_fn(|context| match put.as_mut().poll(context) {
+            Poll::Pending => timeout.as_mut().poll(context).map(|()| Err("the store does not answer".into())),
+            ready => ready.map_err(|error| error.to_string()),
+        });
+        outcome.await.map_err(TransferFailure::Store)?;
         world.see(Seen::CheckpointFileSaved);
         Ok(1)
     }

@@ -166,11 +166,6 @@ impl Notice {
         has_come
     }
 
-    /// Whether the job may have stopped waiting for the process, by the fastest of clocks.
-    fn is_running_out(&self, process: &Process) -> bool {
-        self.taken_at.get().is_some_and(|taken_at| process.has_reached(taken_at + GRACE * 2 / 3))
-    }
-
     fn is_taken(&self) -> bool {
         self.taken_at.get().is_some()
     }

@@ -10,7 +10,7 @@ use lockstep_checkpoint::keeper::{self, TransferId};
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
 use lockstep_control::{ConnectionId, Machine};
 use lockstep_protocol::TransferFailure;
-use lockstep_protocol::{FromCoordinator, Incarnation, Orders, Progress, ToCoordinator, ToExecutor, Trouble};
+use lockstep_protocol::{FromCoordinator, Incarnation, Orders, Progress, ToCoordinator, ToExecutor};
 
 use super::{Answers, Clock, Disk, Node, Notice};
 use crate::checks::Releases;
@@ -131,8 +131,6 @@ impl Driver {
 
     fn take_actions(&mut self) {
         let (now, process) = (self.clock.now(), self.process.clone());
-        let trouble = self.notice.is_taken().then(|| self.machine.progress()?.trouble).flatten();
-        let is_sound = matches!(trouble, None | Some(Trouble::Unreachable(_)));
         while let Some(action) = self.machine.poll_action(now) {
             match action {
                 Action::Dial(id, address) => {
@@ -155,18 +153,12 @@ impl Driver {
                 Action::StartExecutor(id) => self.start_executor(id),
                 Action::Files(action) => self.act_on_files(action),
                 Action::Leave => {
-                    let could_stay =
-                        is_sound && self.machine.is_following() && !self.notice.is_running_out(&process);
-                    let reach = &process.world.checks.reach;
-                    match self.incarnation.filter(|&it| could_stay && !reach.is_excused(it)) {
-                        Some(worker) => reach.dismiss(worker),
-                        None => reach.strike(&process),
-                    }
+                    process.world.checks.reach.strike(&process);
                     return process.kill();
                 }
                 Action::Instruct(id, instruction) => {
                     if self.notice.is_taken()
-                        && matches!(instruction, ToExecutor::Orders(Orders { checkpoint_due: true, .. }))
+                        && matches!(instruction, ToExecutor::Orders(Orders { stop: Some(_), .. }))
                     {
                         process.world.see(Seen::CheckpointOrderedWhileLeaving);
                     }

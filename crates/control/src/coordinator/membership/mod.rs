@@ -219,7 +219,8 @@ impl Membership {
                 only_job: None,
                 working_on: None,
                 zone: None,
-                files: KeptFiles::default(),
+                // Its files are unknown until it reports them.
+                files: KeptFiles { is_scanning: true, ..KeptFiles::default() },
                 told: None,
             },
         };

@@ -18,7 +18,6 @@ pub(super) struct Briefing {
     pub machines: Arc<[u32]>,
     graph: Readers,
     checkpoint: Readers,
-    pub keeps_segments: bool,
     /// Where the workers have each segment of the checkpoint to resume from. This is empty until the leader has looked.
     pub sources: Vec<Sources>,
 }
@@ -32,7 +31,6 @@ impl Briefing {
             machines,
             graph: Readers::of(&plan.graph, &plan.owners, members),
             checkpoint: Readers::of(checkpoint_files, &plan.owners, members),
-            keeps_segments: false,
             sources: Vec::new(),
             plan,
         }
@@ -77,8 +75,8 @@ impl Briefing {
             owners: self.plan.owners.clone(),
             graph: self.graph.files_for(rank, &self.plan.graph),
             restore: self.plan.restore.as_ref().map(own_part),
-            may_ask_for_donors: self.plan.may_ask_for_donors,
-            keeps_segments: self.keeps_segments,
+            may_ask_for_donors: false,
+            keeps_segments: true,
             resume_from: self.resume_from(rank),
         }
     }

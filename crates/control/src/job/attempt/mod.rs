@@ -6,14 +6,13 @@
 mod briefing;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, Attempt, CheckpointId, CheckpointName, Duty, Incarnation, JobSetup, Orders, Part, Permit,
-    Phase, Progress, Rank, Salvage, SavedFile, Sources, Stop, Trouble, Wait, Work, WorkerInfo, count_owners,
+    Phase, Progress, Rank, SavedFile, Sources, Stop, Trouble, Wait, Work, WorkerInfo,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -35,8 +34,6 @@ pub(crate) struct LiveAttempt {
     shown: Attempt,
     briefing: Briefing,
     seats: Vec<Seat>,
-    /// How many of those own partitions. The rest are donors.
-    owner_count: usize,
     ranks: FxHashMap<Incarnation, Rank>,
     /// Indexed by rank. A lost member's last report stays: what it made durable still counts.
     heard: Vec<Option<Heard>>,
@@ -45,8 +42,6 @@ pub(crate) struct LiveAttempt {
     /// The newest checkpoint that the workers have all of, and the superstep of the newest that is protected.
     local: Option<CheckpointId>,
     protected: Option<u64>,
-    /// See [`Self::lone_snapshot`].
-    lone_snapshot: Option<u64>,
     /// The members that have notice and are needed no more. They get no duty, and so exit.
     dismissed: FxHashSet<Incarnation>,
     /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
@@ -57,10 +52,6 @@ pub(crate) struct LiveAttempt {
     lost_files: FxHashSet<String>,
     /// For each member, how many roll calls have missed a file of its own.
     missed_calls: BTreeMap<Rank, u32>,
-    /// See [`Assignment::needs_its_executor`].
-    pub(super) counted_on: FxHashSet<Incarnation>,
-    /// Those of them that lost their executors while this attempt was being logged. The attempt before has blamed them for that.
-    pub(super) lost_meanwhile: FxHashSet<Incarnation>,
     known_since: Tick,
     is_inherited: bool,
 }
@@ -83,12 +74,6 @@ struct Heard {
     wait_changed_at: Tick,
     /// Since when those changes have come without a gap in which it may have been stopped.
     steady_since: Tick,
-    /// When it last asked for a permit.
-    wished_at: Tick,
-    /// When the upload of its snapshot was last seen to get on.
-    wrote_at: Tick,
-    /// From the wish to the news of its latest checkpoint file.
-    upload: Range<Tick>,
 }
 
 impl LiveAttempt {
@@ -115,8 +100,7 @@ impl LiveAttempt {
             failure_timeout: config.failure_timeout,
         };
         let exchange = record.spec.exchange.or(logged.plan.exchange);
-        let mut briefing = Briefing::new(logged.plan.clone(), &logged.seats, start.estimated_edges, exchange);
-        briefing.keeps_segments = start.keeps_segments;
+        let briefing = Briefing::new(logged.plan.clone(), &logged.seats, start.estimated_edges, exchange);
         LiveAttempt {
             io: io.clone(),
             setup: Arc::new(setup),
@@ -126,7 +110,6 @@ impl LiveAttempt {
             local: None,
             protected: None,
             seats: logged.seats.clone(),
-            owner_count: count_owners(&logged.plan.owners),
             ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
             heard: logged.seats.iter().map(|_| None).collect(),
             orders: Orders {
@@ -135,14 +118,11 @@ impl LiveAttempt {
                 ..Orders::default()
             },
             stop: None,
-            lone_snapshot: None,
             dismissed: FxHashSet::default(),
             rejected: None,
             input_witnesses: Vec::new(),
             lost_files: FxHashSet::default(),
             missed_calls: BTreeMap::new(),
-            counted_on: FxHashSet::default(),
-            lost_meanwhile: FxHashSet::default(),
             known_since: io.now(),
             is_inherited,
         }
@@ -153,12 +133,6 @@ impl LiveAttempt {
         else {
             return;
         };
-        if self.seats.len() == 1
-            && !self.briefing.keeps_segments
-            && self.setup.spec.checkpoint_every != Some(0)
-        {
-            self.lone_snapshot = self.lone_snapshot.max(work.progress.stopped.map(|it| it.superstep));
-        }
         let now = self.io.now();
         let Some(heard) = &mut self.heard[rank.index()] else {
             self.heard[rank.index()] = Some(Heard {
@@ -168,9 +142,6 @@ impl LiveAttempt {
                 stalled_for: Duration::ZERO,
                 wait_changed_at: now,
                 steady_since: now,
-                wished_at: now,
-                wrote_at: now,
-                upload: now..now,
             });
             return self.io.step_shortly();
         };
@@ -186,15 +157,6 @@ impl LiveAttempt {
                 heard.steady_since = now;
             }
             heard.wait_changed_at = now;
-        }
-        if work.progress.checkpoint != heard.work.progress.checkpoint {
-            heard.upload = heard.wished_at..now;
-        }
-        if work.progress.uploaded_fraction != heard.work.progress.uploaded_fraction {
-            heard.wrote_at = now;
-        }
-        if work.changes_wish(&heard.work) && work.progress.wants_permit {
-            heard.wished_at = now;
         }
         if work.calls_for_a_decision(&heard.work) {
             self.io.step_shortly();
@@ -221,14 +183,7 @@ impl LiveAttempt {
         }
         let member_since = self.seats[rank.index()].since;
         let plan = Arc::new(self.briefing.plan_for(rank, &self.seats));
-        let needs_its_executor = self.counted_on.contains(&worker);
-        Some(Assignment { setup: self.setup.clone(), plan, rank, member_since, needs_its_executor })
-    }
-
-    /// Gives the members that have not said that their executors are lost.
-    pub(super) fn members_with_executors(&self) -> FxHashSet<Incarnation> {
-        let ranks = self.ranks().filter(|&rank| self.work(rank).is_none_or(|work| !work.has_lost_executor));
-        ranks.map(|rank| self.worker(rank).incarnation).collect()
+        Some(Assignment { setup: self.setup.clone(), plan, rank, member_since, needs_its_executor: false })
     }
 
     pub fn duty(&self, worker: Incarnation, permit_for: impl Fn(Transfer) -> Option<Permit>) -> Option<Duty> {
@@ -254,7 +209,7 @@ impl LiveAttempt {
     /// A member that was given up early may well be alive, so it keeps its permit until its attempt is replaced.
     pub fn wishes(&self, membership: &Membership) -> impl Iterator<Item = Wish> {
         let is_gone = |rank| {
-            (self.is_dismissed(rank) && self.keeps_segments())
+            self.is_dismissed(rank)
                 || (self.is_lost(rank, membership) && !membership.is_given_up(self.worker(rank).incarnation))
         };
         self.ranks().filter_map(move |rank| self.wish(rank).filter(|_| !is_gone(rank)))
@@ -269,14 +224,8 @@ impl LiveAttempt {
         Transfer::OfMember { worker, job: self.setup.key, attempt: self.plan.attempt, number }
     }
 
-    pub(super) fn order(
-        &mut self,
-        complete: Option<CheckpointId>,
-        is_graph_saved: bool,
-        checkpoint_due: bool,
-    ) {
-        let rollbacks = self.shown.0 - 1;
-        self.orders = Orders { complete, is_graph_saved, checkpoint_due, rollbacks, ..self.orders };
+    pub(super) fn order(&mut self, complete: Option<CheckpointId>, is_graph_saved: bool) {
+        self.orders = Orders { complete, is_graph_saved, rollbacks: self.shown.0 - 1, ..self.orders };
     }
 
     pub(super) fn order_checkpoints(
@@ -296,14 +245,6 @@ impl LiveAttempt {
         self.briefing.sources = sources;
     }
 
-    pub(super) fn hurry_upload(&mut self, hurries: bool) {
-        self.orders.hurries_upload = hurries;
-    }
-
-    pub(super) fn order_salvage(&mut self, salvage: Salvage) {
-        self.orders.salvage = Some(salvage);
-    }
-
     pub(super) fn order_stop(&mut self, stop: Option<StopOrder>) {
         self.stop = stop;
     }
@@ -320,7 +261,7 @@ impl LiveAttempt {
         self.io.step_soon();
     }
 
-    /// Has the members save their graph files again, and give up their checkpoint, if those are at these paths.
+    /// Has the members save their graph files again, if those are at these paths.
     pub(super) fn lose_files(&mut self, paths: Vec<String>) {
         let Some(first) = paths.first() else { return };
         tracing::warn!(
@@ -328,18 +269,13 @@ impl LiveAttempt {
             paths.len() - 1
         );
         let paths = FxHashSet::from_iter(paths);
-        let is_among_them = |progress: &Progress| {
-            let snapshot = progress.checkpoint.iter().flat_map(|part| &part.files);
-            progress.graph.iter().chain(snapshot).any(|file| paths.contains(&file.path))
-        };
+        let is_among_them =
+            |progress: &Progress| progress.graph.iter().any(|file| paths.contains(&file.path));
         let writers = self.reports().filter(|(_, work)| is_among_them(&work.progress));
         for rank in Vec::from_iter(writers.map(|(rank, _)| rank)) {
             *self.missed_calls.entry(rank).or_default() += 1;
         }
         self.lost_files.extend(paths);
-        let parts = self.reports().filter_map(|(_, work)| work.progress.checkpoint.as_ref());
-        let lost = parts.filter(|part| part.files.iter().any(|file| self.has_lost(file))).map(|part| part.id);
-        self.orders.lost_checkpoint = self.orders.lost_checkpoint.max(lost.max());
     }
 
     pub(super) fn halt(&mut self) {
@@ -357,17 +293,19 @@ impl LiveAttempt {
         &self.plan
     }
 
-    pub(super) fn keeps_segments(&self) -> bool {
-        self.briefing.keeps_segments
-    }
-
     /// Returns the checkpoint that the attempt resumes from, until the members have all read it.
     pub(super) fn checkpoint_being_restored(&self) -> Option<CheckpointName> {
         self.plan.resumed_name().filter(|_| self.furthest().is_none() && !self.is_halted())
     }
 
-    pub(super) fn has_local_checkpoint(&self) -> bool {
-        self.local.is_some()
+    /// Returns the superstep of the newest checkpoint that the loss of some machines would not take.
+    pub(super) fn protected_superstep(&self) -> Option<u64> {
+        self.protected
+    }
+
+    /// Returns the superstep of the newest checkpoint that the workers have all of.
+    pub(super) fn local_superstep(&self) -> Option<u64> {
+        self.local.map(|id| id.superstep)
     }
 
     /// Whether all members have carried out the present order to stop, and the workers have that checkpoint.
@@ -380,7 +318,7 @@ impl LiveAttempt {
         /// A restore takes everybody's files, and one or two roll calls may miss those of a single member.
         const EXCUSED_CALLS: u32 = 2;
         let missed = self.missed_calls.values().copied().min();
-        let fewest = missed.filter(|_| self.missed_calls.len() >= self.owner_seats().len()).unwrap_or(0);
+        let fewest = missed.filter(|_| self.missed_calls.len() >= self.seats().len()).unwrap_or(0);
         self.missed_calls
             .iter()
             .filter(move |(_, calls)| **calls > fewest + EXCUSED_CALLS)
@@ -401,10 +339,6 @@ impl LiveAttempt {
         self.lost_files.contains(&file.path)
     }
 
-    pub(super) fn has_begun_salvage(&self) -> bool {
-        self.orders.salvage.is_some()
-    }
-
     pub(super) fn is_halted(&self) -> bool {
         self.orders.halt
     }
@@ -413,34 +347,12 @@ impl LiveAttempt {
         self.dismissed.contains(&self.worker(rank).incarnation)
     }
 
-    pub(super) fn now(&self) -> Tick {
-        self.io.now()
-    }
-
     pub(super) fn known_since(&self) -> Tick {
         self.known_since
     }
 
     pub(super) fn ranks(&self) -> impl Iterator<Item = Rank> + use<> {
         (0..self.seats.len() as u32).map(Rank)
-    }
-
-    /// The members that are no donors.
-    pub(super) fn owner_seats(&self) -> &[Seat] {
-        &self.seats[..self.owner_count]
-    }
-
-    pub(super) fn is_donor(&self, rank: Rank) -> bool {
-        rank.index() >= self.owner_count
-    }
-
-    pub(super) fn has_donors(&self) -> bool {
-        self.owner_count < self.seats.len()
-    }
-
-    /// Whether the attempt has donors, and the owners have got all that they need of them.
-    pub(super) fn has_gathered(&self) -> bool {
-        self.has_donors() && self.resumed_superstep().is_some()
     }
 
     pub(super) fn name(&self, rank: Rank) -> &str {
@@ -515,27 +427,6 @@ impl LiveAttempt {
         self.heard[rank.index()].as_ref().map_or(Duration::ZERO, |heard| heard.stalled_for)
     }
 
-    /// For the checkpoint that all members have just saved. A salvage is not timed.
-    pub(super) fn upload_time(&self) -> Duration {
-        let uploads = self.heard.iter().flatten().map(|heard| heard.upload.clone());
-        let uploads = uploads.filter(|_| !self.has_begun_salvage());
-        let whole = uploads.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
-        whole.map_or(Duration::ZERO, |whole| whole.end - whole.start)
-    }
-
-    /// When the checkpoint that is being uploaded will be written, at the pace that it had until it last got on.
-    pub(super) fn expected_upload_end(&self) -> Option<Tick> {
-        let members = || self.heard.iter().flatten();
-        let writers = || members().filter(|heard| heard.work.progress.uploaded_fraction.is_some());
-        let began = writers().map(|heard| heard.wished_at).min()?;
-        let wrote_at = members().map(|heard| heard.wrote_at).max()?.max(began);
-        // A member without a snapshot to upload has finished, unless it is still saving the graph.
-        let written = |it: &Progress| it.uploaded_fraction.unwrap_or(if it.wants_permit { 0.0 } else { 1.0 });
-        let sum: f64 = members().map(|heard| written(&heard.work.progress)).sum();
-        let seconds = (wrote_at - began).as_secs_f64() * self.seats.len() as f64 / sum;
-        began.0.checked_add(Duration::try_from_secs_f64(seconds).ok()?).map(Tick)
-    }
-
     pub(super) fn reports(&self) -> impl Iterator<Item = (Rank, &Work)> {
         self.ranks().filter_map(|rank| Some((rank, self.work(rank)?)))
     }
@@ -555,18 +446,6 @@ impl LiveAttempt {
         loading.any(
             |it| matches!(it.trouble, Some(Trouble::OutOfMemory(need)) if it.own.footprint != Some(need)),
         )
-    }
-
-    /// Whether the member's executor may have ended, and taken what it held with it.
-    pub(super) fn has_broken_down(&self, rank: Rank) -> bool {
-        self.progress(rank).is_some_and(|it| {
-            matches!(
-                it.trouble,
-                Some(
-                    Trouble::Broken(_) | Trouble::Crashed(_) | Trouble::Unfit(_) | Trouble::RebuildFailed(_)
-                )
-            )
-        })
     }
 
     /// Gives the superstep in which a member ran out of memory, if it had got beyond loading.
@@ -590,29 +469,9 @@ impl LiveAttempt {
         self.reports().any(|(_, work)| work.progress.uses_prepared_partitions)
     }
 
-    /// The members agree on this, so one's word is enough.
-    pub(super) fn resumed_superstep(&self) -> Option<u64> {
-        self.reports().find_map(|(_, work)| work.progress.resumed_superstep)
-    }
-
-    /// The superstep of the newest checkpoint that the members have copied to their holders.
-    pub(super) fn peer_checkpoint(&self) -> Option<u64> {
-        self.reports().filter_map(|(_, work)| work.progress.peer_checkpoint).max()
-    }
-
-    /// The superstep at which the only member last stopped. It keeps that snapshot or a newer one, of which there is no copy.
-    pub(super) fn lone_snapshot(&self) -> Option<u64> {
-        self.lone_snapshot
-    }
-
-    /// As [`Self::peer_checkpoint`], unless a member has let go of some of that, so that one loss may take it.
-    pub(super) fn whole_peer_checkpoint(&self) -> Option<u64> {
-        self.protected.or(self.peer_checkpoint().filter(|_| !self.has_shed_copies()))
-    }
-
-    fn has_shed_copies(&self) -> bool {
-        let shed = self.reports().filter_map(|(_, work)| work.progress.shed_checkpoint).max();
-        shed.is_some() && shed >= self.peer_checkpoint()
+    /// The superstep at which this attempt begins.
+    pub(super) fn first_superstep(&self) -> u64 {
+        self.plan().resumed_name().map_or(0, |name| name.superstep)
     }
 
     /// Gives the member that keeps a copy of each of this one's partitions, in their order.
@@ -622,68 +481,6 @@ impl LiveAttempt {
 
     fn partition_count(&self, owner: Rank) -> usize {
         self.plan.owners.iter().filter(|it| **it == owner).count()
-    }
-
-    /// Whether it is certain that no partition's state has lost both its owner and its holder.
-    pub(super) fn has_all_copies(&self, membership: &Membership) -> bool {
-        self.keeps_segments() || self.has_all_copies_without(|rank| self.is_lost(rank, membership))
-    }
-
-    /// Whether the members may have a newer checkpoint than the store has, and may lose it without those that are gone.
-    pub(super) fn risks_checkpoint_without(
-        &self,
-        record: &JobRecord,
-        is_gone: impl Fn(Rank) -> bool,
-    ) -> bool {
-        if self.keeps_segments() {
-            return false;
-        }
-        let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
-        let has_gathered = self.has_gathered();
-        let is_gone = |rank| is_gone(rank) && !(has_gathered && self.is_donor(rank));
-        if self.lone_snapshot > Some(stored) && is_gone(Rank(0)) {
-            return true;
-        }
-        // Members that are past a barrier may have taken one since they last reported. If most of them are gone, they may
-        // also have passed their first barrier unheard.
-        let are_most_gone = || 2 * self.ranks().filter(|&rank| is_gone(rank)).count() > self.seats.len();
-        if self.furthest().is_some_and(|it| it.superstep > 0 || are_most_gone())
-            || self.peer_checkpoint().is_some()
-        {
-            // Members compute on although their holders have had no room for the checkpoint that they resumed from.
-            let is_uncopied = record.tally.has_peer_checkpoints
-                && self.peer_checkpoint().is_none()
-                && self.resumed_superstep() > Some(stored);
-            return record.spec.checkpoint_every != Some(0)
-                && (!self.has_all_copies_without(is_gone) || (is_uncopied && self.ranks().any(is_gone)));
-        }
-        // Until the members have made their copies again, any of them may have the only one of some partition.
-        let logged = record.attempt.as_ref().map_or(0, |logged| logged.first_superstep());
-        // What the log expects is only what was certain. The members may find more, even a first checkpoint that none has reported.
-        let has_reserves = record.attempt.as_ref().is_some_and(|logged| !logged.reserves.is_empty());
-        let may_have_saved = (record.tally.loaded || has_reserves || self.has_donors())
-            && record.spec.checkpoint_every != Some(0);
-        let may_be_ahead = logged > stored || record.tally.has_peer_checkpoints || may_have_saved;
-        let is_ahead = self.resumed_superstep().map_or(may_be_ahead, |resumed| resumed > stored);
-        let is_unknown = self.is_inherited && self.reports().next().is_none() && record.tally.loaded;
-        (is_ahead || is_unknown) && self.ranks().any(is_gone)
-    }
-
-    fn has_all_copies_without(&self, is_gone: impl Fn(Rank) -> bool) -> bool {
-        let is_lost = |rank: &Rank| is_gone(*rank);
-        let mut lost = self.ranks().filter(is_lost);
-        if self.has_shed_copies() {
-            return lost.next().is_none();
-        }
-        if self.peer_checkpoint() != self.resumed_superstep() {
-            let holders = |owner| self.routes().state_holders(owner, self.partition_count(owner));
-            return !lost.any(|owner| holders(owner).iter().any(is_lost));
-        }
-        // The copies of the checkpoint that the attempt resumed from may be where an earlier attempt put them, which
-        // can be any member that does not fail together with the owner.
-        let Some(first) = lost.next() else { return true };
-        let is_with_first = |rank| self.routes().share_a_machine(first, rank);
-        if self.ranks().all(is_with_first) { lost.next().is_none() } else { lost.all(is_with_first) }
     }
 
     /// The phase that every member has reached.
@@ -725,18 +522,8 @@ impl LiveAttempt {
         let stop_of = |rank| self.progress(rank)?.stopped.filter(|stopped| stopped.id == id);
         let first = stop_of(Rank(0))?;
         let checkpoint = CheckpointId { attempt: self.plan.attempt, superstep: first.superstep };
-        let is_kept = !self.keeps_segments() || self.local == Some(checkpoint);
+        let is_kept = self.local == Some(checkpoint);
         (is_kept && self.ranks().all(|rank| stop_of(rank) == Some(first))).then_some(first.superstep)
-    }
-
-    /// Whether the members have yet to find that they can do without those that this attempt has left out.
-    pub(super) fn may_need_leavers(&self) -> bool {
-        self.plan.may_ask_for_donors && self.resumed_superstep().is_none()
-    }
-
-    /// The members agree on this, so one's word is enough.
-    pub(super) fn wants_donors(&self) -> bool {
-        self.reports().any(|(_, work)| work.progress.wants_donors)
     }
 
     /// A member that has finished, by its own account with more or fewer messages read than sent.

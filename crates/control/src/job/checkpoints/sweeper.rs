@@ -14,29 +14,15 @@ pub(crate) struct Sweeper {
     task: Option<Task<()>>,
 }
 
-/// The checkpoints that are needed, or yet may be. The set only ever shrinks as the log grows, so a
-/// deposed coordinator that deletes by an old one deletes too little, never too much.
-#[derive(Clone, PartialEq)]
-struct Needed {
-    complete: Vec<CheckpointId>,
-    attempt: Attempt,
-}
-
-impl Needed {
-    /// A later attempt may carry on with an upload that `is_resumable`.
-    fn contains(&self, id: CheckpointId, is_resumable: bool) -> bool {
-        let may_complete = (is_resumable || id.attempt >= self.attempt) && Some(&id) > self.complete.last();
-        self.complete.contains(&id) || may_complete
-    }
-}
+/// The checkpoints that the log has. Any later one may yet be completed, so a deposed coordinator that deletes by an old list
+/// deletes too little, never too much.
+type Needed = Vec<CheckpointId>;
 
 impl Sweeper {
     pub fn step(&mut self, io: &Io, store_url: &str, record: &JobRecord) {
         Task::take_result(&mut self.task);
-        let Some(logged) = &record.attempt else { return };
-        let complete = record.checkpoints.iter().map(|checkpoint| checkpoint.id).collect();
-        let needed = Needed { complete, attempt: logged.plan.attempt };
-        if self.task.is_none() && self.swept.as_ref() != Some(&needed) {
+        let needed = Needed::from_iter(record.checkpoints.iter().map(|checkpoint| checkpoint.id));
+        if self.task.is_none() && !needed.is_empty() && self.swept.as_ref() != Some(&needed) {
             self.swept = Some(needed.clone());
             self.task = Some(Task::start(io, |io| {
                 sweep(io, store_url.to_owned(), record.folder(), record.key, needed)
@@ -50,7 +36,7 @@ async fn sweep(io: Io, store_url: String, job_folder: String, JobKey(key): JobKe
     let files = io.persist(|| store.list(&folder)).await.unwrap_or_default();
     let found: BTreeSet<_> =
         files.iter().filter_map(|file| checkpoint_of(file.path.strip_prefix(&folder)?)).collect();
-    for (id, _) in found.into_iter().filter(|&(id, is_resumable)| !needed.contains(id, is_resumable)) {
+    for id in found.into_iter().filter(|id| Some(id) < needed.last() && !needed.contains(id)) {
         if let Err(error) =
             io.persist(|| store.delete_own(&id.folder(&job_folder), Owned::Checkpoint { key })).await
         {
@@ -59,11 +45,8 @@ async fn sweep(io: Io, store_url: String, job_folder: String, JobKey(key): JobKe
     }
 }
 
-/// Reads `/<attempt>-<superstep>/<file>`, and also gives whether the upload is resumable. The file's name is then
-/// `<attempt>-<partition>`, and otherwise a rank.
-fn checkpoint_of(path: &str) -> Option<(CheckpointId, bool)> {
-    let (folder, file) = path.strip_prefix('/')?.split_once('/')?;
-    let (attempt, superstep) = folder.split_once('-')?;
-    let id = CheckpointId { attempt: Attempt(attempt.parse().ok()?), superstep: superstep.parse().ok()? };
-    Some((id, file.contains('-')))
+/// Reads `/<attempt>-<superstep>/<file>`.
+fn checkpoint_of(path: &str) -> Option<CheckpointId> {
+    let (attempt, superstep) = path.strip_prefix('/')?.split_once('/')?.0.split_once('-')?;
+    Some(CheckpointId { attempt: Attempt(attempt.parse().ok()?), superstep: superstep.parse().ok()? })
 }

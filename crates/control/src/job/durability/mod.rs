@@ -339,10 +339,11 @@ impl Durability {
         if let Some(name) = attempt.checkpoint_being_restored() {
             let role_of = |it: &WorkerInfo| if bars.is_cut_off(it) { Role::Excluded } else { Role::Source };
             let catalogue = Catalogue::new(record, context.membership, role_of);
-            let census = catalogue.census(name).filter(|_| !self.retention.has_released(name));
+            let census = catalogue.census(name);
             // An attempt does not outlast a member, so a segment that a member has needs no other source.
             let is_member = |&site: &usize| attempt.rank_of(catalogue.workers[site].incarnation).is_some();
             let sources_of = |census: &Census, rank| match census.holders(rank).iter().any(is_member) {
+                _ if self.retention.has_released(name) => Sources::default(),
                 true => Sources { fragments: Vec::new(), ..census.sources(rank) },
                 false => census.sources(rank),
             };
@@ -358,7 +359,7 @@ impl Durability {
         (record, attempt): (&JobRecord, &LiveAttempt),
         (roster, bars): (&Roster, &Bars),
         (stored, is_damaged): (Option<CheckpointName>, bool),
-        stake: impl Fn(Option<u64>) -> Duration,
+        stake: impl Fn(u64) -> Duration,
         context: &Context,
     ) -> Resumption {
         let is_seated = |worker: &WorkerInfo| roster.seats.iter().any(|seat| seat.worker == *worker);
@@ -367,7 +368,8 @@ impl Durability {
         let catalogue = Catalogue::new(record, context.membership, role_of);
         let is_passed_over = |name| {
             let failed_reads = self.failed_reads.get(&name).unwrap_or(&0);
-            (is_damaged && attempt.plan().resumed_name() == Some(name))
+            // If the store has the checkpoint, the damage may be to that copy alone.
+            (is_damaged && attempt.plan().restore.is_none() && attempt.plan().resumed_name() == Some(name))
                 || (unreadable_checkpoint(attempt) == Some(name) && failed_reads + 1 >= MOST_FAILED_READS)
         };
         let mut candidates = self.unreleased(&catalogue).into_iter().filter(|&name| !is_passed_over(name));
@@ -380,11 +382,12 @@ impl Durability {
         let is_inherited = attempt.is_inherited() && record.spec.checkpoint_every != Some(0);
         let may_have_more = is_inherited && self.last_local.is_none();
         let newest = catalogue.checkpoints().pop_last();
-        let mut stake = stake(choice.map(|name| name.superstep));
+        let mut stake = stake(choice.map_or(0, |name| name.superstep));
         // Nor may it know how far the job had come, or how long a superstep takes.
         if let Some(newest) = newest.filter(|_| is_inherited && attempt.furthest().is_none()) {
             let kept = choice.map_or(0, |name| name.superstep) as f64 / newest.superstep as f64;
-            stake = stake.max(self.job_age.mul_f64((1.0 - kept).max(0.0)));
+            let age = self.job_age.saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| self.io.now() - at));
+            stake = stake.max(age.mul_f64((1.0 - kept).max(0.0)));
         }
         let holders = self.last_protected.iter().flat_map(|(_, holders)| holders);
         let holders = attempt.seats().iter().map(|seat| &seat.worker).chain(holders);

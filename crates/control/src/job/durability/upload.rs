@@ -57,6 +57,8 @@ struct Target {
     /// The workers whose uploads have failed, or have not stayed in the store.
     failed: BTreeSet<Incarnation>,
     lost_paths: BTreeSet<String>,
+    /// Whether the store has lost every worker's upload of some segment.
+    is_hopeless: bool,
 }
 
 impl Uploader {
@@ -104,7 +106,8 @@ impl Uploader {
         }
         self.hear(now, catalogue);
         let is_overtaken = |it: &mut Target| {
-            let is_stuck = self.failure.is_some() && (it.files.is_empty() || !it.lost_paths.is_empty());
+            let is_stuck = it.is_hopeless
+|| (self.failure.is_some() && (it.files.is_empty() || !it.lost_paths.is_empty()));
             Some(it.name) < levels.local && !it.is_complete(record) && (urgency == Urgency::Final || is_stuck)
         };
         self.target.take_if(is_overtaken);
@@ -167,7 +170,7 @@ impl Uploader {
 impl Target {
     fn new(name: CheckpointName, now: Tick) -> Target {
         let (files, uploaders, failed, lost_paths) = Default::default();
-        Target { name, began: now, ended: now, files, uploaders, failed, lost_paths }
+        Target { name, began: now, ended: now, files, uploaders, failed, lost_paths, is_hopeless: false }
     }
 
     fn is_complete(&self, record: &JobRecord) -> bool {
@@ -205,21 +208,28 @@ impl Target {
         let incarnation = |site: usize| catalogue.workers[site].incarnation;
         let sites = BTreeMap::from_iter((0..catalogue.workers.len()).map(|site| (incarnation(site), site)));
         let store_works = !self.files.is_empty() || !self.lost_paths.is_empty();
-        let can_avoid_failed = store_works && sites.keys().any(|worker| !self.failed.contains(worker));
-        let is_able = |site: &usize| !can_avoid_failed || !self.failed.contains(&incarnation(*site));
         let (mut orders, mut loads) = (BTreeMap::new(), vec![0; sites.len()]);
         let mut missing = Vec::from_iter(self.missing(&census));
         missing.sort_by_key(|&rank| census.holders(rank).is_empty());
+        self.is_hopeless = false;
         for rank in missing {
-            let assigned = self.uploaders.get(&rank).and_then(|worker| sites.get(worker)).copied();
-            let least_loaded = || {
-                (0..loads.len())
-                    .filter(is_able)
-                    .min_by_key(|&it| (!catalogue.sites[it].is_staying, loads[it]))
+            let segment = self.name.segment(rank);
+            let is_untried = |site: &usize| {
+                self.lost_paths.is_empty()
+                    || !self.lost_paths.contains(&path(catalogue.record, segment, incarnation(*site)))
             };
-            let mut preferred = assigned.into_iter().chain(census.holders(rank).iter().copied());
-            let Some(site) = preferred.find(is_able).or_else(least_loaded) else { continue };
-            let (worker, segment) = (incarnation(site), self.name.segment(rank));
+            let is_able = |site: &usize| !store_works || !self.failed.contains(&incarnation(*site));
+            let assigned = self.uploaders.get(&rank).and_then(|worker| sites.get(worker)).copied();
+            let find = |is_fit: &dyn Fn(&usize) -> bool| {
+                let load = |&site: &usize| (!catalogue.sites[site].is_staying, loads[site]);
+                let mut preferred = assigned.into_iter().chain(census.holders(rank).iter().copied());
+                preferred.find(is_fit).or_else(|| (0..loads.len()).filter(is_fit).min_by_key(load))
+            };
+            let Some(site) = find(&|site| is_able(site) && is_untried(site)).or_else(|| find(&is_untried)) else {
+                self.is_hopeless = true;
+                continue;
+            };
+            let worker = incarnation(site);
             loads[site] += 1;
             self.uploaders.insert(rank, worker);
             let has_it = census.holders(rank).contains(&site);

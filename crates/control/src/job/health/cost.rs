@@ -35,13 +35,10 @@ pub(super) struct Rollback {
 impl Rollback {
     pub fn of(record: &JobRecord, attempt: &LiveAttempt, pace: &Pace) -> Rollback {
         let furthest = attempt.furthest();
-        let saved = record
-            .newest_checkpoint()
-            .map(|id| id.superstep)
-            .max(attempt.whole_peer_checkpoint())
-            .unwrap_or(0);
+        let saved =
+            record.newest_checkpoint().map(|id| id.superstep).max(attempt.protected_superstep()).unwrap_or(0);
         // Only an attempt that began with a rollback shows what the next would take.
-        let is_rollback = attempt.plan().expected_superstep > 0 && !attempt.is_inherited();
+        let is_rollback = attempt.plan().resume_from.is_some() && !attempt.is_inherited();
         Rollback {
             members: attempt.seats().len() as u32,
             last_took: pace.computing_since().filter(|_| is_rollback).map(|it| it - attempt.known_since()),

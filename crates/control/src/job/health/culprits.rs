@@ -131,7 +131,7 @@ impl Culprits {
         };
         let (struck, convicted) = (sites(|_| true), sites(|it| it.is_convicted));
         let is_untried = |worker: &WorkerInfo| !convicted.contains(&site(&worker.name, &worker.machine));
-        let owners = || attempt.ranks().filter(|&rank| !attempt.is_donor(rank));
+        let owners = || attempt.ranks();
         let mut partners = Vec::from_iter(owners().filter(|&rank| is_untried(attempt.worker(rank))));
         // The spares on other machines may be too small to help, and then the worker's neighbours are all there is to try.
         let is_convicted = |name: &str| self.records.get(name).is_some_and(|it| it.is_convicted);
@@ -143,7 +143,7 @@ impl Culprits {
 
         // The job waits for a second site if one may come. A crash in a user's code must still end a job that asked for
         // one worker, and so may one that leaves no checkpoint to keep.
-        let is_short_handed = attempt.owner_seats().len() < record.started().workers as usize;
+        let is_short_handed = attempt.seats().len() < record.started().workers as usize;
         let has_other_site = || {
             context
                 .membership
@@ -157,10 +157,10 @@ impl Culprits {
         };
         let may_get_second_site = context.config.ephemeral.is_none()
             && (is_worth_a_wait || (is_short_handed && kind != Kind::Crash));
-        let is_seated = |name: &String| attempt.owner_seats().iter().any(|seat| seat.worker.name == *name);
+        let is_seated = |name: &String| attempt.seats().iter().any(|seat| seat.worker.name == *name);
         let left_out = self.earlier_convicts.iter().filter(|name| !is_seated(name)).count();
         self.has_had_all_workers |= context.config.ephemeral.is_some()
-            || attempt.owner_seats().len() + left_out >= record.started().workers as usize;
+            || attempt.seats().len() + left_out >= record.started().workers as usize;
         // Messages that fill the disks of a short-handed team may fit once it is whole again.
         let awaits_workers = kind == Kind::Overflow && !self.has_had_all_workers;
         let can_try_elsewhere = !partners.is_empty()
@@ -177,7 +177,7 @@ impl Culprits {
                 let there = owners.filter(|(_, owner)| is_on_their_machines(attempt.worker(**owner)));
                 let is_inconclusive = self.narrow_suspects(there.map(|(partition, _)| partition).collect());
                 // Only a job that has something to keep waits for a machine to take the place of a faulty one.
-                let has_nothing = record.checkpoints.is_empty() && !tally.has_peer_checkpoints;
+                let has_nothing = record.checkpoints.is_empty() && !tally.has_local_checkpoints;
                 let is_futile = self.attempts >= MOST_CRASHES && (is_inconclusive || has_nothing);
                 has_followed || is_futile || is_one_machine || !can_try_elsewhere
             }
@@ -252,7 +252,7 @@ impl Culprits {
 /// Gives the seconds for which a job waits for a general refusal to pass: as long as it has worked, if it has any of that to keep.
 fn patience(record: &JobRecord, tally: &Tally) -> f64 {
     let worked = tally.status.seconds.load + tally.status.seconds.compute;
-    match (record.newest_checkpoint(), tally.has_peer_checkpoints) {
+    match (record.newest_checkpoint(), tally.has_local_checkpoints) {
         (Some(_), _) => worked.max(LEAST_REFUSAL_SECONDS),
         (None, true) => worked,
         (None, false) => 0.0,

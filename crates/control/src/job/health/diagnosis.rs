@@ -154,10 +154,7 @@ impl Diagnosis {
         evidence.anyone_in_doubt |= silences.has_suspects();
         let Some(reason) = evidence.symptom(attempt) else {
             self.failing_since = None;
-            // The job is still recovering from what ended the attempt before.
-            let cause =
-                record.attempt.as_ref().filter(|_| attempt.has_gathered()).and_then(|it| it.reason.clone());
-            return cause.map_or(Health::Sound, |cause| self.verdict.insert(Health::Over(cause)).clone());
+            return Health::Sound;
         };
         let timeout = context.config.failure_timeout;
         let links_persist =
@@ -177,7 +174,7 @@ impl Diagnosis {
                 Err(health) => return health,
             }
         }
-        let crowding = |is_certain| Some(Crowding { members: attempt.owner_seats().len(), is_certain });
+        let crowding = |is_certain| Some(Crowding { members: attempt.seats().len(), is_certain });
         let unfit =
             Verdict { evictions: evidence.unfit.clone(), crowding: crowding(false), ..Verdict::default() };
         let mut verdicts = vec![unfit];
@@ -189,9 +186,7 @@ impl Diagnosis {
             && let Some(verdict) = self.newcomers.blame(&evidence.links, &prospects)
         {
             verdicts.push(verdict);
-        } else if links_persist
-            && !self.links.are_excused(&evidence.links, &slow_machines, (record, attempt), was_outage)
-        {
+        } else if links_persist && !self.links.are_excused(&evidence.links, &slow_machines, attempt, was_outage) {
             verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, bars));
             backoff.count_eviction(io.now(), None);
         } else if evidence.only_links {
@@ -328,7 +323,7 @@ impl Diagnosis {
             self.has_failed_to_rebuild = false;
             self.misreads.note_progress();
             // A late report from an attempt that is over clears none of its members.
-            self.overflows.begin_again(if self.verdict.is_none() { attempt.owner_seats() } else { &[] });
+            self.overflows.begin_again(if self.verdict.is_none() { attempt.seats() } else { &[] });
         }
     }
 

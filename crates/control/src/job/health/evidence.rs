@@ -101,7 +101,7 @@ impl Evidence {
                 format!("complains of rank {peer}, which does not exist")
             }
             Trouble::Fatal(why) | Trouble::Broken(why) | Trouble::ListingDamaged(why) => {
-                has_broken_down = !attempt.lost_meanwhile.contains(&attempt.worker(rank).incarnation);
+                has_broken_down = true;
                 format!("broke down: {why}")
             }
             Trouble::RebuildFailed(why) => {
@@ -130,7 +130,7 @@ impl Evidence {
             Trouble::SegmentUnreadable(why) => format!("cannot read the checkpoint: {why}"),
             Trouble::CodeMissing { why, .. } => format!("broke down: {why}"),
             Trouble::CheckpointDamaged(why) => {
-                has_broken_down = attempt.plan().restore.is_none() && attempt.plan().resume_from.is_none();
+                has_broken_down = attempt.plan().resume_from.is_none();
                 format!("found the checkpoint damaged: {why}")
             }
             Trouble::OutOfMemory(footprint) => {

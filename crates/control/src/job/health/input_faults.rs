@@ -164,8 +164,7 @@ impl Sites {
         let at_site_of = |worker: &WorkerInfo| {
             complaints.iter().rfind(|it| self.of_worker(&it.worker) == self.of_worker(worker))
         };
-        let owners = || attempt.ranks().filter(|&rank| !attempt.is_donor(rank));
-        let struck = owners().filter_map(|rank| Some((rank, at_site_of(attempt.worker(rank))?)));
+        let struck = attempt.ranks().filter_map(|rank| Some((rank, at_site_of(attempt.worker(rank))?)));
         if prospects.can_do_without(|worker| at_site_of(worker).is_some()) {
             let eviction =
                 |(rank, it): (Rank, &Complaint)| (rank, format!("cannot read the input: {}", it.why));
@@ -177,7 +176,7 @@ impl Sites {
         let readers = attempt.troubles().filter(|(_, it)| {
             matches!(it, Trouble::Unreadable { fault: InputFault::Changed | InputFault::Damaged, .. })
         });
-        let others = owners().filter(|&rank| at_site_of(attempt.worker(rank)).is_none());
+        let others = attempt.ranks().filter(|&rank| at_site_of(attempt.worker(rank)).is_none());
         let swaps = Vec::from_iter(readers.zip(others).map(|((reader, _), other)| [reader, other]));
         (!swaps.is_empty()).then_some(Remedy { swaps, ..Remedy::default() })
     }

@@ -13,7 +13,6 @@ use super::vertex_cover::{small_vertex_cover, vertex_cover};
 use super::{Verdict, loss};
 use crate::job::LiveAttempt;
 use crate::job::staffing::Bars;
-use crate::ledger::JobRecord;
 use crate::periods::{heartbeat_interval, report_gap};
 
 const MOST_RETRIES: u32 = 2;
@@ -53,25 +52,23 @@ impl BrokenLinks {
     }
 
     /// Whether the same members should try again, even if their links have had their chance. That is so if the links broke
-    /// in an outage that most members shared, or if the evictions could cost the checkpoint on the peers.
+    /// in an outage that most members shared, or if they would cost the job workers on several machines at once.
     pub fn are_excused(
         &self,
         complaints: &[Complaint],
         slow_machines: &[Machine],
-        (record, attempt): (&JobRecord, &LiveAttempt),
+        attempt: &LiveAttempt,
         follow_an_outage: bool,
     ) -> bool {
-        let risks_checkpoint = || {
+        let cost_several = || {
             let verdicts = self.clone().blame(complaints, slow_machines, attempt, &mut Bars::default());
             let evicted = BTreeSet::from_iter(verdicts.iter().flat_map(|it| &it.evictions).map(|it| it.0));
-            // Several evictions may spare the checkpoint, and still leave much of it with only one copy.
-            let (routes, first) = (attempt.routes(), evicted.first());
+            let routes = attempt.routes();
             let are_apart = |&a: &Rank, &b: &Rank| routes.is_one_machine() || !routes.share_a_machine(a, b);
-            let are_several =
-                first.is_some_and(|first| evicted.iter().skip(1).any(|it| are_apart(first, it)));
-            attempt.risks_checkpoint_without(record, |rank| are_several || evicted.contains(&rank))
+            attempt.local_superstep().is_some()
+                && evicted.first().is_some_and(|first| evicted.iter().skip(1).any(|it| are_apart(first, it)))
         };
-        self.retries < MOST_RETRIES && (follow_an_outage || risks_checkpoint())
+        self.retries < MOST_RETRIES && (follow_an_outage || cost_several())
     }
 
     /// A link that was reset may well work at the next try. One that was silent has had its chance.

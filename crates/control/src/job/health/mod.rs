@@ -3,7 +3,6 @@
 //! | A member | Is found by | Its attempt ends | Evicted |
 //! |---|---|---|---|
 //! | Is lost | `evidence` | By the `diagnosis` | No |
-//! | Is lost after writing its part | `single_copies` | Only if the others write for long | No |
 //! | Breaks down, or is refused by storage | `culprits` | By the `diagnosis` | Unless the fault is the job's |
 //! | Is frozen or cut off, by its peers' word | `silence` | As if it were lost, if the job can spare it | No |
 //! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
@@ -35,7 +34,6 @@ mod loss;
 mod misreads;
 mod newcomers;
 mod silence;
-mod single_copies;
 mod slow_links;
 mod store_silence;
 mod stranded;
@@ -44,7 +42,7 @@ mod vertex_cover;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, Incarnation, Rank, WorkerInfo};
+use lockstep_protocol::{Footprint, Incarnation, Rank};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
@@ -53,7 +51,6 @@ use self::cost::Rollback;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::silence::Silences;
-use self::single_copies::SingleCopies;
 use self::slow_links::SlowLinks;
 use self::stranded::Stranded;
 use super::pace::Pace;
@@ -134,7 +131,6 @@ pub(super) struct Monitor {
     evicted: Option<(Departure, Tick)>,
     slow_links: SlowLinks,
     stranded: Stranded,
-    single_copies: SingleCopies,
     backoff: Backoff,
     bars: Bars,
 }
@@ -150,13 +146,11 @@ impl Monitor {
             evicted: None,
             slow_links: SlowLinks::default(),
             stranded: Stranded::default(),
-            single_copies: SingleCopies::default(),
             backoff: Backoff::default(),
             bars: Bars::default(),
         }
     }
 
-    /// The `seats` leave the donors out, which stay under their bars.
     pub fn begin_attempt(&mut self, seats: &[Seat]) {
         self.diagnosis.begin_attempt();
         self.handover = Handover::default();
@@ -164,7 +158,6 @@ impl Monitor {
         self.evicted = None;
         self.slow_links.begin_attempt();
         self.stranded.begin_attempt();
-        self.single_copies.begin_attempt();
         self.bars.swaps.clear();
         seats.iter().for_each(|seat| self.bars.lift(seat.worker.incarnation, &seat.worker.machine));
     }
@@ -183,10 +176,6 @@ impl Monitor {
         self.diagnosis.is_checkpoint_damaged(attempt)
     }
 
-    pub fn let_off(&mut self, worker: &WorkerInfo) {
-        self.bars.lift(worker.incarnation, &worker.machine);
-    }
-
     pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
         self.silences.take_given_up()
     }
@@ -195,18 +184,9 @@ impl Monitor {
         self.slow_links.congestion(attempt)
     }
 
-    pub fn wants_checkpoint(&self) -> bool {
-        self.handover.wants_checkpoint()
-    }
-
-    /// Whether the only member is to take a snapshot that it can hand on.
+    /// Whether the members are to take a checkpoint, because the job is about to lose some that it cannot do without.
     pub fn wants_snapshot(&self) -> bool {
         self.handover.wants_snapshot()
-    }
-
-    /// Whether the attempt has waited for its leavers as long as it may.
-    pub fn has_given_leavers_up(&self) -> bool {
-        self.handover == Handover::Over
     }
 
     pub fn examine(
@@ -219,7 +199,7 @@ impl Monitor {
     ) -> Health {
         let prospects =
             Prospects { record, attempt, bars: &self.bars, footprint: meter.footprint(), context };
-        self.handover.step(&self.io, &prospects, pace, meter.counters());
+        self.handover.step(&self.io, &prospects, pace);
         if let Some((departure, _)) = self.evicted.take_if(|(_, deadline)| self.io.has_reached(*deadline)) {
             self.diagnosis.end_attempt(departure.reason);
         }
@@ -247,7 +227,6 @@ impl Monitor {
     }
 
     /// Evicts members of an attempt that is sound, if the job is better off without them and can go on at once.
-    /// It also ends one that has long been left with single copies.
     pub fn shed_members(
         &mut self,
         record: &JobRecord,
@@ -267,18 +246,13 @@ impl Monitor {
         self.backoff.review(now, pace, timeout);
         let prospects = Prospects { record, attempt, bars: &self.bars, footprint, context };
         let caution = self.backoff.caution_for_slowness();
-        // Whatever a donor has yet to send, it would have to send again in the next attempt.
-        let examine = || self.slow_links.examine(now, &prospects, pace, caution);
-        if let Some(verdict) = (!attempt.has_donors()).then(examine).flatten() {
+        if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {
             self.backoff.count_eviction(now, verdict.pace);
             self.evict_for_slowness(&verdict, record, attempt, pace, timeout);
         } else if let Some(evictions) = self.stranded.examine(&self.io, output, &prospects) {
             let verdict = Verdict { evictions, ..Verdict::default() };
             verdict.impose(&mut self.bars, attempt, now, timeout);
             verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
-            self.io.step_soon();
-        } else if let Some(reason) = self.single_copies.examine(&self.io, &prospects) {
-            self.diagnosis.end_attempt(reason);
             self.io.step_soon();
         }
     }

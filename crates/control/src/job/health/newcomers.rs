@@ -26,7 +26,7 @@ impl Newcomers {
     }
 
     pub fn observe(&mut self, attempt: &LiveAttempt) {
-        if !self.has_linked && (attempt.resumed_superstep().is_some() || attempt.furthest().is_some()) {
+        if !self.has_linked && attempt.furthest().is_some() {
             self.veterans = attempt.seats().iter().map(|seat| seat.worker.incarnation).collect();
             self.has_linked = true;
         }

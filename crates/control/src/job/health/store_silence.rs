@@ -39,6 +39,6 @@ impl StoreSilence {
         // When an outage ends, some learn of it before others.
         let limit = timeout * SILENCE_TIMEOUTS;
         let has_served_others = context.store_contact.min(now - self.was_scarce_at) > limit;
-        silent_for(limit).filter(|&rank| has_served_others && !attempt.is_donor(rank)).collect()
+        silent_for(limit).filter(|_| has_served_others).collect()
     }
 }

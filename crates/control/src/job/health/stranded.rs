@@ -98,8 +98,7 @@ fn eviction(attempt: &LiveAttempt, rank: Rank) -> Eviction {
 /// Want of room is not: the coordinator's small write may fit where a part does not, and a rollback would need more room
 /// still. But a quota may be one worker's, if all others have finished writing.
 fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
-    let progress =
-        attempt.progress(rank).filter(|it| it.phase < Phase::Finished && !attempt.is_donor(rank))?;
+    let progress = attempt.progress(rank).filter(|it| it.phase < Phase::Finished)?;
     let has_finished = |other| attempt.progress(other).is_some_and(|it| it.phase == Phase::Finished);
     let is_last = || attempt.ranks().all(|other| other == rank || has_finished(other));
     let may_be_own = |why: &&str| {

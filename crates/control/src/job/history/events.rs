@@ -39,13 +39,6 @@ pub fn add(history: &mut JobHistory, mut event: HistoryEvent) {
     history.events.push(event);
 }
 
-/// Sets the superstep from which an attempt has turned out to resume, and says whether another had been expected.
-pub fn amend_rollback(history: &mut JobHistory, attempt: Attempt, superstep: u64) -> bool {
-    let mut of_attempt = history.events.iter_mut().rev().take_while(|event| event.attempt >= attempt);
-    let rollback = of_attempt.find(|event| event.kind == EventKind::Rollback && event.attempt == attempt);
-    rollback.is_some_and(|event| event.to_superstep.replace(superstep) != Some(superstep))
-}
-
 /// A new leader notes all that it finds, some of which its predecessor has saved.
 fn is_known(events: &[HistoryEvent], event: &HistoryEvent) -> bool {
     let mut alike = events.iter().rev().filter(|other| other.kind == event.kind);

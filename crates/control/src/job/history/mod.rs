@@ -8,11 +8,10 @@ pub(super) mod barrier;
 mod events;
 mod members;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, CheckpointId, EventKind, HistoryEvent, JobHistory, JobId, JobState, JobStatus, Term,
+    Attempt, CheckpointId, EventKind, HistoryEvent, JobHistory, JobId, JobState, JobStatus, Span, Term,
 };
 use lockstep_store::Error;
 
@@ -96,10 +95,9 @@ impl Historian {
         history
     }
 
-    /// Returns the supersteps that an attempt is on record as having run. `shown` is the number by which users know it.
-    pub(super) fn supersteps_of(&self, shown: Attempt) -> Option<Range<u64>> {
-        let spans = || self.history.supersteps.iter().filter(|span| span.attempt == shown);
-        Some(spans().next()?.first..spans().next_back()?.end())
+    /// Returns how many supersteps an attempt is on record as having behind it. `shown` is the number by which users know it.
+    pub(super) fn reached_by(&self, shown: Attempt) -> Option<u64> {
+        self.history.supersteps.iter().rfind(|span| span.attempt == shown).map(Span::end)
     }
 
     /// Keeps what an attempt's members have reported so far.
@@ -146,12 +144,6 @@ impl Historian {
             self.note(HistoryEvent { kind: EventKind::Takeover, ..now.clone() });
         }
         self.note_log(record, meter.superstep_at_rollback());
-        if let Some((attempt, superstep)) = attempt
-            .and_then(|it| Some((it.shown(), it.resumed_superstep()?)))
-            .filter(|_| record.moved_at().is_none())
-        {
-            self.has_news |= events::amend_rollback(&mut self.history, attempt, superstep);
-        }
         if self.noted_state.replace(state) != Some(state) {
             self.note(HistoryEvent { state: Some(state), reason: reason.cloned(), ..now });
         }

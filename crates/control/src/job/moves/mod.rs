@@ -1,6 +1,6 @@
 //! Moves partitions between live workers at a barrier, with no rollback.
 //!
-//! The leader orders a stop. The members take a checkpoint on their peers at one barrier, report that, and wait. The
+//! The leader orders a stop. The members take a checkpoint at one barrier, report that, and wait. The
 //! leader then logs the next attempt as a move, and its members find that checkpoint as they would after a loss.
 //!
 //! Invariant: no answer depends on what is decided here. A move is an attempt like any other, so the worst that a fault
@@ -38,8 +38,7 @@ use crate::Tick;
 use crate::io::Io;
 use crate::ledger::Roster;
 
-/// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore,
-/// and to take a checkpoint.
+/// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
 const UNMEASURED_COST_FACTOR: f64 = 1.5;
 
 /// An order for relief or for joiners is withdrawn if the members have not stopped within this many supersteps, on top
@@ -84,7 +83,7 @@ struct Order {
 enum Purpose {
     /// These members leave, in ascending order. The monitor sets the deadline.
     Departure(Vec<Rank>),
-    /// The only member takes a snapshot, which it will hand on as a donor. No move follows.
+    /// The members take a checkpoint, because the job cannot go on without its leavers. No move follows.
     Snapshot,
     /// Nobody leaves. Either there are joiners, or there are new slownesses by rank.
     Balance { roster: Roster, joiners: Vec<WorkerInfo>, slownesses: Option<Vec<f64>>, deadline: Tick },
@@ -136,7 +135,8 @@ impl Mover {
         }
         let is_ordered = matches!(self.order, Some(Order { purpose: Purpose::Snapshot, .. }));
         if wants_snapshot && !is_ordered {
-            self.give_order(io, Purpose::Snapshot, format!("worker {} is leaving", attempt.name(Rank(0))));
+            let leaver = attempt.leavers(context.membership).next().unwrap_or_default();
+            self.give_order(io, Purpose::Snapshot, format!("worker {} is leaving", attempt.name(leaver)));
         } else if is_ordered && !wants_snapshot {
             self.order = None;
         }
@@ -159,9 +159,7 @@ impl Mover {
         self.measured_cost.unwrap_or_else(|| {
             let reports = || attempt.reports().map(|(_, work)| &work.progress);
             let phases = Phases::default().with_attempt(reports().map(|it| &it.own.timing));
-            let checkpoint = reports().filter_map(|it| Some(it.checkpoint.as_ref()?.cost)).max();
-            let known = Duration::from_secs_f64(phases.link + phases.plan + phases.restore)
-                + checkpoint.unwrap_or_default();
+            let known = Duration::from_secs_f64(phases.link + phases.plan + phases.restore);
             known.mul_f64(UNMEASURED_COST_FACTOR).max(RESTART_PER_MEMBER * attempt.seats().len() as u32)
         })
     }
@@ -295,7 +293,6 @@ fn roster(prospects: &Prospects, joiners: &[WorkerInfo], quotas: &[u32]) -> Rost
     let owners = balance::assign(&owners, &candidates(prospects, joiners, |_| 1.0), quotas);
     let workers = attempt.seats().iter().map(|seat| &seat.worker).chain(joiners);
     Roster {
-        reserves: Vec::new(),
         seats: workers.map(|worker| prospects.next_seat(worker)).collect(),
         owners: owners.into_iter().map(|owner| Rank(owner as u32)).collect(),
     }

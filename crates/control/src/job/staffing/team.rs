@@ -33,17 +33,12 @@ pub(super) fn old_ranks<'a>(
     record: &JobRecord,
     attempt: &'a LiveAttempt,
     context: &Context,
-    keeps_leavers: bool,
 ) -> Vec<OldRank<'a>> {
     let all_did_fit = !attempt.ran_out_of_memory();
     let old = |(rank, seat): (_, &'a Seat)| OldRank {
         worker: &seat.worker,
         is_kept: !record.seats().is_empty()
-            && match context.membership.standing(&seat.worker) {
-                Standing::Present | Standing::Quiet => true,
-                Standing::Leaving => keeps_leavers,
-                Standing::Expected | Standing::Lost => false,
-            },
+            && matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Quiet),
         partitions: Vec::new(),
         rank,
         attempt,
@@ -52,7 +47,7 @@ pub(super) fn old_ranks<'a>(
                 .progress(rank)
                 .is_some_and(|progress| progress.own.footprint.is_some() && progress.trouble.is_none()),
     };
-    let mut old_ranks: Vec<OldRank> = attempt.ranks().zip(attempt.owner_seats()).map(old).collect();
+    let mut old_ranks: Vec<OldRank> = attempt.ranks().zip(attempt.seats()).map(old).collect();
     for (owner, partition) in attempt.plan().owners.iter().zip((0..).map(PartitionId)) {
         old_ranks[owner.index()].partitions.push(partition);
     }
@@ -233,5 +228,5 @@ fn close_ranks<T>(ranks: impl Iterator<Item = Option<T>>) -> Vec<T> {
 pub(super) fn roster(start: &Start, team: &Team, seat: impl Fn(&WorkerInfo) -> Seat) -> Roster {
     let (seats, candidates): (_, Vec<_>) =
         team.iter().map(|(worker, candidate)| (seat(worker), candidate.clone())).unzip();
-    Roster { seats, owners: placement::deal(start.partitions, &candidates).into(), reserves: Vec::new() }
+    Roster { seats, owners: placement::deal(start.partitions, &candidates).into() }
 }

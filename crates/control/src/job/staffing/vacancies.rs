@@ -1,7 +1,6 @@
 //! When the members of an attempt that is over are replaced.
 //!
-//! A job takes the first team that it can get, unless waiting a little would give it a larger one, or would save the
-//! checkpoint on the peers. Every such wait is bounded.
+//! A job takes the first team that it can get, unless waiting a little would give it a larger one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,14 +9,14 @@ use lockstep_protocol::{Attempt, Exchange, Incarnation, WorkerInfo};
 
 use super::shortage::Shortage;
 use super::team::Team;
-use super::{Prospects, Reserves, Staffing, donors};
+use super::{Prospects, Staffing};
 use crate::Tick;
-use crate::coordinator::membership::{Standing, await_closed_port};
-use crate::io::{Io, Task};
+use crate::coordinator::membership::Standing;
+use crate::io::Io;
 use crate::job::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::status::Meter;
-use crate::ledger::{JobRecord, Roster, Seat};
+use crate::ledger::Roster;
 
 /// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
 const TRICKLE_GAP: Duration = Duration::from_secs(2);
@@ -25,18 +24,9 @@ const TRICKLE_GAP: Duration = Duration::from_secs(2);
 /// How long a job that is too large for the workers in sight waits for others that the cluster has had.
 const ABSENTEE_PATIENCE: Duration = Duration::from_secs(60);
 
-/// Silent members that hold the checkpoint are waited for as long as losing it would cost, within these numbers of
-/// failure timeouts.
-const LEAST_HOLDER_TIMEOUTS: u32 = 2;
-const MOST_HOLDER_TIMEOUTS: u32 = 12;
-
 #[derive(Default)]
 pub(crate) struct Vacancies {
     paused_since: Option<Tick>,
-    /// Since when there has been a team that lacks holders of the checkpoint.
-    lacks_holders_since: Option<Tick>,
-    /// Each of these ends when that worker proves to be dead.
-    probes: BTreeMap<Incarnation, Task<()>>,
     /// The members and the exchange of each attempt that has run out of memory since the members last computed.
     misfits: Vec<(BTreeSet<Incarnation>, Exchange)>,
     /// The names of those members.
@@ -48,39 +38,22 @@ pub(crate) struct Vacancies {
 impl Vacancies {
     pub fn end_attempt(&mut self, attempt: &LiveAttempt) {
         self.note_fit(attempt);
-        (self.paused_since, self.lacks_holders_since, self.probes) = Default::default();
+        self.paused_since = None;
     }
 
     pub fn have_lasted(&self, io: &Io, duration: Duration) -> bool {
         self.paused_since.is_some_and(|since| io.has_reached(since + duration))
     }
 
-    pub fn lack_holders(&self) -> bool {
-        self.lacks_holders_since.is_some()
-    }
-
-    pub fn fill(
-        &mut self,
-        io: &Io,
-        prospects: &Prospects,
-        reserves: &Reserves,
-        (meter, pace): (&Meter, &Pace),
-        has_given_leavers_up: bool,
-    ) -> Staffing {
+    pub fn fill(&mut self, io: &Io, prospects: &Prospects, meter: &Meter, pace: &Pace) -> Staffing {
         let Prospects { record, attempt, bars, context, .. } = *prospects;
         self.note_fit(attempt);
         let (team, ready): (_, fn(Roster) -> Staffing) = match best_team(io, prospects, |_| true) {
-            Ok(team) => {
-                (prospects.team_with_needed_leavers(has_given_leavers_up).unwrap_or(team), Staffing::Ready)
-            }
+            Ok(team) => (team, Staffing::Ready),
             Err(shortage) => match self.fall_back(io, prospects, meter) {
                 Some(team) => (team, Staffing::FallBack),
                 None => {
                     self.paused_since.get_or_insert(io.now());
-                    self.lacks_holders_since = None;
-                    if let Some(roster) = self.last_hand_over(io, prospects, reserves, has_given_leavers_up) {
-                        return Staffing::Ready(roster);
-                    }
                     if let Some(roster) = self.start_afresh(io, prospects, meter, pace) {
                         return Staffing::Afresh(roster);
                     }
@@ -108,61 +81,19 @@ impl Vacancies {
 
         let mut roster = prospects.roster(&team);
         // A team that shrinks deals partitions anew anyway.
-        for pair in bars.swaps.iter().filter(|_| have >= attempt.owner_seats().len()) {
+        for pair in bars.swaps.iter().filter(|_| have >= attempt.seats().len()) {
             let position = |worker| roster.seats.iter().position(|seat| seat.worker.incarnation == worker);
             if let [Some(a), Some(b)] = pair.map(position) {
                 roster.seats.swap(a, b);
             }
         }
-        reserves.recall(&mut roster, prospects);
-        donors::seat(&mut roster, prospects, reserves, has_given_leavers_up);
-        roster.reserves = reserves.beside(&roster.seats, prospects);
-        match self.awaited_holder(
-            io,
-            prospects,
-            reserves,
-            &roster,
-            stake(prospects, meter, pace, stored_superstep(record)),
-        ) {
-            Some(name) => Staffing::Wait(format!(
-                "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
-            )),
-            None => ready(roster),
-        }
+        ready(roster)
     }
 
     /// Whether [`Self::fill`] would find a team if other jobs gave their workers up.
     pub fn need_only_busy_workers(&self, io: &Io, prospects: &Prospects, meter: &Meter) -> bool {
         let prospects = Prospects { context: &prospects.context_without_other_jobs(), ..*prospects };
         best_team(io, &prospects, |_| true).is_ok() || self.fall_back(io, &prospects, meter).is_some()
-    }
-
-    /// Gives the roster of an attempt in which workers that have notice are donors, for a job that must pause all the same.
-    /// Its reserves get seats in the same way if another job lacks workers, since that would take them sooner or later.
-    /// The members would give up a checkpoint that they lack part of, so there is none while a silent worker may have that part.
-    fn last_hand_over(
-        &mut self,
-        io: &Io,
-        prospects: &Prospects,
-        reserves: &Reserves,
-        has_given_leavers_up: bool,
-    ) -> Option<Roster> {
-        let needs_leavers = prospects.needs_leavers(reserves);
-        let are_reserves_wanted = prospects.context.several_wait && !reserves.is_empty();
-        let is_leaving =
-            |seat: &Seat| prospects.context.membership.standing(&seat.worker) == Standing::Leaving;
-        let is_of_use = |roster: &Roster| {
-            (needs_leavers && donors::of(roster).iter().any(is_leaving))
-                || (are_reserves_wanted && reserves.are_called_in(roster, prospects.record))
-        };
-        let hand_over = || prospects.hand_over(reserves, has_given_leavers_up);
-        let roster = match (needs_leavers || are_reserves_wanted).then(hand_over)? {
-            Some(roster) => Some(roster).filter(is_of_use)?,
-            None => needs_leavers.then(|| prospects.of_leavers(reserves))??,
-        };
-        let lacks_holders =
-            may_lack_holders(prospects, &roster) && self.silent_holder(io, prospects, reserves).is_some();
-        (!lacks_holders).then_some(roster)
     }
 
     fn note_fit(&mut self, attempt: &LiveAttempt) {
@@ -172,7 +103,7 @@ impl Vacancies {
             self.misfits.retain(|earlier| *earlier != misfit);
             self.misfits.push(misfit);
             if attempt.found_no_room_to_load() {
-                let owners = attempt.owner_seats().iter().map(|seat| seat.worker.incarnation);
+                let owners = attempt.seats().iter().map(|seat| seat.worker.incarnation);
                 self.fresh_starts.entry(owners.collect()).or_default();
             }
         } else if attempt.furthest().is_some() {
@@ -203,7 +134,7 @@ impl Vacancies {
     /// Gives a roster in which all members start new executors, if a whole team has found no room to build an unsaved graph again.
     ///
     /// An executor that has computed has less memory free than it had in the first load, and a checkpoint obliges it to
-    /// number the vertices as that load did. The checkpoint on the peers ends with the executors, so the job first waits for
+    /// number the vertices as that load did. So the job gives up the checkpoint on the workers, but first waits for
     /// larger workers for as long as losing it costs. Each team is tried once.
     fn start_afresh(&mut self, io: &Io, prospects: &Prospects, meter: &Meter, pace: &Pace) -> Option<Roster> {
         let record = prospects.record;
@@ -214,7 +145,7 @@ impl Vacancies {
         let prospects = Prospects { footprint: Some(meter.fitted()?.0), ..*prospects };
         let team = best_team(io, &prospects, |_| true).ok().filter(|team| team.len() >= workers)?;
         let members = team.iter().map(|(worker, _)| worker.incarnation).collect();
-        if !self.have_lasted(io, stake(&prospects, meter, pace, stored_superstep(record)))
+        if !self.have_lasted(io, stake(&prospects, meter, pace, None))
             || *self.fresh_starts.get_mut(&members)?.get_or_insert(next) != next
         {
             return None;
@@ -223,64 +154,6 @@ impl Vacancies {
         roster.seats.iter_mut().for_each(|seat| (seat.since, seat.input_bytes_before) = (next, 0));
         Some(roster)
     }
-
-    /// Names a silent worker without which the roster may lose the checkpoint on the peers, while it is worth waiting for.
-    fn awaited_holder(
-        &mut self,
-        io: &Io,
-        prospects: &Prospects,
-        reserves: &Reserves,
-        roster: &Roster,
-        stake: Duration,
-    ) -> Option<String> {
-        if !may_lack_holders(prospects, roster) {
-            self.lacks_holders_since = None;
-            return None;
-        }
-        let (silent, context) = (self.silent_holder(io, prospects, reserves), prospects.context);
-        let (since, timeout) =
-            (*self.lacks_holders_since.get_or_insert(io.now()), context.config.failure_timeout);
-        // A standby may reach the holders, and needs a few timeouts to find that out and take over.
-        let stake = if context.membership.has_named_standbys() { Duration::MAX } else { stake };
-        let patience = stake.clamp(timeout * LEAST_HOLDER_TIMEOUTS, timeout * MOST_HOLDER_TIMEOUTS);
-        silent.filter(|_| !io.has_reached(since + patience))
-    }
-
-    /// Names a member or a reserve that is out of touch, and is not known to be dead.
-    pub fn silent_holder(&mut self, io: &Io, prospects: &Prospects, reserves: &Reserves) -> Option<String> {
-        let Prospects { record, attempt, context, .. } = *prospects;
-        // A worker that has been succeeded by another of its name is dead.
-        let present = BTreeSet::from_iter(context.membership.joined().map(|worker| &worker.name));
-        // An owner that has only come to get states from donors has none that the other members lack, while those are all there.
-        let is_new = |seat: &Seat| seat.since == attempt.plan().attempt;
-        let is_there = |(rank, seat): (_, &Seat)| {
-            matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Leaving)
-                && !attempt.has_broken_down(rank)
-        };
-        let are_states_with_donors = attempt.has_donors()
-            && !attempt.has_gathered()
-            && attempt.ranks().zip(attempt.seats()).all(|it| is_new(it.1) || is_there(it));
-        let members = record.seats().iter().filter(|seat| !(are_states_with_donors && is_new(seat)));
-        let holders = members.map(|seat| &seat.worker).chain(reserves.workers());
-        let silent = Vec::from_iter(
-            holders
-                .filter(|worker| {
-                    !present.contains(&worker.name) && !context.membership.has_just_died(worker.incarnation)
-                })
-                .filter(|worker| {
-                    let probe = || Task::start(io, |io| await_closed_port(io, worker.address.clone()));
-                    self.probes.entry(worker.incarnation).or_insert_with(probe).poll().is_none()
-                }),
-        );
-        silent.first().map(|worker| worker.name.clone())
-    }
-}
-
-/// Whether the members of the roster may lack part of the checkpoint on the peers.
-fn may_lack_holders(Prospects { record, attempt, .. }: &Prospects, roster: &Roster) -> bool {
-    let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
-    let is_gone = |rank| !seated.contains(&attempt.worker(rank).incarnation) || attempt.has_broken_down(rank);
-    attempt.may_need_leavers() || attempt.risks_checkpoint_without(record, is_gone)
 }
 
 /// Evicted workers are taken only if they have served their time and there is no team without them, or if they lacked room in
@@ -326,10 +199,6 @@ fn is_too_large(prospects: &Prospects, meter: &Meter) -> bool {
     }
 }
 
-fn stored_superstep(record: &JobRecord) -> Option<u64> {
-    record.newest_checkpoint().map(|id| id.superstep)
-}
-
 /// Returns the time that going back to the checkpoint of this superstep would cost, or to the start if there is none.
 pub(in crate::job) fn stake(
     Prospects { record, attempt, .. }: &Prospects,
@@ -338,14 +207,11 @@ pub(in crate::job) fn stake(
     stored: Option<u64>,
 ) -> Duration {
     let status = meter.counters();
-    // Until the members have resumed, the status has only the superstep that the log was certain of.
-    let reached = status.superstep.max(meter.tally().rolled_back_from.unwrap_or(0));
-    let supersteps = reached.saturating_sub(stored.unwrap_or(0));
+    let supersteps = status.superstep.saturating_sub(stored.unwrap_or(0));
     let loading = Duration::from_secs_f64(if stored.is_none() { status.seconds.load } else { 0.0 });
     // A new leader has timed no superstep, but the members or the log may tell how long one takes.
     let logged = &record.tally.status;
-    let logged_supersteps =
-        logged.superstep.max(record.tally.rolled_back_from.unwrap_or(0)) + logged.supersteps_redone;
+    let logged_supersteps = logged.superstep + logged.supersteps_redone;
     let superstep_time = (pace.usual().or_else(|| attempt.mean_superstep()))
         .or_else(|| Duration::try_from_secs_f64(logged.seconds.compute / logged_supersteps as f64).ok());
     loading + superstep_time.unwrap_or_default().mul_f64(supersteps as f64)

@@ -3,7 +3,6 @@
 //! Each moment of the job's age goes to exactly one of load, compute, recovery and write. When an attempt fails, the
 //! time since its last barrier is moved to recovery, because that is how long the failure may have gone unnoticed.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use lockstep_protocol::{
@@ -129,11 +128,8 @@ impl Meter {
         if is_rollback {
             status.attempt = shown;
             let reached = std::mem::replace(&mut status.superstep, logged.first_superstep());
-            self.tally.rolled_back_from.get_or_insert(reached);
+            status.supersteps_redone += reached.saturating_sub(status.superstep);
             self.superstep_at_rollback = Some(reached);
-            if !self.tally.has_peer_checkpoints || logged.moved.is_some() || record.keeps_segments() {
-                self.count_rollback(logged.first_superstep());
-            }
         }
         is_rollback
     }
@@ -143,23 +139,15 @@ impl Meter {
     /// computed beyond the barrier at which they stopped, if the move was logged late.
     pub fn failed_move(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<u64> {
         let reached = record.moved_at()?.max(self.superstep_at_move);
-        attempt.resumed_superstep().filter(|&resumed| resumed < reached)
+        Some(attempt.first_superstep()).filter(|&resumed| resumed < reached)
     }
 
-    /// Takes in the supersteps that an attempt ran under earlier leaders, before it is rolled back. The log does not have them.
-    pub fn catch_up(&mut self, supersteps: Range<u64>) {
-        self.count_rollback(supersteps.start);
-        self.tally.status.superstep = self.tally.status.superstep.max(supersteps.end);
+    /// Takes in how far an attempt came under earlier leaders, before it is rolled back. The log does not have that.
+    pub fn catch_up(&mut self, reached: u64) {
+        self.tally.status.superstep = self.tally.status.superstep.max(reached);
     }
 
-    fn count_rollback(&mut self, resumed_superstep: u64) {
-        if let Some(reached) = self.tally.rolled_back_from.take() {
-            self.tally.status.supersteps_redone += reached.saturating_sub(resumed_superstep);
-            self.tally.status.superstep = resumed_superstep;
-        }
-    }
-
-    pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
+    pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let reached = attempt.reports().map(|(_, work)| work.superstep_before).max();
         if let Some(reached) =
             reached.filter(|&it| record.moved_at().is_some() && it > self.superstep_at_move)
@@ -167,11 +155,6 @@ impl Meter {
             self.superstep_at_move = reached;
             self.tally.status.superstep = self.tally.status.superstep.max(reached);
         }
-        // The rollback is over only once the donors have gone.
-        attempt
-            .resumed_superstep()
-            .filter(|_| !attempt.has_donors())
-            .inspect(|&superstep| self.count_rollback(superstep));
         // The superstep falls only together with a rise of the attempt, and that must be in the log.
         let awaits_log = self.failed_move(record, attempt).is_some();
         let status = &mut self.tally.status;
@@ -194,15 +177,17 @@ impl Meter {
             (status.network_bytes, status.spilled_bytes) = (totals.network_bytes, totals.spilled_bytes);
             status.network_bytes_between_machines = totals.network_bytes_between_machines;
         }
+        // The members may have taken a checkpoint beyond the superstep that they last reported.
+        if let Some(superstep) = attempt.local_superstep().map(|superstep| shown(superstep, status)) {
+            status.superstep = status.superstep.max(superstep);
+            self.halted_superstep = self.halted_superstep.map(|halted| halted.max(superstep));
+        }
         (status.exchange, status.exchange_rows) =
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
         status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
-        // What an earlier attempt left may have gone with its members, so only this attempt's word counts.
-        let on_peers = attempt.whole_peer_checkpoint();
-        self.tally.has_peer_checkpoints |= attempt.peer_checkpoint().or(attempt.lone_snapshot()).is_some();
-        self.tally.has_peer_checkpoints |= attempt.has_local_checkpoint();
-        let on_peers = on_peers.filter(|_| attempt.has_all_copies(membership));
-        status.peer_checkpoint_superstep = on_peers.map(|superstep| shown(superstep, status));
+        self.tally.has_local_checkpoints |= attempt.local_superstep().is_some();
+        status.peer_checkpoint_superstep =
+            attempt.protected_superstep().map(|superstep| shown(superstep, status));
         status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();
         let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
         let mut loaded = 0.0;
@@ -285,9 +270,7 @@ impl Meter {
         self.make_up_for_takeover(record, attempt);
         // Nobody computes until all have loaded, so an older report from before then is out of date.
         let least_phase = attempt.furthest_phase().min(Phase::Running);
-        let mut current = attempt
-            .reports()
-            .filter(|&(rank, work)| work.progress.phase >= least_phase && !attempt.is_donor(rank));
+        let mut current = attempt.reports().filter(|(_, work)| work.progress.phase >= least_phase);
         self.show_obstacle(current.find_map(|(rank, work)| {
             // In the other phases, a call that has no answer is an upload behind the computation.
             let needs_answer = matches!(work.progress.phase, Phase::Loading | Phase::Writing);
@@ -481,7 +464,7 @@ fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
     }
 }
 
-/// Those that hold part of the job: the living, and any that wrote their part of the output first. Donors hold none.
+/// Those that hold part of the job: the living, and any that wrote their part of the output first.
 fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> {
     let has_finished =
         |rank| attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
@@ -506,7 +489,6 @@ fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> 
     };
     attempt
         .ranks()
-        .filter(|&rank| !attempt.is_donor(rank))
         .filter(|&rank| has_finished(rank) || !attempt.is_lost(rank, membership))
         .map(member)
         .collect()

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, CheckpointId, JobState, JobStatus, count_owners};
+use lockstep_protocol::{Attempt, CheckpointId, JobState, JobStatus};
 use tracing::Span;
 
 use crate::Tick;
@@ -43,8 +43,7 @@ impl Narrator {
     pub fn tell_attempt(&mut self, record: &JobRecord) {
         let Some(logged) = &record.attempt else { return };
         self.next_checkpoint_line = Tick::default();
-        let (attempt, workers) =
-            (record.shown_attempt(logged.plan.attempt).0, count_owners(&logged.plan.owners));
+        let (attempt, workers) = (record.shown_attempt(logged.plan.attempt).0, logged.seats.len());
         let restored = logged.first_superstep();
         if let (Some(superstep), Some(reason)) = (record.moved_at(), &logged.reason) {
             return tracing::info!(

@@ -1,6 +1,7 @@
 //! Machines joined by a network without delay. Processes are known by their indices.
 
 mod computing;
+mod files;
 mod network;
 mod process;
 mod script;
@@ -13,7 +14,7 @@ use lockstep_control::io::{Answer, Operation, OperationId, StoreCall};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
 use lockstep_protocol::{
-    Build, CheckpointId, FromCoordinator, Phase, Reply, Request, ToCoordinator, ToExecutor,
+    Build, FromCoordinator, Phase, Reply, Request, ToCoordinator, ToExecutor,
 };
 use lockstep_store::{outputs, split_url};
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,6 +35,7 @@ const STEP: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct World {
     pub storage: Storage,
+    pub files: files::Files,
     pub coordinators: Vec<Process<Coordinator>>,
     pub workers: Vec<Process<Worker>>,
     pub executors: BTreeMap<usize, Executor>,
@@ -41,12 +43,8 @@ pub struct World {
     pub parked: BTreeMap<usize, Executor>,
     /// Unless this is set, members compute as soon as their attempt begins.
     pub begins_by_loading: bool,
-    /// If this is set, members never get as far as agreeing on where to resume.
-    pub never_resumes: bool,
     /// Unless this is set, members stop as soon as they are ordered to.
     pub ignores_stops: bool,
-    /// Where members last stopped. The attempt after that one resumes from there.
-    pub last_stop: Option<CheckpointId>,
     /// The reason of each coordinator that has given up.
     pub exits: BTreeMap<usize, String>,
     /// Coordinators that workers cannot reach, and ones that cannot reach any store.
@@ -93,7 +91,6 @@ impl World {
             max_queued_jobs: 2,
             max_store_transfers: Some(2),
             store_bytes_per_second: Some(1000),
-            keeps_segments: false,
             retention: 30 * DAY,
             ephemeral: None,
             store_id: Default::default(),
@@ -124,6 +121,7 @@ impl World {
         };
         adjust(&mut config);
         self.workers.push(Process::new(Worker::new(config, 1000 + index as u64, self.now)));
+        self.scan_disk(index);
         self.settle();
         index
     }
@@ -212,13 +210,11 @@ impl World {
     pub fn run(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.now < end {
-            for executor in self.executors.values_mut().filter(|it| !it.is_frozen && !self.ignores_stops) {
-                self.last_stop = executor.obey_stop().or(self.last_stop);
+            let running = self.executors.iter_mut().filter(|(_, it)| !it.is_frozen && !self.ignores_stops);
+            for (worker, superstep) in Vec::from_iter(running.filter_map(|(&worker, it)| Some((worker, it.obey_stop()?)))) {
+                self.write_segment(worker, superstep);
             }
-            for executor in self.executors.values_mut().filter(|it| !it.is_frozen) {
-                let saved = executor.obey_salvage().map(|path| (format!("/store/{path}"), "saved".into()));
-                self.storage.objects.extend(saved);
-            }
+            self.end_uploads();
             for (worker, executor) in
                 self.executors.iter().chain(&self.parked).filter(|(_, it)| !it.is_frozen)
             {
@@ -363,11 +359,7 @@ impl World {
                     assert!(setup.spec.checkup.is_some(), "only a checkup runs beside another job");
                 }
                 let first_phase = if self.begins_by_loading { Phase::Loading } else { Phase::Running };
-                let last_stop = self.last_stop;
-                self.executor(index).hear(message, first_phase, last_stop);
-                if self.never_resumes {
-                    self.executor(index).progress.resumed_superstep = None;
-                }
+                self.executor(index).hear(message, first_phase);
             }
             worker::Action::KillExecutor(id) => {
                 self.parked.retain(|_, parked| parked.id != id);
@@ -376,7 +368,7 @@ impl World {
                     self.executors.extend(self.parked.remove_entry(&index));
                 }
             }
-            worker::Action::Files(action) => panic!("{action:?} is ordered, but this worker keeps no files"),
+            worker::Action::Files(action) => self.act_on_files(index, action),
             worker::Action::Leave => self.kill_worker(index),
         }
     }

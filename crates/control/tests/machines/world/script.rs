@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use lockstep_control::GRACE;
 use lockstep_protocol::{
-    AttemptPlan, CheckpointId, CheckpointPart, HeldPart, InputSpec, JobId, JobSpec, JobState, JobStatus,
-    OutputFormat, Part, PartitionId, Phase, ProgramSpec, Reply, Request, SavedFile, Seal, Staged,
+    AttemptPlan, InputSpec, JobId, JobSpec, JobState, JobStatus,
+    OutputFormat, Part, Phase, ProgramSpec, Reply, Request, SavedFile, Seal, Staged,
     SubmissionKey, Submitter, Trouble,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Executor, SECOND, World};
+use super::{Executor, SECOND, TIMEOUT, World};
 
 /// Long enough for all that does not wait for a timeout.
 pub const MOMENT: Duration = Duration::from_millis(400);
@@ -138,21 +139,57 @@ impl World {
         *self.executors.iter().find(|(_, it)| is_owner(it)).expect("each partition has an owner").0
     }
 
-    /// The members of the newest attempt reach this superstep, and copy it to their peers.
+    /// The members reach this superstep and take a checkpoint, which the store does not get.
     pub fn checkpoint_on_peers(&mut self, superstep: u64) {
-        for executor in self.executors.values_mut() {
-            (executor.progress.phase, executor.progress.peer_checkpoint) = (Phase::Running, Some(superstep));
+        for worker in Vec::from_iter(self.executors.keys().copied()) {
+            self.executor(worker).progress.phase = Phase::Running;
+            self.write_segment(worker, superstep);
         }
         self.advance_to(superstep);
     }
 
-    /// The worker has the states of these ranks' partitions in a checkpoint of its attempt.
-    pub fn hold(&mut self, worker: usize, superstep: u64, ranks: &[u32]) {
-        let executor = self.executor(worker);
-        let owners = (0..).map(PartitionId).zip(executor.plan.iter().flat_map(|plan| plan.owners.iter()));
-        let partitions = owners.filter(|(_, owner)| ranks.contains(&owner.0)).map(|(id, _)| id).collect();
-        let id = CheckpointId { attempt: executor.progress.attempt, superstep };
-        executor.held.push(HeldPart { id, partitions, file: None });
+    /// Returns the superstep that the newest attempt resumes from.
+    pub fn resumed_superstep(&self) -> Option<u64> {
+        self.plan().resume_from.map(|it| it.checkpoint.superstep)
+    }
+
+    /// Returns whether every segment that a member of the newest attempt has to read is only in the store.
+    pub fn resumes_from_store(&self) -> bool {
+        let segments = self.plan().resume_from.expect("it resumes from a checkpoint").segments;
+        segments.iter().all(|it| it.sources.holders.is_empty() && it.sources.fragments.is_empty())
+    }
+
+    /// From now on the store takes every upload.
+    pub fn open_store(&mut self) {
+        self.files.takes_all = true;
+    }
+
+    /// Lets all notices run out, and adds workers with empty disks until the job computes. It must then have resumed from
+    /// this superstep.
+    #[track_caller]
+    pub fn assert_resumes_from(&mut self, superstep: u64) {
+        self.run(GRACE);
+        self.begins_by_loading = false;
+        self.executors.values_mut().for_each(|it| it.progress.phase = it.progress.phase.max(Phase::Running));
+        for _ in 0..16 {
+            self.run(TIMEOUT);
+            match self.status().state {
+                JobState::Running => break,
+                _ => self.add_worker(),
+            }
+        }
+        let status = self.status();
+        assert_eq!((status.state, status.superstep), (JobState::Running, superstep), "{:?}", status.reason);
+        let plans = self.executors.values().filter(|it| it.setup.as_ref().is_some_and(|it| it.id == id("job")));
+        let plan = plans.filter_map(|it| it.plan.clone()).max_by_key(|plan| plan.attempt).unwrap();
+        assert_eq!(plan.resume_from.as_ref().map_or(0, |it| it.checkpoint.superstep), superstep);
+    }
+
+    /// The member stops as it is ordered, although [`World::ignores_stops`] may be set.
+    pub fn obey_stop(&mut self, worker: usize) {
+        if let Some(superstep) = self.executor(worker).obey_stop() {
+            self.write_segment(worker, superstep);
+        }
     }
 
     pub fn complain(&mut self, worker: usize, trouble: Trouble) {
@@ -170,22 +207,27 @@ impl World {
         self.executor(worker).progress.graph = vec![file];
     }
 
+    /// The member writes its segment, which the store takes once the checkpoint is whole.
     pub fn save_snapshot(&mut self, worker: usize, superstep: u64) {
-        let file = self.save(worker, |folder, executor| {
-            CheckpointId { attempt: executor.progress.attempt, superstep }.folder(folder) + "/"
-        });
-        let id = CheckpointId { attempt: self.executor(worker).progress.attempt, superstep };
-        let cost = Duration::from_millis(90);
-        let part = CheckpointPart { id, files: vec![file], cost, upload_cost: cost };
-        self.executor(worker).progress.checkpoint = Some(part);
+        let name = self.write_segment(worker, superstep);
+        self.files.storable.push(name);
     }
 
+    /// The members reach this superstep and take a checkpoint, which is uploaded together with the graph.
     pub fn checkpoint(&mut self, superstep: u64) {
         for worker in self.executors.keys().copied().collect::<Vec<_>>() {
             self.save_graph(worker);
             self.save_snapshot(worker, superstep);
         }
         self.advance_to(superstep);
+        // Uploads are half a second apart at least, and an earlier one may have had to end first.
+        let folder = format!("-{superstep}/");
+        let is_of_it = |path: &&String| path.contains("/checkpoints/") && path.contains(&folder);
+        for _ in 0..10 {
+            if self.storage.objects.keys().filter(is_of_it).count() < self.executors.len() {
+                self.run(MOMENT);
+            }
+        }
     }
 
     /// Each part holds the name of its job.
