@@ -1,11 +1,19 @@
-# Workers keep nothing that must last, so any pod can take another's place.
+# A pod that is replaced keeps its name and its volume, and so finds its checkpoints again.
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata:
   name: lockstep-worker
 spec:
-  strategy:
-    rollingUpdate: {maxSurge: 0, maxUnavailable: 25%}
+  # Workers advertise their addresses through the store, so no Service of this name is needed.
+  serviceName: lockstep-worker
+  podManagementPolicy: Parallel
+  persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete, whenScaled: Delete}
+  volumeClaimTemplates:
+    - metadata: {name: scratch}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 64Gi}
   selector:
     matchLabels: {app.kubernetes.io/component: worker}
   template:
@@ -18,16 +26,15 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {app.kubernetes.io/component: worker}
-      # A hand-over takes 20 s at most.
+      # This must be at least the worker's --notice.
       terminationGracePeriodSeconds: 30
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
         runAsNonRoot: true
+        # The volume is given to this group, so that the image's user can write to it.
+        fsGroup: 65532
         seccompProfile: {type: RuntimeDefault}
-      volumes:
-        - name: scratch
-          emptyDir: {}
       containers:
         - name: worker
           image: lockstep
@@ -36,6 +43,7 @@ spec:
             - --store=$(STORE)
             - --name=$(POD_NAME)
             - --machine=$(NODE_NAME)
+            - --zone=$(ZONE)
             - --listen=0.0.0.0:7000
             - --advertise=$(POD_IP)
             - --http=0.0.0.0:7080
@@ -50,6 +58,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: NODE_NAME
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # Kubernetes 1.35 and later copy this label from the node. Without it the zone is empty, which means unknown.
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - name: CPU_LIMIT
@@ -61,7 +72,7 @@ spec:
             - {name: http, containerPort: 7080}
           # Every barrier waits for the slowest worker, so each is guaranteed all that it may use.
           resources:
-            requests: {cpu: "4", memory: 16Gi, ephemeral-storage: 32Gi}
+            requests: {cpu: "4", memory: 16Gi}
             limits: {cpu: "4", memory: 16Gi}
           volumeMounts:
             - {name: scratch, mountPath: /scratch}

@@ -10,6 +10,7 @@ mod control;
 mod handshake;
 mod hostile;
 mod inputs;
+mod kept_files;
 mod mesh;
 mod parquet;
 mod pieces;
@@ -42,6 +43,7 @@ const TARGETS: &[Target] = &[
     Target { name: "supersteps", seeds: mesh::superstep_seeds, run: mesh::supersteps },
     Target { name: "shuffle", seeds: mesh::shuffle_seeds, run: mesh::shuffle },
     Target { name: "bundle", seeds: saved::bundle_seeds, run: saved::bundle },
+    Target { name: "kept-files", seeds: kept_files::seeds, run: kept_files::connections },
     Target { name: "checkpoint", seeds: saved::checkpoint_seeds, run: saved::checkpoint },
     Target { name: "partition", seeds: saved::partition_seeds, run: saved::partition },
     Target { name: "prepared", seeds: saved::prepared_seeds, run: saved::prepared },

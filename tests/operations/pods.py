@@ -51,8 +51,11 @@ class Container:
 
 
 class Pods:
-    def __init__(self, stack: ExitStack, network: Network, folder: Path, sources: dict[str, dict]):
-        """`sources` has the data of each ConfigMap and Secret, by name."""
+    def __init__(
+        self, stack: ExitStack, network: Network, folder: Path, sources: dict[str, dict], claims: set[str]
+    ):
+        """`sources` has the data of each ConfigMap and Secret, by name. Each pod gets empty volumes for `claims`."""
+        self._claims = claims
         self._stack, self._network, self._folder, self._sources = stack, network, folder, sources
         self._numbers = itertools.count(2)
 
@@ -64,7 +67,7 @@ class Pods:
         env = self._environment(spec, {**fields, **own_fields})
         args = [re.sub(r"\$\((\w+)\)", lambda it: env[it[1]], arg) for arg in spec["args"]]
         for mount in spec.get("volumeMounts", []):
-            assert {"name": mount["name"], "emptyDir": {}} in pod_spec["volumes"]
+            assert mount["name"] in self._claims
             (volume := self._folder / f"{name}-{mount['name']}").mkdir()
             args = [arg.replace(f"={mount['mountPath']}", f"={volume}") for arg in args]
         script = f"""
@@ -84,7 +87,9 @@ class Pods:
             env |= self._sources[(source.get("configMapRef") or source["secretRef"])["name"]]
         for variable in spec["env"]:
             if field := variable["valueFrom"].get("fieldRef"):
-                env[variable["name"]] = fields[field["fieldPath"]]
+                # A label that the pod lacks gives an empty value.
+                path = field["fieldPath"]
+                env[variable["name"]] = fields.get(path, "") if "topology." in path else fields[path]
             else:
                 bound, resource = variable["valueFrom"]["resourceFieldRef"]["resource"].split(".")
                 env[variable["name"]] = str(amount(spec["resources"][bound][resource]))

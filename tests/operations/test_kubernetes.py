@@ -33,13 +33,13 @@ def only(manifests, kind, name=""):
 def templates_of_pods(manifests):
     return {
         "coordinator": only(manifests, "Deployment", "coordinator")["spec"]["template"],
-        "worker": only(manifests, "Deployment", "worker")["spec"]["template"],
+        "worker": only(manifests, "StatefulSet", "worker")["spec"]["template"],
         "client": only(manifests, "CronJob")["spec"]["jobTemplate"]["spec"]["template"],
     }
 
 
 class Deployed:
-    """The Deployments' pods, once they are ready, with a folder in place of the bucket."""
+    """The coordinators' and workers' pods, once they are ready, with a folder in place of the bucket."""
 
     def __init__(self, stack, manifests):
         settings = only(manifests, "ConfigMap")
@@ -49,9 +49,10 @@ class Deployed:
         self.store = f"--store={self.settings['STORE']}"
         self.network = stack.enter_context(own_network())
         sources = {settings["metadata"]["name"]: self.settings, "lockstep-store": {}}
-        self.pods = Pods(stack, self.network, Path.cwd(), sources)
+        claims = only(manifests, "StatefulSet")["spec"]["volumeClaimTemplates"]
+        self.pods = Pods(stack, self.network, Path.cwd(), sources, {it["metadata"]["name"] for it in claims})
         self.coordinators = self._start_replicas(only(manifests, "Deployment", "coordinator"))
-        self.workers = self._start_replicas(only(manifests, "Deployment", "worker"))
+        self.workers = self._start_replicas(only(manifests, "StatefulSet", "worker"))
         eventually("all workers have joined", lambda: len(self.status()["workers"]) == len(self.workers))
 
     def _start_replicas(self, deployment):
@@ -102,7 +103,7 @@ def test_every_manifest_fits_its_schema_strictly(manifests, version):
 
 @pytest.mark.parametrize("fault", [{"livenesProbe": {}}, {"args": "worker"}, {"ports": [{"name": "http"}]}])
 def test_the_schemas_reject_a_misspelt_mistyped_or_missing_field(manifests, fault):
-    broken = copy.deepcopy(only(manifests, "Deployment", "worker"))
+    broken = copy.deepcopy(only(manifests, "StatefulSet", "worker"))
     broken["spec"]["template"]["spec"]["containers"][0] |= fault
     with pytest.raises(kubernetes_validate.ValidationError):
         kubernetes_validate.validate(broken, NEWEST_VERSION, strict=True)

@@ -85,7 +85,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         machine: options.machine.unwrap_or_else(default_machine),
         local_address: port.local_address.to_string(),
         notice: options.notice,
-        zone: options.zone,
+        zone: options.zone.filter(|zone| !zone.is_empty()),
         threads: options.threads.unwrap_or_else(cores),
         memory_bytes: options.memory_bytes.unwrap_or_else(host::default_memory_bytes),
         scratch_bytes: host::disk_bytes(&scratch).min(options.scratch_limit_bytes.unwrap_or(u64::MAX)),
