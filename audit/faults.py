@@ -15,23 +15,32 @@ ORPHAN_PATIENCE_SECONDS = 5
 
 
 def restart(dealer, names, random):
+    """Each disk comes back as it was, empty, or with damaged files. Returns the names of the emptied."""
     time.sleep(random.uniform(0, 2))
+    fates, emptied = random.choice([["kept"], ["emptied"], ["kept", "emptied", "damaged"]]), []
     for machine in (dealer.cluster.machines[name] for name in names):
-        if machine.scratch and random.random() < 0.5:
+        fate = random.choice(fates) if machine.scratch else "kept"
+        if fate == "emptied":
             shutil.rmtree(machine.scratch)
             machine.scratch.mkdir()
+            emptied.append(machine.name)
+        for path in machine.scratch.glob("*/*.kept") if fate == "damaged" else []:
+            if content := bytearray(path.read_bytes()):
+                content[random.randrange(len(content))] ^= 1
+                path.write_bytes(content)
         machine.start()
+    return emptied
 
 
 def kill(dealer, what, names, random, outage_seconds=0):
-    with dealer.fault(what, names):
+    with dealer.fault(what, names) as facts:
         machines = [dealer.cluster.machines[name] for name in names]
         for machine in machines:
             machine.signal_all(signal.SIGKILL)
         for machine in machines:
             machine.kill()
         time.sleep(outage_seconds)
-        restart(dealer, names, random)
+        facts["empties_all_disks"] = set(restart(dealer, names, random)) >= set(dealer.cluster.workers)
 
 
 def see_out(machines, random):

@@ -367,6 +367,11 @@ def lag(saved, flags=""):
     return lie
 
 
+def resume_from_empty_disks(job):
+    stage("kill", ["w0", "w1", "w2", "w3"])(job)
+    next(it for it in job.events if it["kind"] == "fault")["empties_all_disks"] = True
+
+
 def count_a_dead_worker(job):
     advance(job, lambda _: {})
     job.events.append({"at": 0, "kind": "executors", "workers": ["w0", "w1", "w2", "w3", "spare"]})
@@ -470,9 +475,9 @@ LIES = {
     "a job outlasts a fault that does not heal": [wait_for_the_partition_to_heal],
     "a job's members are at work": [count_a_dead_worker],
     "a job's age is the clock's": [misstate_the_age(28), misstate_the_age(31)],
-    "copies end with their workers": [
-        stage("kill", ["w0", "w1", "w2", "w3"]),
-        stage("kill", state="paused", workers=[]),
+    "only a job's own history is resumed": [
+        stage("kill", rollback={"superstep": 30}),
+        resume_from_empty_disks,
     ],
     "SIGTERM costs no rollback": [stage("SIGTERM", rollback={"to_superstep": 50})],
     "only a rollback redoes supersteps": [after_a_move(supersteps_redone=1)],

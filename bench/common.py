@@ -80,6 +80,8 @@ class Cluster(contextlib.ExitStack):
 
     def __init__(self, binary, store, worker_options, coordinator_options=()):
         super().__init__()
+        # A worker that is killed leaves its checkpoints in its scratch folder.
+        self.scratch = self.enter_context(tempfile.TemporaryDirectory())
         self.coordinator_options = coordinator_options
         self.binary, self.store, self.worker_options, self.workers = binary, store, worker_options, {}
 
@@ -87,7 +89,7 @@ class Cluster(contextlib.ExitStack):
         """The process is killed when the cluster ends."""
         process = subprocess.Popen(
             list(map(str, words)),
-            env={"LOCKSTEP_LOG": "error", **os.environ},
+            env={"LOCKSTEP_LOG": "error", **os.environ, "TMPDIR": self.scratch},
             start_new_session=True,
             preexec_fn=lambda: os.sched_setaffinity(0, cores),
         )

@@ -8,7 +8,7 @@ the 822 MB of a web graph of scale 24 take 39 s to save, in a job of 7 s.
 
 ## The design
 
-[The architecture](../docs/architecture.md#replicas-on-peers) describes it. These were the choices.
+[The architecture](../docs/architecture.md#checkpoints-on-workers) describes it. These were the choices.
 
 - **The members decide, and not the coordinator.** They exchange inventories at the start of an attempt, and one pure function says where to resume
   and who sends what. The coordinator therefore need not know which copies exist, a checkpoint completes without it, and a move needs nothing more.

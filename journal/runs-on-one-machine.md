@@ -63,7 +63,7 @@ These are 50 iterations, from submission to `_SUCCESS`. The memory is the sum of
 
 ### With three losses
 
-This section compares `cfb7f4f` with a later commit, `4e433fa`, which keeps [replicas on peers](../docs/architecture.md#replicas-on-peers) and notices a frozen worker sooner.
+This section compares `cfb7f4f` with a later commit, `4e433fa`, which keeps [replicas on peers](replicas.md) and notices a frozen worker sooner.
 The two took turns on a machine that ran nothing else, with 50 iterations on a `web24` of seed 58213 and default settings. [The trials](../bench/results/losses-4e433fa.csv) are kept.
 
 In the *three losses*, one worker is killed in loading, one is frozen halfway, and one is killed in writing. There are no spares, so each such job ended on 13 workers, in its

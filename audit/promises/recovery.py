@@ -168,18 +168,21 @@ def store_gets_recent_checkpoints(job):
             yield f"{seconds:.1f} s after superstep {due}, where {allowed:.1f} s would do: {brief(status)}"
 
 
-def copies_end_with_their_workers(job):
-    """When all members have been killed, only the store is left, whatever their scratch still holds."""
-    for fault, before, victims in lone_hits(job, "kill"):
-        if victims != set(before["workers"]) or not rollbacks_after(job, fault):
+def only_its_own_history_is_resumed(job):
+    """No rollback leads ahead, as an abandoned checkpoint would.
+
+    With every disk emptied, only the store is left.
+    """
+    for rollback in rollbacks(job):
+        if (rollback["to_superstep"] or 0) > rollback.get("superstep", math.inf):
+            yield f"{rollback} leads beyond what its attempt had reached"
+    for fault in job.of("fault"):
+        if not fault.get("empties_all_disks") or not rollbacks_after(job, fault):
             continue
         rollback = rollbacks_after(job, fault)[-1]
         after = next((it for it in job.of("status") if it["attempt"] >= rollback["attempt"]), None)
         if after and (rollback["to_superstep"] or 0) > (after["checkpoint_superstep"] or 0):
             yield f"after {fault['what']} came {rollback}, and then {brief(after)}"
-    for status in job.of("status"):
-        if status["state"] == "paused" and not status["workers"] and status.get("peer_checkpoint_superstep"):
-            yield f"no worker holds {brief(status)}"
 
 
 def drain_costs_no_rollback(job):
@@ -282,7 +285,7 @@ PROMISES = {
     "a checkpoint on peers outlives a machine": peer_checkpoint_is_true,
     "a checkpoint on peers outlives faults that overlap": peer_checkpoint_outlives_any_faults,
     "the store gets recent checkpoints": store_gets_recent_checkpoints,
-    "copies end with their workers": copies_end_with_their_workers,
+    "only a job's own history is resumed": only_its_own_history_is_resumed,
     "SIGTERM costs no rollback": drain_costs_no_rollback,
     "only a rollback redoes supersteps": only_rollbacks_redo_supersteps,
     "the superstep falls only with a rollback": superstep_falls_only_with_a_rollback,

@@ -54,7 +54,7 @@ class Pods:
     def __init__(
         self, stack: ExitStack, network: Network, folder: Path, sources: dict[str, dict], claims: set[str]
     ):
-        """`sources` has the data of each ConfigMap and Secret, by name. Each pod gets empty volumes for `claims`."""
+        """`sources` has the data of each ConfigMap and Secret, by name. Claims get empty volumes."""
         self._claims = claims
         self._stack, self._network, self._folder, self._sources = stack, network, folder, sources
         self._numbers = itertools.count(2)

@@ -8,12 +8,16 @@ use std::io;
 use std::ops::Range;
 
 use lockstep_protocol::ErasureCode;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::engine::{DefaultEngine, Engine, Naive};
+use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
 
 use crate::disk::PAGE_BYTES;
 
 /// The shards of a stripe have about this many pages together. Decoding has a fixed cost for each stripe.
 const STRIPE_PAGES: usize = 64;
+
+/// The library's fast engine first builds 8 MiB of tables, which smaller segments are not worth. Both give the same bytes.
+const LEAST_BYTES_FOR_TABLES: u64 = 1 << 20;
 
 /// The library works on blocks of this size.
 const SHARD_ALIGNMENT: u64 = 64;
@@ -71,11 +75,24 @@ impl Striping {
     /// `read` fills a buffer with the data shard of an index. `take` is given each parity shard with its index.
     pub fn encode(
         self,
+        read: impl FnMut(u64, u8, &mut Vec<u8>) -> io::Result<()>,
+        take: impl FnMut(u8, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        // With one data shard, encoding only copies.
+        match self.segment_bytes < LEAST_BYTES_FOR_TABLES || self.code.data == 1 {
+            true => self.encode_with(Naive::new(), read, take),
+            false => self.encode_with(DefaultEngine::new(), read, take),
+        }
+    }
+
+    fn encode_with(
+        self,
+        engine: impl Engine,
         mut read: impl FnMut(u64, u8, &mut Vec<u8>) -> io::Result<()>,
         mut take: impl FnMut(u8, &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         let (data, parity, mut shard) = (self.code.data.into(), self.code.parity.into(), Vec::new());
-        let mut encoder = ReedSolomonEncoder::new(data, parity, 2).map_err(io::Error::other)?;
+        let mut encoder = DefaultRateEncoder::new(data, parity, 2, engine, None).map_err(io::Error::other)?;
         for stripe in self.stripes() {
             encoder.reset(data, parity, self.shard_bytes(stripe)).map_err(io::Error::other)?;
             for index in 0..self.code.data {
@@ -97,22 +114,33 @@ impl Striping {
         let mut place = |index: usize, shard: &[u8]| {
             bytes[index * shard_bytes..][..shard_bytes].copy_from_slice(shard);
         };
-        let shards = || shards.iter().map(|(index, shard)| (usize::from(*index), shard));
-        shards().filter(|&(index, _)| index < data).for_each(|(index, shard)| place(index, shard));
-        if shards().any(|(index, _)| index >= data) {
-            let mut restore = || {
-                let mut decoder = ReedSolomonDecoder::new(data, self.code.parity.into(), shard_bytes)?;
-                shards().try_for_each(|(index, shard)| match index.checked_sub(data) {
-                    None => decoder.add_original_shard(index, shard),
-                    Some(nth) => decoder.add_recovery_shard(nth, shard),
-                })?;
-                decoder.decode()?.restored_original_iter().for_each(|(index, shard)| place(index, shard));
-                Ok::<_, reed_solomon_simd::Error>(())
-            };
-            restore().map_err(io::Error::other)?;
-        }
+        let data_shards = shards.iter().filter(|(index, _)| *index < self.code.data);
+        data_shards.clone().for_each(|(index, shard)| place((*index).into(), shard));
+        let restored = match data_shards.count() == data {
+            true => Ok(()),
+            false if self.segment_bytes < LEAST_BYTES_FOR_TABLES => self.restore(Naive::new(), shards, place),
+            false => self.restore(DefaultEngine::new(), shards, place),
+        };
+        restored.map_err(io::Error::other)?;
         let Range { start, end } = self.in_segment(stripe);
         bytes.truncate((end - start) as usize);
         Ok(bytes)
+    }
+
+    /// Hands `place` each data shard that is not among `shards`.
+    fn restore(
+        self,
+        engine: impl Engine,
+        shards: &[(u8, Vec<u8>)],
+        mut place: impl FnMut(usize, &[u8]),
+    ) -> Result<(), reed_solomon_simd::Error> {
+        let (data, parity) = (self.code.data.into(), self.code.parity.into());
+        let mut decoder = DefaultRateDecoder::new(data, parity, shards[0].1.len(), engine, None)?;
+        shards.iter().try_for_each(|(index, shard)| match usize::from(*index).checked_sub(data) {
+            None => decoder.add_original_shard((*index).into(), shard),
+            Some(nth) => decoder.add_recovery_shard(nth, shard),
+        })?;
+        decoder.decode()?.restored_original_iter().for_each(|(index, shard)| place(index, shard));
+        Ok(())
     }
 }

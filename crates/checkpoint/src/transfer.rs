@@ -24,7 +24,7 @@ use crate::watched_writer::WatchedWriter;
 const SENDERS: usize = 2;
 
 /// A segment is fetched and uploaded in pieces of this size.
-const PIECE_BYTES: u64 = 1 << 20;
+const PIECE_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Transfer {
     pub files: Arc<Files>,

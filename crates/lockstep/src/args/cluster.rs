@@ -91,11 +91,11 @@ pub struct WorkerArgs {
     #[arg(long, value_name = "NAME")]
     pub zone: Option<String>,
     /// How long it has after SIGTERM to pass its state on, before it must be gone
-    #[arg(long, value_name = "DURATION", default_value = "20s", value_parser = values::duration)]
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = values::duration)]
     pub notice: Duration,
     /// Its checkpoints vanish when it ends
     // This leaves nothing in the scratch folder, however the process ends. It is off because a lasting worker finds its
-    // checkpoints again after a restart. Only the workers of `run` turn it on. See journal/kept-files.md.
+    // checkpoints again after a restart. Only a local cluster turns it on. See journal/kept-files.md.
     #[arg(long, hide = true)]
     pub ephemeral: bool,
     /// Serve no job but this one

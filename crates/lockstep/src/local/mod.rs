@@ -72,7 +72,9 @@ impl LocalCluster {
         })?;
 
         let (folder, sweeper) = sweeper::temporary_folder()?;
-        let is_ephemeral = plan.store_url.is_none() || plan.only_job.is_some();
+        // Only a cluster that can be started again on the same store and scratch folder has a use for its old checkpoints.
+        let is_ephemeral =
+            plan.store_url.is_none() || plan.only_job.is_some() || plan.resources.scratch.is_none();
         let mut coordinator_options = plan.coordinator_options;
         let store_url = plan.store_url.unwrap_or_else(|| {
             coordinator_options.push("--ephemeral".into());

@@ -4,7 +4,7 @@ use std::fs;
 
 use lockstep_protocol::{Attempt, JobState};
 use lockstep_testkit::S3Server;
-use rustix::process::{Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::eventually;
@@ -14,11 +14,11 @@ use crate::support::network_rig::{
 };
 use crate::support::{Signal, graphs, names, side_by_side};
 
-/// The kernel will kill the executor in the very write that takes any file of its past this size.
-fn kill_on_writing_beyond(rig: &NetworkRig, worker: &str, bytes: u64) {
+/// The kernel will kill the process in the very write that takes any file of its past this size.
+fn kill_on_writing_beyond(process: Pid, bytes: u64) {
     for (resource, limit) in [(Resource::Core, 0), (Resource::Fsize, bytes)] {
         let limit = Rlimit { current: Some(limit), maximum: Some(limit) };
-        prlimit(Some(rig.executor(worker).unwrap()), resource, limit).unwrap();
+        prlimit(Some(process), resource, limit).unwrap();
     }
 }
 
@@ -105,25 +105,29 @@ fn a_checkpoint_that_lacks_a_killed_workers_part_is_never_used() {
         let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", CHECKSUM, [2, 3], "--checkpoint-every 100");
         job.advance_until(|status| status.superstep > 100);
-        job.until(|status| status.checkpoint_superstep == Some(100));
+        job.until(|status| {
+            status.checkpoint_superstep == Some(100) && status.peer_checkpoint_superstep == Some(100)
+        });
         match storage {
-            Folder => kill_on_writing_beyond(&rig, "w1", largest_checkpoint_file_bytes(&rig) / 2),
-            Bucket => rig.hold_writes("w1", "/checkpoints/1-200/"),
+            // The worker dies halfway through keeping its own segment.
+            Folder => kill_on_writing_beyond(rig.pid("w1"), largest_checkpoint_file_bytes(&rig) / 2),
+            // Its segment stays on its disk alone, while the others reach the store.
+            Bucket => {
+                ["w0", "w1", "w2"].iter().for_each(|name| rig.network().block_files("w1", name));
+                rig.hold_writes("w1", "/checkpoints/1-200/");
+            }
         }
         job.advance_until(|status| status.superstep > 200 || status.attempt > Attempt(1));
         match storage {
-            Folder => await_death_in_a_write(&rig, "w1"),
+            Folder => assert_eq!(rig.await_exit("w1").code, None),
             Bucket => {
                 ["w0", "w1", "w2"].iter().for_each(|name| rig.await_write(name, "/checkpoints/1-200/"));
-                rig.kill("w1", Target::Both);
+                rig.lose_with_disks(&["w1"]);
             }
         }
-        let rolled_back = job.until(|status| status.attempt > Attempt(1));
-        assert_eq!(rolled_back.checkpoint_superstep, Some(100));
-        // The others have copies of the lost part. Without those, the job has only the store to go back to.
-        ["w0", "w2"].iter().for_each(|name| rig.kill(name, Target::Executor));
+        assert_eq!(job.until(|status| status.attempt > Attempt(1)).checkpoint_superstep, Some(100));
         job.finish();
-        assert_eq!(job.resumed_supersteps().last(), Some(&100));
+        assert_eq!(job.resumed_supersteps(), [100]);
     });
 }
 
@@ -167,7 +171,7 @@ fn an_executor_that_dies_halfway_through_a_part_leaves_no_trace_in_the_output() 
     let mut job = rig.submit("job", PAGERANK, [2, 3], "--checkpoint-every 10 --output-format tsv");
     let before = job.advance_past_checkpoint(100);
     // As text, a worker's ranks take more room than its part of a checkpoint.
-    kill_on_writing_beyond(&rig, "w1", largest_checkpoint_file_bytes(&rig) + 64);
+    kill_on_writing_beyond(rig.executor("w1").unwrap(), largest_checkpoint_file_bytes(&rig) + 64);
     let report = job.finish_with_the_same_bits();
     await_death_in_a_write(&rig, "w1");
     assert_eq!(report.attempt, Attempt(2));

@@ -1,4 +1,4 @@
-//! A holder is sent only what has changed since the checkpoint before, and its copy is as good as a whole one.
+//! After many checkpoints in a row, a loss resumes from the last.
 
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -38,12 +38,12 @@ fn linger_through_copies(job: &Job, count: usize) -> JobStatus {
 }
 
 #[test]
-fn a_loss_after_many_incremental_checkpoints_resumes_from_the_last() {
+fn a_loss_after_many_checkpoints_resumes_from_the_last() {
     lose_a_worker_after_many_copies(EVERY_SUPERSTEP);
 }
 
 #[test]
-fn on_the_default_schedule_a_loss_resumes_from_the_last_incremental_checkpoint() {
+fn on_the_default_schedule_a_loss_resumes_from_the_last_checkpoint() {
     lose_a_worker_after_many_copies(DEFAULT_SCHEDULE);
 }
 
@@ -63,12 +63,12 @@ fn lose_a_worker_after_many_copies(schedule: &str) {
 }
 
 #[test]
-fn paths_and_components_that_may_settle_resume_from_an_incremental_checkpoint() {
+fn paths_and_components_that_may_settle_resume_from_a_later_checkpoint() {
     lose_a_worker_of_a_short_job(EVERY_SUPERSTEP, 300);
 }
 
 #[test]
-fn on_the_default_schedule_paths_and_components_resume_from_an_incremental_checkpoint() {
+fn on_the_default_schedule_paths_and_components_resume_from_a_later_checkpoint() {
     // The third copy is of superstep 7 at the earliest. With this path both jobs take over 20.
     lose_a_worker_of_a_short_job(DEFAULT_SCHEDULE, 2400);
 }
@@ -94,31 +94,20 @@ fn lose_a_worker_of_a_short_job(schedule: &str, path_edges: u64) {
     });
 }
 
-/// Overwrites the files without names that a worker's executor has in its scratch folder, and counts them.
-fn damage_scratch(rig: &NetworkRig, name: &str) -> usize {
-    let descriptors =
-        fs::read_dir(format!("/proc/{}/fd", rig.executor(name).unwrap().as_raw_nonzero())).unwrap();
-    let paths = descriptors.filter_map(|entry| Some(entry.ok()?.path()));
-    let on_scratch =
-        paths.filter(|path| fs::read_link(path).is_ok_and(|it| it.starts_with(rig.scratch(name))));
-    let files = on_scratch.filter_map(|path| fs::OpenOptions::new().write(true).open(path).ok());
-    files
-        .inspect(|file| file.write_all_at(&vec![7; file.metadata().unwrap().len() as usize], 0).unwrap())
-        .count()
-}
-
 #[test]
-fn after_a_base_is_found_damaged_the_next_checkpoint_is_sent_whole() {
-    let mut rig = NetworkRig::start(Bucket, 0);
-    // With so little memory, they keep their copies on scratch.
-    let names = ["w0", "w1", "w2"];
-    names.iter().for_each(|name| rig.launch_with(name, "--memory 96MiB"));
-    rig.await_workers(3);
+fn after_the_kept_files_are_damaged_the_next_checkpoint_is_sound() {
+    let mut rig = NetworkRig::start(Bucket, 3);
     let (mut job, _) = outrun_the_store(&rig, [2, 3]);
     let damaged_at = job.statuses.latest().unwrap().superstep;
-    assert!(damage_scratch(&rig, "w0") > 0 && damage_scratch(&rig, "w2") > 0);
+    for name in ["w0", "w2"] {
+        let files =
+            rig.kept_files(name).into_iter().filter_map(|it| fs::File::options().write(true).open(it).ok());
+        let damage = |file: &fs::File| {
+            file.write_all_at(&vec![7; file.metadata().unwrap().len() as usize], 0).unwrap()
+        };
+        assert!(files.inspect(damage).count() > 0);
+    }
     let copied = advance_past_copy(&job, damaged_at + 25);
-    rig.await_log("w0", "its base is missing or damaged");
     rig.kill("w1", Target::Both);
     let (_, resumed) = finish(&mut job);
     assert!(oldest(&resumed) >= copied, "resumed from {resumed:?}, not from {copied}");

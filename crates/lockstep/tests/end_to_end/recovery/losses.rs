@@ -1,7 +1,6 @@
 //! What each kind of loss costs, with a store that is too slow to help.
 
 use std::fs;
-use std::path::PathBuf;
 
 use lockstep_protocol::{JobState, JobStatus};
 
@@ -23,15 +22,9 @@ struct Fleet {
 impl Fleet {
     fn start(machines: usize, has_zones: bool) -> Fleet {
         let mut fleet = Fleet { rig: NetworkRig::start(Bucket, 0), has_zones };
-        fleet.rig.kill("c0", Target::Parent);
-        fleet.launch_coordinator();
         (0..machines).for_each(|number| fleet.launch(number));
         fleet.rig.await_workers(machines);
         fleet
-    }
-
-    fn launch_coordinator(&mut self) {
-        self.rig.launch_with("c0", "--segments");
     }
 
     fn launch(&mut self, number: usize) {
@@ -56,17 +49,7 @@ impl Fleet {
     }
 
     fn lose_with_disks(&mut self, numbers: &[usize]) {
-        numbers.iter().for_each(|&it| assert!(self.rig.signal(&name(it), Target::Both, Signal::STOP)));
-        for name in numbers.iter().map(|&number| name(number)) {
-            self.rig.kill(&name, Target::Both);
-            fs::remove_dir_all(self.rig.scratch(&name)).unwrap();
-        }
-    }
-
-    fn kept_files(&self, number: usize) -> Vec<PathBuf> {
-        let entries =
-            |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
-        entries(self.rig.scratch(&name(number))).flat_map(entries).collect()
+        self.rig.lose_with_disks(&Vec::from_iter(numbers.iter().copied().map(name)));
     }
 }
 
@@ -97,7 +80,7 @@ fn the_loss_of_all_executors_or_of_every_process_costs_the_work_since_the_last_l
         (0..3).for_each(|number| fleet.rig.kill(&name(number), target));
         if target == Target::Both {
             (0..3).for_each(|number| fleet.launch(number));
-            fleet.launch_coordinator();
+            fleet.rig.launch("c0");
         }
         // No member begins a superstep before all have ended the one before, and so have written the checkpoint before that.
         finish_from(&mut job, Some(before.superstep.saturating_sub(1)).max(before.peer_checkpoint_superstep));
@@ -133,10 +116,11 @@ fn notice_to_any_share_of_the_workers_costs_nothing() {
             let mut fleet = Fleet::start(4, false);
             let (mut job, _) = fleet.run(program, [1, 4], "");
             leavers.iter().for_each(|&it| assert!(fleet.rig.signal(&name(it), Target::Both, Signal::TERM)));
-            job.advance_until(|status| {
-                status.workers.len() == 4 - leavers.len() && status.state == JobState::Running
+            let moved = job.advance_until(|status| status.workers.len() == 4 - leavers.len());
+            job.advance_until(|status| status.superstep > moved.superstep);
+            leavers.iter().for_each(|&number| {
+                _ = fleet.rig.await_exit(&name(number)).exited_with(0, &["no job needs it"])
             });
-            leavers.iter().for_each(|&number| _ = fleet.rig.await_exit(&name(number)).succeeded());
             assert_eq!(job.finish().supersteps_redone, 0);
         },
     );
@@ -184,7 +168,8 @@ fn damaged_and_foreign_files_on_a_returning_worker_are_not_used() {
         let mut fleet = Fleet::start(4, false);
         let (mut job, before) = fleet.run(CHECKSUM, [4, 4], "");
         [0, 1].into_iter().for_each(|number| fleet.rig.kill(&name(number), Target::Both));
-        let contents = |number| fleet.kept_files(number).into_iter().map(|it| (fs::read(&it).unwrap(), it));
+        let contents =
+            |number| fleet.rig.kept_files(&name(number)).into_iter().map(|it| (fs::read(&it).unwrap(), it));
         let (other, _) = contents(0).max_by_key(|(bytes, _)| bytes.len()).unwrap();
         for (mut bytes, path) in contents(1).filter(|(bytes, _)| !bytes.is_empty()) {
             damage(&mut bytes, &other);
@@ -214,7 +199,7 @@ fn a_jobs_files_are_deleted_at_its_end_and_when_a_worker_returns_after_that() {
     let (mut job, _) = fleet.run(CHECKSUM, [2, 3], "");
     fleet.rig.kill("w1", Target::Both);
     job.finish();
-    assert!(!fleet.kept_files(1).is_empty());
+    assert!(!fleet.rig.kept_files("w1").is_empty());
     fleet.launch(1);
     eventually(|| {
         let left =

@@ -1,6 +1,6 @@
-//! Members keep checkpoints among themselves, and go back to the store's only when those are lost too.
+//! Workers keep checkpoints among themselves, and go back to the store's only when those are lost too.
 
-use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
@@ -9,7 +9,7 @@ use crate::support::graphs::{self, long_road};
 use crate::support::network_rig::{
     CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, SUPERSTEPS, Target, WCC,
 };
-use crate::support::{Signal, names, side_by_side};
+use crate::support::{Signal, eventually, names, side_by_side};
 
 /// Keeps all workers from saving the graph or any checkpoint.
 pub(super) fn block_saving(rig: &NetworkRig) {
@@ -20,7 +20,8 @@ pub(super) fn block_saving(rig: &NetworkRig) {
 /// Brings the job to a standstill past a checkpoint on the peers of `superstep` or later, and gives that of the newest.
 #[track_caller]
 pub(super) fn advance_past_copy(job: &Job, superstep: u64) -> u64 {
-    let status = job.advance_until(|status| status.peer_checkpoint_superstep >= Some(superstep));
+    job.advance_until(|status| status.superstep >= superstep);
+    let status = job.creep_until(|_| 512, |status| status.peer_checkpoint_superstep >= Some(superstep));
     assert!(status.state == JobState::Running && status.superstep < SUPERSTEPS, "{status:?}");
     status.peer_checkpoint_superstep.unwrap()
 }
@@ -121,10 +122,8 @@ fn a_second_loss_before_the_next_superstep_resumes_from_the_same_copies() {
     let copied = advance_past_copy(&job, 20);
     let before = job.statuses.latest().unwrap();
     rig.kill("w1", Target::Both);
-    // The members plan once they have copied again what had lost its copy.
     let planning = job.creep_until(|_| 256, |status| status.phases.plan > before.phases.plan);
     assert_eq!(planning.attempt, Attempt(2));
-    // It was the holder of some of the first victim's partitions, and the other way round.
     rig.kill("w2", Target::Both);
     let (report, resumed) = finish(&mut job);
     assert_eq!((names(&report).len(), report.checkpoint_superstep), (2, None));
@@ -132,25 +131,29 @@ fn a_second_loss_before_the_next_superstep_resumes_from_the_same_copies() {
 }
 
 #[test]
-fn a_loss_in_the_middle_of_a_copy_goes_back_to_the_copy_before() {
+fn a_loss_in_the_middle_of_a_protection_goes_back_to_the_checkpoint_before() {
     side_by_side([Signal::KILL, Signal::STOP], |signal| {
         let mut rig = NetworkRig::with_timeout(Bucket, 3, FAILURE_TIMEOUT);
-        // These vertices send nothing to other workers, so a copy has far more bytes than a superstep.
+        // These vertices send nothing to other workers, so a checkpoint has far more bytes than a superstep.
         rig.put_edges(graphs::self_loops(60_000).and(graphs::random(1000, 300)).tsv());
         block_saving(&rig);
-        let mut job = rig.submit("job", ("checksum --iterations 8", ""), [2, 3], "");
-        let copying = job.step_until(2048, |status| status.phases.final_checkpoint > 0.3);
-        let copied = copying.peer_checkpoint_superstep.unwrap();
-        assert_eq!(copying.state, JobState::Running);
+        let mut job = rig.submit("job", CHECKSUM, [2, 3], "--checkpoint-every 100");
+        assert_eq!(advance_past_copy(&job, 100), 100);
+        // A fragment now takes several seconds to leave.
+        ["w0", "w2"].into_iter().for_each(|peer| rig.network().throttle("w1", peer, 20_000));
+        let sending = job.advance_until(|status| status.superstep > 200);
+        let is_of_200 = |path: &&PathBuf| path.to_string_lossy().contains("-200-1-fragment");
+        eventually(|| {
+            rig.kept_files("w0").iter().find(is_of_200).map(drop).ok_or("no fragment has begun".into())
+        });
         match signal {
             Signal::KILL => rig.kill("w1", Target::Both),
             _ => assert!(rig.signal("w1", Target::Both, signal)),
         }
-        job.until(|status| status.attempt > copying.attempt);
-        // The network still has the rest of its copy, which a holder that has yet to hear of the new attempt would take.
+        // The network still has the rest of its fragments.
         ["w0", "w2"].into_iter().for_each(|peer| rig.network().block("w1", peer));
-        let (report, resumed) = finish(&mut job);
-        assert_eq!((resumed, report.supersteps_redone), (vec![copied], 8 - copied));
+        assert_eq!(sending.workers[1].name, "w1");
+        assert_eq!(finish(&mut job).1, [100]);
     });
 }
 
@@ -185,19 +188,26 @@ pub(super) fn outrun_the_store(rig: &NetworkRig, workers: [u32; 2]) -> (Job, u64
 }
 
 #[test]
-fn losing_an_owner_and_its_holder_or_all_workers_resumes_from_the_store() {
-    side_by_side([&["w1", "w2"][..], &["w0", "w1", "w2", "w3"]], |victims| {
+fn a_loss_beyond_the_code_resumes_from_the_store_unless_the_disks_come_back() {
+    let losses = [&["w0", "w1", "w2"][..], &["w0", "w1", "w2", "w3"]];
+    side_by_side(losses.into_iter().flat_map(|it| [(it, false), (it, true)]), |(victims, keeps_disks)| {
         let mut rig = NetworkRig::start(Bucket, 4);
         let (mut job, stored) = outrun_the_store(&rig, [4, 4]);
-        let copied = job.statuses.latest().unwrap().peer_checkpoint_superstep.unwrap();
-        victims.iter().for_each(|victim| rig.kill(victim, Target::Both));
+        let protected = job.statuses.latest().unwrap().peer_checkpoint_superstep.unwrap();
+        match keeps_disks {
+            true => victims.iter().for_each(|victim| rig.kill(victim, Target::Both)),
+            false => rig.lose_with_disks(victims),
+        }
         job.until(|status| status.state == JobState::Paused && status.peer_checkpoint_superstep.is_none());
-        // They come back with their scratch folders as they left them.
         victims.iter().for_each(|victim| rig.launch(victim));
         // A checkpoint whose files were saved before the block may have been logged only since.
         let last = job.until(|status| status.attempt > Attempt(1)).checkpoint_superstep.unwrap();
-        assert!((stored..copied).contains(&last), "{last}, with {stored} stored and {copied} copied");
-        assert_eq!(finish(&mut job).1, [last]);
+        match finish(&mut job).1[..] {
+            [resumed] if keeps_disks => assert!(resumed >= protected, "{resumed}, not {protected}"),
+            ref resumed => {
+                assert!(resumed == [last] && (stored..protected).contains(&last), "{resumed:?}, {last}")
+            }
+        }
     });
 }
 
@@ -219,13 +229,13 @@ fn a_whole_machine_of_eight_workers_is_lost_and_the_job_resumes_from_the_other_m
 }
 
 #[test]
-fn the_copies_of_a_worker_that_wakes_after_the_job_went_on_are_not_used() {
-    let mut rig = NetworkRig::start(Bucket, 4);
-    let (mut job, stored) = outrun_the_store(&rig, [2, 4]);
+fn the_files_of_a_worker_that_wakes_after_the_job_went_on_are_not_used() {
+    let mut rig = NetworkRig::start(Bucket, 5);
+    let (mut job, stored) = outrun_the_store(&rig, [2, 5]);
     let before = job.statuses.latest().unwrap();
-    // With the sleeper's copies, the checkpoint that the job is about to abandon would be whole again.
+    // With the sleeper's files, the checkpoint that the job is about to abandon would be whole again.
     assert!(rig.signal("w1", Target::Both, Signal::STOP));
-    rig.kill("w2", Target::Both);
+    rig.lose_with_disks(&["w2", "w3"]);
     job.until(|status| status.attempt > before.attempt && status.workers.len() == 2);
     let planning = job.creep_until(|_| 256, |status| status.phases.plan > before.phases.plan);
     assert!(rig.signal("w1", Target::Both, Signal::CONT));
@@ -258,7 +268,6 @@ fn the_store_gets_a_checkpoint_even_if_no_attempt_lasts_long_enough_to_upload_on
     workers.iter().for_each(|name| rig.hold_writes(name, "/checkpoints/"));
     let mut job = rig.submit("job", CHECKSUM, [3, 3], "--checkpoint-every 2");
     let mut status = job.until(|status| status.workers.len() == 3);
-    // If only its executor died, twice and without progress in between, the worker would be given another's partitions.
     let end_attempt = |rig: &mut NetworkRig, status: &JobStatus| {
         rig.kill("w2", Target::Both);
         rig.launch("w2");
@@ -268,26 +277,23 @@ fn the_store_gets_a_checkpoint_even_if_no_attempt_lasts_long_enough_to_upload_on
         job.creep_until(|_| 1024, |next| next.peer_checkpoint_superstep > Some(status.superstep));
         status = end_attempt(&mut rig, &status);
     }
-    // The third upload was resumable. From now on one more member gets its partitions through in each attempt.
+    // From now on one more worker gets its segment through in each attempt, and no attempt takes a checkpoint.
     let (store, third_at_most) = (rig.place.store("store"), status.superstep);
-    let saved_partitions = || {
-        let paths = store.list("jobs/job/checkpoints").unwrap().into_iter().map(|file| file.path);
-        let of_third = paths.filter(|path| path.contains("/checkpoints/3-"));
-        BTreeSet::from_iter(of_third.map(|path| path.rsplit('-').next().unwrap().to_owned())).len()
-    };
+    assert_eq!(status.checkpoint_superstep, None);
     for (nth, writer) in workers.into_iter().enumerate() {
-        assert_eq!(status.checkpoint_superstep, None);
         rig.store_proxy(writer).heal();
-        job.creep_until(|_| 1024, |_| saved_partitions() >= 16 * (nth + 1));
+        eventually(|| {
+            let files = store.list("jobs/job/checkpoints").unwrap();
+            (files.len() > nth).then_some(()).ok_or(format!("the store has only {files:?}"))
+        });
         if writer != "w2" {
             status = end_attempt(&mut rig, &status);
         }
     }
     let stored = job.until(|next| next.checkpoint_superstep.is_some());
     assert!(stored.attempt == Attempt(6) && stored.checkpoint_superstep <= Some(third_at_most), "{stored:?}");
-    // A file that an attempt's end interrupts may be written twice.
-    assert!(rig.count_writes("w0", "/checkpoints/3-") <= 16 + 3);
-    workers.iter().for_each(|name| rig.kill(name, Target::Both));
+    rig.lose_with_disks(&workers);
+    let last = job.until(|next| next.state == JobState::Paused).checkpoint_superstep;
     workers.iter().for_each(|name| rig.launch(name));
-    assert_eq!(finish(&mut job).1.last().copied(), stored.checkpoint_superstep);
+    assert!(finish(&mut job).1.last().copied() >= last);
 }

@@ -1,4 +1,4 @@
-//! A paused job's survivors save its checkpoint before an older job takes their workers.
+//! A paused job's checkpoint stays on the workers that an older job takes from it.
 
 use lockstep_protocol::{JobState, JobStatus};
 
@@ -21,15 +21,17 @@ fn a_job_that_gives_its_workers_to_an_older_one_resumes_from_the_checkpoint_that
             rig.put_edges(long_road().tsv());
         }
         let names = ["w0", "w1", "w2", "w3", "w4"];
-        // No checkpoint goes to the store while its graph is not there.
-        names
-            .into_iter()
-            .for_each(|name| rig.store_proxy(name).turn_away(|line| line.contains("/older/graph/")));
+        // No checkpoint gets to the store.
+        names.into_iter().for_each(|name| {
+            rig.store_proxy(name)
+                .turn_away(|line| line.contains("/older/graph/") || line.contains("/checkpoints/"))
+        });
         let mut older = rig.submit("older", CHECKSUM, [2, 2], "");
         let of_older = older.until(|status| status.workers.len() == 2).workers;
         let victim = names.into_iter().find(|name| of_older.iter().all(|it| it.name != *name)).unwrap();
         for name in names.into_iter().filter(|&name| name == victim || !saves_some_of_the_graph) {
-            rig.store_proxy(name).turn_away(|line| line.contains("/graph/"));
+            rig.store_proxy(name)
+                .turn_away(|line| line.contains("/graph/") || line.contains("/checkpoints/"));
         }
         let (question, how) = (format!("{program} --input {}", rig.place.url("edges")), how.to_owned());
         let (id, output) = ("younger".to_owned(), "other".to_owned());

@@ -35,7 +35,7 @@ fn reverse_edges(text: &str) -> String {
 
 #[test]
 fn a_rebuild_from_other_edges_fails_the_job_although_the_size_and_time_are_the_same() {
-    let cases = [Loss::OwnerAndHolder, Loss::Everything];
+    let cases = [Loss::TwoWorkersAndAllDisks, Loss::Everything];
     in_each_case(cases.map(|loss| (FOLDER, loss)), |rig, loss| {
         let (job, _) = start_and_freeze(rig);
         // With everything lost, only the checkpoint is left to tell what was read.
@@ -122,7 +122,7 @@ fn a_rebuild_from_an_input_that_has_changed_fails_the_job() {
         let (job, _) = start_and_freeze(rig);
         damage(rig, "graph", Damage::Truncated);
         change_one_edge(rig);
-        let before = lose(rig, &job, Loss::OwnerAndHolder);
+        let before = lose(rig, &job, Loss::TwoWorkersAndAllDisks);
         rig.assert_ends_without_output(&job, JobState::Failed, &[INPUT, "changed"]);
         let statuses = job.statuses.statuses();
         assert!(!statuses.iter().any(|it| it.attempt > before.attempt && it.state == JobState::Running));
@@ -135,7 +135,7 @@ fn a_rebuild_from_an_input_that_has_gone_pauses_the_job_until_it_is_back() {
         let (job, _) = start_and_freeze(rig);
         damage(rig, "graph", Damage::Truncated);
         rig.volume.publish(INPUT, "aside").and_then(|()| rig.volume.delete(INPUT)).unwrap();
-        let before = lose(rig, &job, Loss::OwnerAndHolder);
+        let before = lose(rig, &job, Loss::TwoWorkersAndAllDisks);
         job.statuses
             .until(|it| it.state == JobState::Paused && it.reason.as_ref().unwrap().contains("vanished"));
         let statuses = job.statuses.statuses();

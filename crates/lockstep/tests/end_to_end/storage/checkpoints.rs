@@ -120,7 +120,10 @@ fn a_job_finishes_while_its_uploads_are_held_and_leaves_nothing_behind() {
         let job = rig.submit("--workers 2 --checkpoint-every 1");
         rig.worker_tap.await_struck(held);
         let report = rig.finish(&job);
-        assert_eq!((report.attempt.0, report.checkpoint_superstep), (1, None));
+        assert!(
+            report.attempt.0 == 1 && (held == GRAPH || report.checkpoint_superstep.is_none()),
+            "{report:?}"
+        );
         let lasting = |path: &String| {
             path.starts_with("log/")
                 || path.starts_with("coordinators/")
@@ -143,7 +146,10 @@ fn the_last_two_checkpoints_are_kept_and_no_others() {
         let kept = rig.freeze_checkpoints(&job);
         for superstep in kept {
             let names = rig.paths_in(&format!("store/jobs/job/checkpoints/2-{superstep}"));
-            assert_eq!(Vec::from_iter(names.iter().map(|name| name.split_once('.').unwrap().0)), ["0", "1"]);
+            assert_eq!(
+                Vec::from_iter(names.iter().map(|name| name.split_once('.').unwrap().0)),
+                ["2-0", "2-1"]
+            );
         }
         let complete: BTreeSet<_> =
             job.statuses.statuses().iter().flat_map(|it| it.checkpoint_superstep).collect();

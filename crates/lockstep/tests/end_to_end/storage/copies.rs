@@ -6,7 +6,7 @@ use lockstep_protocol::JobState;
 
 use crate::support::own_programs::{binary, spawn};
 use crate::support::scripts::shell;
-use crate::support::{Cluster, Signal, Site, eventually, graphs};
+use crate::support::{Cluster, Signal, Site, eventually, graphs, kept_files};
 
 /// Copies the store to `copy`, but for the files that come and go meanwhile. The copy passes for the store, as one does that a
 /// missing mount has uncovered.
@@ -76,7 +76,11 @@ fn a_worker_that_alone_cannot_find_the_checkpoint_does_not_get_it_discarded() {
     let copied = cluster.status(&job).superstep;
     let before = cluster.await_status(&job, |status| status.checkpoint_superstep > Some(copied + 100));
 
+    // The stale worker must not have fragments to resume from.
+    ["w0", "stale"].iter().for_each(|name| cluster.workers[*name].signal_group(Signal::STOP));
+    kept_files(&site.path("tmp")).into_iter().for_each(|path| fs::remove_file(path).unwrap());
     cluster.workers["w0"].signal_group(Signal::KILL);
+    cluster.workers["stale"].signal_group(Signal::CONT);
     let paused = cluster.await_status(&job, |status| {
         assert!(status.checkpoint_superstep >= before.checkpoint_superstep, "{status:?}");
         status.state == JobState::Paused

@@ -18,18 +18,18 @@ pub enum Damage {
 pub enum Loss {
     /// The member of rank 1, whose files are the ones damaged.
     OneWorker,
-    /// The member of rank 1, whose files are the ones damaged, and one that has copies of its partitions.
+    /// The members of ranks 1 and 2, and the checkpoints on all disks, which only the third worker's readers find out.
     /// The second comes back.
-    OwnerAndHolder,
-    /// All processes. One worker fewer comes back.
+    TwoWorkersAndAllDisks,
+    /// All processes and their disks. One worker fewer comes back.
     Everything,
 }
 
 const CASES: [(Damage, Loss); 4] = [
-    (Damage::FlippedBit, Loss::OwnerAndHolder),
+    (Damage::FlippedBit, Loss::TwoWorkersAndAllDisks),
     (Damage::Truncated, Loss::Everything),
     (Damage::Swapped, Loss::Everything),
-    (Damage::Deleted, Loss::OwnerAndHolder),
+    (Damage::Deleted, Loss::TwoWorkersAndAllDisks),
 ];
 
 /// Damages the second file in a folder of the job's.
@@ -52,7 +52,7 @@ pub fn start_and_freeze(rig: &mut StorageRig) -> (Job, [u64; 2]) {
     rig.start("", 3);
     let job = rig.submit("--workers 3 --checkpoint-every 2");
     let checkpoints = rig.freeze_checkpoints(&job);
-    // Until the peers have a newer one, a survivor's copies of the store's newest would stand in for its files.
+    // Until the workers have a newer one, their files of the store's newest would stand in for those in the store.
     let copied = job.statuses.until(|status| status.peer_checkpoint_superstep > Some(checkpoints[1]));
     job.statuses.until(|status| status.superstep > copied.superstep + 1);
     (job, checkpoints)
@@ -63,14 +63,17 @@ pub fn lose(rig: &mut StorageRig, job: &Job, loss: Loss) -> JobStatus {
     let before = rig.cluster.status(&job.id);
     match loss {
         Loss::OneWorker => rig.kill_worker(&before.workers[1].name),
-        Loss::OwnerAndHolder => {
-            // Stopped first, so that it cannot hand its copies on between the two deaths.
-            rig.cluster.workers[&before.workers[2].name].signal_group(Signal::STOP);
+        Loss::TwoWorkersAndAllDisks => {
+            // The coordinator is stopped meanwhile, so that no attempt can begin between the losses.
+            rig.cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::STOP));
             before.workers[1..].iter().for_each(|member| rig.kill_worker(&member.name));
+            rig.empty_disks();
+            rig.cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::CONT));
             rig.add_worker(&before.workers[2].name, "");
         }
         Loss::Everything => {
             rig.kill_everything();
+            rig.empty_disks();
             rig.start("", 2);
         }
     }

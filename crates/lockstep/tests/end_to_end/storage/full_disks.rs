@@ -249,7 +249,7 @@ fn spools_leave_room_on_their_disk_and_go_when_the_output_needs_more() {
 }
 
 #[test]
-fn short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_copies() {
+fn short_of_memory_and_with_a_full_scratch_disk_a_loss_costs_no_checkpoint() {
     in_each_case([(FOLDER, false), (FOLDER, true)], |rig, is_full| {
         rig.start("", 0);
         let memory = advised_memory(rig, 2, "--workers 2");
@@ -262,17 +262,12 @@ fn short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_c
         ["w0", "w1", "spare"].iter().for_each(|name| rig.add_worker(name, &options));
         rig.cluster.await_workers(3);
         let job = rig.submit("--workers 2 --checkpoint-every 2");
-        let mut before = job.statuses.until(|it| it.checkpoint_superstep >= Some(4));
-        if !is_full {
-            // An upload can overtake the copy of its checkpoint, and a loss just then rightly goes back to the store's.
-            let [_, stored] = rig.freeze_checkpoints(&job);
-            before = job.statuses.until(|it| it.peer_checkpoint_superstep >= Some(stored));
-            rig.worker_tap.hold_reads_too(CHECKPOINTS);
-        }
-        assert_eq!(before.peer_checkpoint_superstep.is_none(), is_full, "{before:?}");
+        let [_, stored] = rig.freeze_checkpoints(&job);
+        let before = job.statuses.until(|it| it.peer_checkpoint_superstep > Some(stored));
+        rig.worker_tap.hold_reads_too(CHECKPOINTS);
         rig.kill_worker(&before.workers[0].name);
-        assert!(job.until_running_after(&before).superstep >= 4);
-        rig.worker_tap.hold_reads(if is_full { "/nothing/" } else { CHECKPOINTS });
+        assert!(Some(job.until_running_after(&before).superstep) >= before.peer_checkpoint_superstep);
+        rig.worker_tap.hold_reads(CHECKPOINTS);
         assert_eq!(rig.finish(&job).attempt.0, 2);
     });
 }
@@ -287,5 +282,5 @@ fn a_graph_that_is_too_large_to_be_saved_does_not_fail_its_job() {
     command.args(["-c", &line]).arg(env!("CARGO_BIN_EXE_lockstep"));
     Process::spawn(command).finish().succeeded();
     let report: JobStatus = serde_json::from_slice(&fs::read(site.path("report.json")).unwrap()).unwrap();
-    assert_eq!((report.attempt.0, report.checkpoint_superstep), (1, None));
+    assert_eq!((report.attempt.0, report.saving.graph_bytes), (1, 0));
 }

@@ -19,8 +19,10 @@ mod storage;
 pub mod storage_rig;
 pub mod watcher;
 
+use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::net::{SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -54,6 +56,15 @@ pub fn eventually<T>(mut probe: impl FnMut() -> Result<T, String>) -> T {
         }
         thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Lists the checkpoint files of all workers that use this scratch folder.
+pub fn kept_files(scratch: &Path) -> Vec<PathBuf> {
+    let entries = |folder: &Path| {
+        Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()))
+    };
+    let files = entries(scratch).into_iter().flat_map(|folder| entries(&folder));
+    files.filter(|path| path.extension().is_some_and(|it| it == "kept")).collect()
 }
 
 /// One of millions of loopback addresses, so that it stays free while its process is down.

@@ -26,7 +26,7 @@ use rustix::process::{self, Pid};
 
 pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, OFTEN, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
 pub use self::network::{CLIENT, Mishap, Network, Stall};
-use crate::support::{Outcome, Process, Signal, Site, Storage, eventually, private_address};
+use crate::support::{Outcome, Process, Signal, Site, Storage, eventually, kept_files, private_address};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -259,6 +259,20 @@ impl NetworkRig {
 
     pub fn scratch(&self, name: &str) -> PathBuf {
         self.place.site.path(&format!("scratch-{name}"))
+    }
+
+    /// The checkpoint files on a worker's disk.
+    pub fn kept_files(&self, name: &str) -> Vec<PathBuf> {
+        kept_files(&self.scratch(name))
+    }
+
+    /// Kills workers at one moment, and empties their disks.
+    pub fn lose_with_disks(&mut self, names: &[impl AsRef<str>]) {
+        names.iter().for_each(|name| assert!(self.signal(name.as_ref(), Target::Both, Signal::STOP)));
+        for name in names.iter().map(AsRef::as_ref) {
+            self.kill(name, Target::Both);
+            std::fs::remove_dir_all(self.scratch(name)).unwrap();
+        }
     }
 
     /// Of each node, over all its restarts.

@@ -62,6 +62,7 @@ pub struct Network {
 #[derive(Default)]
 struct State {
     blocked: Vec<Route>,
+    files_blocked: Vec<Route>,
     /// The bytes a second that each connection on a route may carry.
     throttles: BTreeMap<Route, usize>,
     /// The control connections that have stalled, each with the name of the end that is no longer heard.
@@ -110,6 +111,11 @@ impl Network {
     /// Lets nothing through in one direction, not even the news that a connection has closed.
     pub fn block(&self, from: &str, to: &str) {
         self.change(|state| state.blocked.push((from.into(), to.into())));
+    }
+
+    /// Makes a worker hang up on another that asks to put or get files. Links between their executors still work.
+    pub fn block_files(&self, from: &str, to: &str) {
+        self.state.lock().files_blocked.push((from.into(), to.into()));
     }
 
     /// Undoes one [`Network::block`]. What was sent meanwhile arrives now.
@@ -266,6 +272,11 @@ impl Network {
     ) -> io::Result<(String, [Stream; 2], bool)> {
         let (call, socket) = match caller.take_caller(PATIENCE)? {
             Caller::Executor(call, socket) => (call, socket),
+            Caller::Files(from, _)
+                if self.state.lock().files_blocked.contains(&(from.clone(), to.into())) =>
+            {
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
             Caller::Files(from, caller) => {
                 let callee = self.dial(&from, to, target)?.ask_for_files(&from, PATIENCE)?;
                 let ends = [caller, callee].map(|end| end.with_buffers(BUFFER_BYTES));

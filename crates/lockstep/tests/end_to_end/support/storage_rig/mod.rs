@@ -133,6 +133,12 @@ impl StorageRig<'_> {
         self.cluster.workers.clear();
     }
 
+    /// Deletes the checkpoints of all workers that use the temporary folder for scratch. Those that live find them gone.
+    pub fn empty_disks(&self) {
+        let files = support::kept_files(&self.cluster.site.path("tmp"));
+        files.into_iter().for_each(|path| _ = std::fs::remove_file(path));
+    }
+
     pub fn taps(&self) -> [&Tap; 2] {
         [&self.coordinator_tap, &self.worker_tap]
     }
