@@ -34,6 +34,9 @@ use crate::{ConnectionId, Machine, Tick};
 /// What is left of the notice for stopping the executor and the process, on a machine that may be busy.
 const TIME_TO_EXIT: Duration = Duration::from_secs(2);
 
+/// So much memory may always hold files that the disk refuses. It counts among the fixed buffers of the process.
+const LEAST_FILE_MEMORY_BYTES: u64 = 1 << 20;
+
 /// A worker that has notice and loses its leader looks for another coordinator for this long.
 const SEARCH_TIME: Duration = Duration::from_secs(2);
 
@@ -203,7 +206,12 @@ impl Worker {
                 .scratch_bytes
                 .saturating_sub(shares().map(|it| it.scratch_bytes).sum()),
             // The other half is left for the executor to grow into, as it does in a recovery.
-            memory_bytes: self.resources.memory_bytes.saturating_sub(peak_bytes) / 2,
+            memory_bytes: self
+                .resources
+                .memory_bytes
+                .saturating_sub(peak_bytes)
+                .max(2 * LEAST_FILE_MEMORY_BYTES)
+                / 2,
         }
     }
 
