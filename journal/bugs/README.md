@@ -6,18 +6,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [Leavers that have the only copies can wait too long to be donors](leavers-wait-too-long-to-be-donors.md)
-- [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
-- [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
-- [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
-- [An evicted worker's copies are not used once all members of an attempt that it has missed are lost](reserve-without-a-witness-is-not-used.md)
-- [`doctor` cannot check the workers of a paused job while they save its checkpoint](doctor-waits-for-a-slow-salvage.md)
-- [Members that get SIGTERM during a long write can take the last checkpoint with them, if the store is slow too](notice-while-writing-loses-the-last-checkpoint.md)
-- [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
 - [One machine's misread can still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
 - [A job of one worker fails on that worker's refusals while the cluster's other workers are down](lone-member-is-refused-while-others-are-down.md)
-- [A job that cannot spare a member keeps single copies for the rest of its write](job-without-a-spare-writes-with-single-copies.md)
-- [SIGTERM to a member that has written its part can have all parts written again](drained-writer-has-the-parts-written-again.md)
 - [One faulty machine can still fail a job while the other machines serve another](one-machine-still-fails-a-job-beside-busy-workers.md)
 
 ## Lost data
@@ -171,6 +161,16 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
+- [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
+- [Leavers that have the only copies can wait too long to be donors](leavers-wait-too-long-to-be-donors.md)
+- [Executors that stall for a failure timeout are ended with the only copies](paused-executors-lose-the-checkpoint.md)
+- [An evicted worker's copies are not used once all members of an attempt that it has missed are lost](reserve-without-a-witness-is-not-used.md)
+- [Members that get SIGTERM during a long write can take the last checkpoint with them, if the store is slow too](notice-while-writing-loses-the-last-checkpoint.md)
+- [`doctor` cannot check the workers of a paused job while they save its checkpoint](doctor-waits-for-a-slow-salvage.md)
+- [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
+- [A job that cannot spare a member keeps single copies for the rest of its write](job-without-a-spare-writes-with-single-copies.md)
+- [SIGTERM to a member that has written its part can have all parts written again](drained-writer-has-the-parts-written-again.md)
 - [A short remount of the input's disk can fail a job that lists its input or reads a prepared graph](short-remount-still-fails-some-jobs.md)
 - [The same `run` on a machine with more cores failed its job, or waited for ever](run-on-more-cores-fails-its-job.md)
 - [A job that paused just after its first checkpoint let a leaver go with the only copies](pause-lets-a-leaver-go-with-the-first-checkpoint.md)

@@ -8,6 +8,6 @@
 
 **Fix.** Until the members have agreed, a job that has ever had a checkpoint on its peers is taken to have one. Leavers are waited for until then in any job that has loaded, since its first checkpoint may not have been reported. The simulator showed that case in two of 12,000 runs.
 
-**Test.** `a_silent_member_is_waited_for_while_nobody_knows_which_checkpoint_the_peers_still_have`.
+**Test.** `a_member_that_falls_silent_in_the_recovery_from_two_losses_costs_no_checkpoint`.
 
 **Cost.** A member that falls silent at the very start of a recovery is waited for from two to twelve failure timeouts longer, even if the checkpoint is indeed gone.

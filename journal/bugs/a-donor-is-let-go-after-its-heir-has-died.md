@@ -9,6 +9,6 @@ which had the only copies left. The job went back to the store's checkpoint.
 
 **Fix.** It is needless only while all owners are present and sound. Otherwise it hands its states on again, within the time of its notice.
 
-**Test.** `a_donor_with_notice_hands_on_again_if_an_owner_is_lost_just_after_it_has_got_the_states` (machines).
+**Test.** `a_paused_job_keeps_its_checkpoint_if_a_worker_is_lost_just_after_a_leaver_has_handed_on` (machines).
 
 **Cost.** Such a donor stays for one more attempt.

@@ -25,9 +25,9 @@ The simulator used to excuse every leaver that had been halted. It now excuses o
 fewer owners than `--min-workers` only in an attempt that runs no superstep, and that seats a reserve or a donor with notice.
 
 **Test.** `a_worker_that_storage_has_refused_hands_on_when_its_notice_comes_in_a_pause`,
-`a_leaver_hands_on_after_a_loss_although_the_job_must_pause`, `a_worker_whose_notice_comes_in_a_pause_hands_on_only_if_it_alone_has_some_states`,
-`a_new_leader_of_a_paused_job_keeps_a_leaver_that_has_the_copies_of_a_member_that_is_long_gone`,
-`a_leaver_in_reserve_hands_on_if_a_loss_pauses_the_job_before_its_move_has_resumed`, `the_last_members_of_a_paused_job_save_its_checkpoint_before_they_leave` and
+`a_leaver_hands_on_after_a_loss_although_the_job_must_pause`, `workers_whose_notices_come_in_a_pause_go_one_after_another_and_leave_the_checkpoint`,
+`a_leaver_hands_on_under_the_new_leader_of_a_job_that_has_long_been_paused`,
+`a_leaver_hands_on_if_a_loss_pauses_the_job_before_its_move_has_resumed`, `the_last_members_of_a_paused_job_save_its_checkpoint_before_they_leave` and
 `a_paused_job_does_not_give_up_what_silent_members_have_for_the_sake_of_a_leaver`.
 
 **Cost.** Such a pause raises `attempt` by one more, and a paused job may keep a spare that has taken its states. If the owners lack the memory to compute, one more attempt is needed

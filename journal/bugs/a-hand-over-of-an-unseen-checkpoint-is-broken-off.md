@@ -9,6 +9,6 @@ Some of its owners had notice too. The leader ended the attempt with the donors 
 
 **Fix.** An attempt that has donors may have a checkpoint too, until its members have said where they resume.
 
-**Test.** `workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on` (simulator).
+**Test.** `a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_abandoned` (simulator).
 
 **Cost.** Such owners stay for the hand-over, and are donors in one more attempt.

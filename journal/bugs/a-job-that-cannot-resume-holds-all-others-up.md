@@ -11,8 +11,8 @@ A younger job that needed those waited for ever, even if the store had all that 
 and the store has its newest checkpoint. Otherwise they count as gone: a queued job starts without them if its `--min-workers` allows, and else it lets others pass and names the paused job.
 A younger paused job that needs them lets others pass too.
 
-**Test.** `a_job_that_the_cluster_has_long_been_too_small_for_gives_its_workers_up_if_that_costs_no_superstep`, `a_queued_job_that_needs_the_workers_of_a_long_paused_one_lets_others_pass`,
-`a_paused_job_that_needs_the_workers_of_an_older_one_gets_them_or_lets_others_pass` and `a_job_that_keeps_trying_a_bad_worker_gives_way_to_a_younger_paused_job`.
+**Test.** `a_job_that_the_cluster_has_long_been_too_small_for_gives_its_workers_up_if_that_costs_no_superstep`, `a_queued_job_gets_the_workers_of_a_long_paused_one`,
+`a_paused_job_gets_the_workers_of_an_older_one_that_has_long_been_paused` and `a_job_that_keeps_trying_a_bad_worker_gives_way_to_a_younger_paused_job`.
 
 **Cost.** A job that has given way reads its graph and its checkpoint from the store again, and may have to wait for the younger job's end. A job whose members alone have its newest checkpoint
 still keeps them from others.

@@ -14,6 +14,6 @@ It now [saves its checkpoint first](a-younger-job-yields-its-only-checkpoint.md)
 
 At first a third paused job still yielded, for the sake of the second, and the oldest took its workers. A job that refuses to yield now presses no younger one to give up a checkpoint.
 
-**Test.** `no_third_job_yields_its_checkpoint_while_the_oldest_has_nothing_to_lose`, `an_older_job_that_has_nothing_to_lose_yields_to_a_younger_one_that_has`, `a_younger_job_that_cannot_resume_keeps_its_checkpoint_from_an_older_one_only_for_a_while`
+**Test.** `jobs_that_yield_to_the_oldest_keep_their_checkpoints`, `a_younger_job_yields_to_an_older_one_that_has_nothing_to_lose_and_keeps_its_checkpoint`, `a_younger_job_that_cannot_resume_yields_to_an_older_one_and_keeps_its_checkpoint`
 
 **Cost.** An older job that is paused can wait 24 failure timeouts longer, or until the younger has ended or workers have joined, and then loads its graph again.

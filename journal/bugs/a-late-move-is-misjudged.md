@@ -12,8 +12,8 @@ checkpoint or to the start. A leader that did see the members go on replaced the
 they agree on nothing, keep all that they have, and ask for donors. That also covers a state that was handed over and has been damaged since. The permission to ask follows from the log, so every leader gives the same.
 Whenever such a move is replaced before its members have agreed, its reserves are waited for and seated. Only a move may ask, so it happens once.
 
-**Test.** `the_members_of_a_move_ask_for_donors_and_keep_their_part_if_they_lack_some_of_the_newest_checkpoint`, `a_new_leader_waits_for_a_slow_worker_that_a_late_move_has_left_out_if_the_members_need_it`,
-`a_leaver_hands_on_if_its_move_fails_before_the_members_can_tell_whether_they_need_it` and `a_late_move_is_no_rollback_if_the_members_have_all_that_they_had_reached`.
+**Test.** `the_members_of_a_move_ask_for_donors_and_keep_their_part_if_they_lack_some_of_the_newest_checkpoint`, `a_new_leader_that_cannot_reach_a_slow_worker_which_has_just_left_repeats_nothing`,
+`a_leaver_hands_on_if_its_move_fails_before_the_members_have_read_the_checkpoint` and `a_late_move_is_no_rollback_if_the_members_have_all_that_they_had_reached`.
 The simulator no longer excuses the loss of a worker's copies merely because it had notice.
 
 **Cost.** The plan of an attempt and a member's report each have one more field. The log is unchanged. A late move links its members and exchanges inventories before it is replaced.

@@ -21,7 +21,7 @@ At first a leaver still went too early in three cases: if the attempt with donor
 At first the leader judged by its reports whether a move was late, which [could be wrong either way](a-late-move-is-misjudged.md).
 
 **Test.** `a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logged`, `a_leaver_stays_if_the_executor_of_its_holder_ends_while_its_move_is_being_logged`,
-`a_leaver_stays_while_the_attempt_after_a_late_move_is_slow_to_be_logged_too`, `a_leaver_in_reserve_stays_when_it_has_to_connect_again`,
+`a_leaver_stays_while_the_attempt_after_a_late_move_is_slow_to_be_logged_too`, `a_leaver_that_is_being_read_from_stays_when_it_has_to_connect_again`,
 `a_leaver_stays_until_its_move_has_resumed_but_never_beyond_the_grace` and `members_that_all_have_notice_hand_their_checkpoint_on_to_spares`.
 
 **Cost.** A worker that has notice exits when the job computes again without it, rather than when its move or the next attempt is logged. A late move that needs donors counts as a rollback, and an attempt with donors raises `attempt` by one more.

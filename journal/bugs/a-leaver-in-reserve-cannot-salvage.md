@@ -9,6 +9,6 @@ seemed to have nothing that the store lacked, because the counters in that entry
 
 **Fix.** If there is no heir, the workers that have notice are the members of one more attempt, in which they salvage. Whether the store has everything is now also judged by how far the attempt before had come.
 
-**Test.** `a_leaver_in_reserve_saves_the_checkpoint_if_no_worker_is_left_to_take_it` (machines).
+**Test.** `a_leaver_saves_the_checkpoint_after_its_move_if_no_worker_is_left_to_take_it` (machines).
 
 **Cost.** One more attempt in that case.

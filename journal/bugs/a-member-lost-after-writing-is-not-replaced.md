@@ -11,7 +11,7 @@ the job went back to the store's checkpoint, or to its start, however long ago t
 copies the last checkpoint again before it writes. Each such attempt doubles the next wait. The job writes on if the store has that checkpoint or can get it without the lost member, and also if a new attempt would do harm:
 [if it would pause](job-without-a-spare-writes-with-single-copies.md), lack part of the checkpoint, have no holder, or find the output full. Two losses within the wait still count as losses together.
 
-**Test.** `the_copies_of_a_worker_that_is_lost_after_writing_its_part_are_made_again_if_the_others_write_for_long`, `a_job_bears_single_copies_for_as_long_as_it_had_been_writing_and_twice_as_long_the_next_time`,
+**Test.** `the_last_checkpoint_is_protected_again_when_a_worker_is_lost_after_writing_its_part`, `no_part_is_written_again_however_long_the_others_write_after_a_loss`,
 `no_part_is_written_again_for_single_copies_if_that_is_needless_or_would_do_harm`
 
 **Cost.** Such a job writes all parts again, and its `attempt` rises, although no superstep is redone. That also holds for a member that has left on SIGTERM before the store took its states.

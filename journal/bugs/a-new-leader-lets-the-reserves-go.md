@@ -9,6 +9,6 @@ then another member is lost. The evicted worker had ended its executor, so the j
 
 **Fix.** Each attempt's entry in the log names its reserves. The ledger works out their witnesses, so every leader has the same.
 
-**Test.** `a_new_leader_keeps_and_recalls_a_worker_that_the_old_one_evicted`.
+**Test.** `a_new_leader_counts_on_the_disk_of_a_worker_that_the_old_one_evicted`.
 
 **Cost.** An attempt's entry has one more field, with a default, so the log's format is the same.

@@ -11,6 +11,6 @@ A leaver also exited if it was without a leader for a moment, as it is between a
 **Fix.** [A halt no longer sends a worker away](a-halt-sends-a-needed-leaver-away.md), and [the members say](a-late-move-is-misjudged.md) whether they need the leavers.
 A leaver that loses its leader looks for another coordinator for 2 s, and stays while a standby answers.
 
-**Test.** `the_leavers_of_a_late_move_hand_on_under_the_standby_that_takes_over` and `a_leaver_that_finds_no_other_coordinator_goes_soon`.
+**Test.** `the_leavers_of_a_move_hand_on_under_the_standby_that_takes_over` and `a_leaver_that_finds_no_other_coordinator_goes_soon`.
 
 **Cost.** A worker that has notice and a job exits up to 2 s after it has lost the last coordinator, rather than at once.

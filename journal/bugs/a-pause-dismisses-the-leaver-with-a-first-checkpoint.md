@@ -9,6 +9,6 @@ let the leaver go, and later began at superstep 0.
 
 **Fix.** Until an attempt has resumed, leavers are needed if the attempt before had got further than the store's checkpoint, whether or not a checkpoint was reported.
 
-**Test.** `a_leaver_in_reserve_hands_on_a_first_checkpoint_that_nobody_has_reported` (machines).
+**Test.** `a_leaver_hands_on_a_first_checkpoint_that_was_not_yet_protected` (machines).
 
 **Cost.** Such a job may have an attempt with donors that have nothing to give.

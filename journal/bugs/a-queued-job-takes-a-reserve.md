@@ -8,6 +8,6 @@
 
 **Fix.** Other jobs do not see a reserve as free until the members compute again, or for twelve failure timeouts beyond the time that the job took to load. A checkup may still borrow it. An older job that is paused may take it, since the younger would otherwise have to yield all of its members. A reserve that has missed only one attempt is recalled even if none of that attempt's members is left.
 
-**Test.** `a_job_in_the_queue_does_not_take_an_evicted_worker_before_the_copies_are_made_again` and `an_evicted_worker_is_recalled_with_its_copies_when_the_only_other_member_is_lost`.
+**Test.** `a_job_in_the_queue_takes_an_evicted_worker_and_leaves_its_segments` and `an_evicted_worker_gives_the_checkpoint_when_the_only_other_member_is_lost`.
 
 **Cost.** A queued job gets an evicted worker later, by the time of the other job's recovery.

@@ -9,6 +9,6 @@
 **Fix.** A member that is evicted for its trouble with storage is let off, if the next team would otherwise risk the checkpoint. That attempt makes the copies again before it uses storage.
 [Donors](worker-stuck-in-a-write-takes-the-only-copies.md) have since replaced this fix.
 
-**Test.** `a_worker_that_storage_refuses_as_its_holder_dies_stays_until_the_copies_are_made_again`, and `a_worker_that_storage_refuses_as_its_holder_has_notice_is_not_left_out_together_with_it`.
+**Test.** `a_worker_that_storage_refuses_as_another_dies_goes_at_once_and_costs_no_checkpoint`, and `a_checkpoint_outlasts_an_eviction_while_another_worker_has_notice`.
 
 **Cost.** One more attempt for each such worker.

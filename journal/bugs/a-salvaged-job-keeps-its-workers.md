@@ -8,6 +8,6 @@
 
 **Fix.** A job that has salvaged a checkpoint in such an attempt has nothing to lose by yielding, unless its reserves may have more.
 
-**Test.** `a_job_that_has_paused_in_a_recovery_yields_as_soon_as_it_has_saved_its_checkpoint` (machines).
+**Test.** `a_job_that_has_paused_in_a_recovery_yields_and_keeps_its_checkpoint` (machines).
 
 **Cost.** None.

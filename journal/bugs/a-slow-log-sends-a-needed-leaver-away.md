@@ -10,6 +10,6 @@ not seated as a donor.
 
 **Fix.** [A halt no longer sends a worker away](a-halt-sends-a-needed-leaver-away.md), and a halted leaver can be a donor.
 
-**Test.** `a_leaver_stays_while_the_attempt_that_needs_it_is_slow_to_be_logged`.
+**Test.** `leavers_hand_on_while_the_next_attempt_is_slow_to_be_logged`.
 
 **Cost.** While the log is slow, a worker that has notice may stay for 18 s.

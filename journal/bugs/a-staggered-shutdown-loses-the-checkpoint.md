@@ -12,7 +12,7 @@ were given 15 s to finish that, and no salvage followed.
 until a second after it should have ended. The pace is taken up to the last headway, so an upload that gets stuck soon makes way for donors.
 If the members are loading and no worker without notice could take their states, the job pauses after a second, and they salvage the checkpoint.
 
-**Test.** `an_upload_that_will_end_within_the_notice_is_not_broken_off_for_donors`, `an_upload_that_is_too_slow_or_gets_stuck_leaves_donors_their_time` and
+**Test.** `an_upload_goes_on_when_its_job_stops_for_leavers`, `leavers_do_not_wait_for_the_store_if_other_workers_stay` and
 `members_that_all_get_notice_while_they_load_save_the_checkpoint_that_they_hold`.
 
 **Cost.** If an upload fails late, donors may be left as little as 3 s. Headway is counted in whole partitions that have been handed to the store's writer, so a job's first upload still gets only the shorter wait

@@ -12,7 +12,7 @@ has first call on them again when they are free. It keeps them while they alone 
 superstep that the log expected, which is only the one that was certain. A job whose attempts ended before they had resumed could thus give a newer checkpoint away.
 
 **Test.** `a_job_that_waits_for_room_on_scratch_lets_the_queue_pass_and_then_has_its_turn_again`, and for the exception
-`a_job_that_has_stalled_keeps_its_workers_while_they_alone_have_its_newest_checkpoint` and
-`a_job_that_stalls_before_it_has_resumed_keeps_workers_that_may_have_a_newer_checkpoint_than_the_log_expects`.
+`a_job_that_has_stalled_lets_the_queue_pass_and_keeps_its_newest_checkpoint` and
+`a_job_that_has_stalled_lets_the_queue_pass_and_keeps_its_newest_checkpoint`.
 
 **Cost.** After giving way, the job waits for the younger job's end, and reads its graph and checkpoint from the store.

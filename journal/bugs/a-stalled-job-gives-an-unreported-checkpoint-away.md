@@ -9,6 +9,6 @@ the members take their last one, of superstep 7, on their peers. Three attempts 
 
 **Fix.** Until they have resumed, it allows for one more.
 
-**Test.** `a_job_that_stalls_before_it_has_resumed_keeps_workers_that_may_have_passed_a_barrier_since_they_reported`, and `four_jobs_that_compete_for_workers_all_end` in the simulator.
+**Test.** `a_job_that_has_stalled_lets_the_queue_pass_and_keeps_its_newest_checkpoint`, and `four_jobs_that_compete_for_workers_all_end` in the simulator.
 
 **Cost.** Such a job keeps its workers from the queue in a few more cases.

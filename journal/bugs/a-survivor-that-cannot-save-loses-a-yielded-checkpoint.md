@@ -10,6 +10,6 @@ refused one survivor of the younger for a minute. After 24 failure timeouts that
 **Fix.** When that wait ends, the members that are stuck are donors in one more attempt, as [a worker with notice](a-halt-sends-a-needed-leaver-away.md) is. The other members, or else spares, then salvage their states.
 Each worker causes one such attempt at most, [unless that is interrupted](an-interrupted-hand-over-is-not-tried-again.md), so the job still yields if the store refuses them all.
 
-**Test.** `a_survivor_that_the_store_refuses_hands_its_states_to_one_that_can_save_them` and `an_older_job_does_not_wait_for_ever_if_the_store_refuses_the_heir_too` (machines).
+**Test.** `another_worker_uploads_the_segment_of_one_that_the_store_refuses` and `an_older_job_does_not_wait_for_workers_that_cannot_save` (machines).
 
 **Cost.** The older job waits about four failure timeouts longer, and 24 more each time that the heirs are refused too.

@@ -9,6 +9,6 @@ checkpoint of superstep 4 on their peers by then. The evicted worker ended its e
 
 **Fix.** Former members are reserves in the first superstep as in any other.
 
-**Test.** `a_worker_that_is_evicted_in_the_first_superstep_keeps_what_is_computed_while_that_is_being_logged`.
+**Test.** `what_is_computed_while_an_eviction_is_being_logged_never_shows_as_protected`.
 
 **Cost.** A worker that a job loses in its first superstep keeps its executor, and is kept from other jobs, until the members compute again.

@@ -11,6 +11,6 @@ and the store is slow to confirm the attempt without it. The members finish load
 At first they were kept until the members computed, which held a worker that had notice for the whole load. They now go as soon as the members have agreed that there is no checkpoint.
 One that has notice goes at once, unless some member has reported that it computes by the time that the attempt is logged.
 
-**Test.** `a_worker_that_is_evicted_while_the_job_loads_keeps_what_is_computed_while_that_is_being_logged`, and `a_worker_that_is_evicted_during_the_first_load_is_let_go_before_that_ends`.
+**Test.** `what_is_computed_while_an_eviction_is_being_logged_never_shows_as_protected`, and `a_worker_that_is_evicted_during_the_first_load_is_let_go_before_that_ends`.
 
 **Cost.** A worker that a job loses while it loads keeps its executor, and is kept from other jobs, until the members have agreed on where to begin. A further loss in that time may cost an attempt with donors, or the wait for a silent holder.

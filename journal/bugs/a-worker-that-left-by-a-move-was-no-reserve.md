@@ -8,6 +8,6 @@
 
 **Fix.** A move does so too, unless they have been given notice. A slow worker that awaits its move is let off if a loss leaves it with the only copies.
 
-**Test.** `a_slow_worker_that_has_left_by_a_move_brings_its_states_back_if_their_holder_dies_in_that_move` and `a_slow_worker_whose_holder_dies_before_its_move_stays_for_the_next_attempt`.
+**Test.** `the_checkpoint_of_a_move_that_leaves_a_slow_worker_out_outlasts_a_loss_in_that_move` and `a_loss_just_before_a_slow_worker_is_left_out_costs_no_checkpoint`.
 
 **Cost.** Such a worker keeps its executor until the move is over.

@@ -9,6 +9,6 @@
 **Fix.** It has the chance again whenever the attempt has lost a member or a member's executor. That cannot repeat without new faults.
 [Donors](worker-stuck-in-a-write-takes-the-only-copies.md) have since replaced this fix.
 
-**Test.** `a_worker_that_was_kept_for_its_copies_once_is_kept_again_when_its_next_holder_dies`.
+**Test.** `a_checkpoint_outlasts_an_eviction_and_three_losses_in_a_row`.
 
 **Cost.** One more attempt after such a loss.

@@ -22,8 +22,8 @@ At first the job yielded as soon as the checkpoint was logged. A member could th
 [An earlier fix](a-job-yields-its-checkpoint-to-one-that-has-none-to-lose.md) covered only an older job that has nothing to lose. Keeping the halted executors beside the older job's was not tried:
 they would take memory or scratch space that the older job may need, and one more loss in all that time would take the checkpoint.
 
-**Test.** `a_younger_paused_job_keeps_the_workers_that_alone_have_its_checkpoint`, `a_new_leader_carries_a_salvage_on_after_an_outage_of_the_store`, `a_salvage_outlasts_a_store_that_is_full`,
-`a_job_salvages_the_newest_checkpoint_of_which_its_survivors_have_every_partition` and `an_older_job_does_not_wait_for_ever_for_a_member_that_cannot_save` (machines);
+**Test.** `a_younger_paused_job_yields_before_the_store_has_its_checkpoint_and_loses_nothing`, `a_new_leader_carries_the_upload_of_a_paused_job_on_after_an_outage_of_the_store`, `the_upload_of_a_paused_job_outlasts_a_store_that_is_full`,
+`a_paused_job_uploads_the_newest_checkpoint_of_which_the_workers_have_every_segment` and `an_older_job_does_not_wait_for_workers_that_cannot_save` (machines);
 `a_job_that_yields_its_workers_keeps_the_checkpoint_that_they_had` (the simulator); `a_job_that_gives_its_workers_to_an_older_one_resumes_from_the_checkpoint_that_they_alone_had` (real processes).
 
 **Cost.** The older job waits for the upload, which is up to twice the size of a checkpoint, or 24 failure timeouts for one that fails. A job whose graph was not saved needs its input to resume.

@@ -9,6 +9,6 @@
 
 **Fix.** A hand-over that ends before the owners have got the states is tried up to three times.
 
-**Test.** `a_hand_over_from_a_refused_survivor_is_tried_again_if_it_is_interrupted_but_not_for_ever` (machines).
+**Test.** `the_segment_of_a_refused_worker_is_uploaded_however_often_that_worker_falls_silent` (machines).
 
 **Cost.** The older job waits about 28 failure timeouts longer for each further try.

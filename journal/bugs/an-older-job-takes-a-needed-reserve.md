@@ -16,8 +16,8 @@ Donors need an owner, so that alone did not help a job that had no member left. 
 
 At first a reserve was still let go after its 12 failure timeouts, and a tester of the fix showed that a running job which lost a worker then took it. A paused job now keeps a reserve that it needs for as long as it would keep a member.
 
-**Test.** `a_younger_job_that_loses_a_worker_does_not_take_the_reserve_that_a_paused_job_needs`, `an_older_paused_job_waits_for_a_reserve_until_the_copies_are_made_again`, `a_paused_job_saves_what_only_its_reserve_has_before_an_older_job_takes_that`,
-`a_paused_job_that_has_no_member_left_saves_what_its_reserve_has` and `a_job_in_the_queue_does_not_take_the_reserve_of_a_job_that_has_long_been_paused` (machines).
+**Test.** `a_paused_job_keeps_its_checkpoint_when_a_younger_job_loses_a_worker`, `an_older_job_takes_an_evicted_worker_at_once_and_the_younger_keeps_its_checkpoint`, `a_paused_job_keeps_its_checkpoint_when_an_older_job_takes_the_worker_that_it_has_evicted`,
+`a_paused_job_that_has_no_member_left_saves_what_other_workers_have` and `a_job_that_has_long_been_paused_keeps_its_checkpoint_beside_a_job_in_the_queue` (machines).
 
 **Cost.** The older job waits for the reserve of a job that is not paused, for twelve failure timeouts and that job's loading time at most. A paused job has one more attempt, and yields all of its workers where
 the older job may have needed only the reserve. If members that it needs are still silent by then, their return comes too late. No format changes.

@@ -8,6 +8,6 @@
 
 **Fix.** A job that needs its leavers recalls the members and reserves that it has lent. The checkup then fails at once, and says why.
 
-**Test.** `a_checkup_gives_borrowed_workers_back_only_if_a_leaver_must_hand_on` and `a_checkup_gives_the_last_member_back_in_time_to_save_the_checkpoint`.
+**Test.** `leavers_that_a_checkup_has_borrowed_still_hand_the_checkpoint_on` and `the_last_member_saves_the_checkpoint_although_a_checkup_has_borrowed_it`.
 
 **Cost.** That checkup must be run again. The hand-over begins one log entry later than without it.

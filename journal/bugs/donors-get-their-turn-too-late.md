@@ -13,6 +13,6 @@ too left after 16 s, and the donors with it.
 
 At first the wait was cut even if the upload was getting on well, which [lost the checkpoint in a staggered shutdown](a-staggered-shutdown-loses-the-checkpoint.md).
 
-**Test.** `the_wait_for_the_store_leaves_donors_their_time` and `donors_use_all_of_their_time_although_their_leader_has_left`.
+**Test.** `leavers_do_not_wait_for_the_store_if_other_workers_stay` and `leavers_hand_on_although_their_leader_has_notice_too`.
 
 **Cost.** A checkpoint that the store would have had after a longer wait, but showed no sign of, is then only on the other workers, and what was computed since the one on the peers is done again.

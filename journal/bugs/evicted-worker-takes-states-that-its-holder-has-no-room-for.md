@@ -15,7 +15,7 @@ It is now a [donor](worker-stuck-in-a-write-takes-the-only-copies.md), which sen
 The leader also took a checkpoint for copied once the members computed from it, although the copies might have been refused. It now goes by their word.
 
 **Test.** `an_unfit_worker_whose_holder_has_no_room_for_its_states_still_hands_them_on` aims the fault at a hundred runs of the simulator, of which 68 started over before the fix.
-`a_worker_whose_holder_has_had_no_room_since_a_recovery_hands_its_states_on_when_it_is_evicted` and `a_donor_that_an_owner_cannot_reach_is_given_up_if_the_job_cannot_do_without_that_owner`.
-In that one the donor takes the owner's place. In `a_donor_that_is_too_small_to_take_the_place_of_an_owner_which_cannot_reach_it_is_given_up` it cannot, and the job has to take the owner back.
+`a_checkpoint_outlasts_an_eviction_that_follows_a_recovery` and `a_job_goes_on_from_fragments_if_nobody_can_reach_an_evicted_worker`.
+In that one the donor takes the owner's place. In `a_small_evicted_worker_that_nobody_can_reach_holds_nothing_up` it cannot, and the job has to take the owner back.
 
 **Cost.** That of donors.

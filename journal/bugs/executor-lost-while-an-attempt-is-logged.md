@@ -12,6 +12,6 @@ attempt was sound as far as the leader could tell, and its members agreed on the
 that executor starts no other, and reports a breakdown. The reserves are then [called on](reserve-was-not-recalled-for-a-lost-executor.md).
 A new leader does not know what its predecessor counted on, and assumes all members. The first fix lacked that, which the simulator showed.
 
-**Test.** `an_evicted_worker_hands_its_states_on_when_the_executor_of_their_holder_ends_while_the_eviction_is_logged`
+**Test.** `a_checkpoint_outlasts_the_end_of_the_only_other_executor_while_an_eviction_is_logged`
 
 **Cost.** One more attempt in that case, and one more field in an assignment.

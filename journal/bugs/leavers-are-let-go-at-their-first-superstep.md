@@ -11,7 +11,7 @@ those that the log was certain of. In the second, neither the new leader nor the
 **Fix.** The count is at least the superstep that the members have resumed from. Until a superstep has been timed, unsaved ones are worth the longest wait. The time that the members
 took to load after the notice is not charged to the wait.
 
-**Test.** `a_leaver_that_is_seated_again_saves_what_it_has_resumed_from_however_long_it_has_loaded` and
+**Test.** `the_last_leaver_saves_the_checkpoint_however_long_the_job_has_loaded` and
 `leavers_are_not_let_go_because_a_new_leader_has_yet_to_learn_how_long_a_superstep_takes` (machines).
 
 **Cost.** Such workers stay longer, within the same limit of 15 seconds.

@@ -10,6 +10,6 @@ but [it kept them for the silent member](a-leaver-does-not-wait-for-a-late-heir.
 
 **Fix.** Leavers that are kept in any case salvage the checkpoint.
 
-**Test.** `leavers_that_are_kept_for_a_silent_member_save_the_checkpoint_although_their_own_wait_is_over` (machines).
+**Test.** `leavers_save_the_checkpoint_although_the_only_other_member_is_silent` (machines).
 
 **Cost.** The store gets one more checkpoint. The leavers still stay until the silent member has been given up and the checkpoint is saved. If they had been made its donors first, they may use all of their 20 seconds.

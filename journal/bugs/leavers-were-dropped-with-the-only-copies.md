@@ -8,6 +8,6 @@
 
 **Fix.** They stay whatever has ended the attempt, unless that was the end of the wait for them.
 
-**Test.** `an_owner_and_its_holder_that_have_notice_stay_for_an_attempt_that_another_trouble_calls_for`.
+**Test.** `a_checkpoint_outlasts_two_notices_and_a_broken_link`.
 
 **Cost.** Such workers leave later, within the same 20 s.

@@ -13,7 +13,7 @@ thus counted as two. Likewise, the wait for a silent holder took a member whose 
 next attempt, and leaves once the copies have been made again. None of 21 trials then started over. A member that has broken down
 counts as lost when the leader judges whom the checkpoint depends on.
 
-**Test.** `a_worker_that_has_notice_stays_for_the_recovery_from_the_loss_of_its_holder` and
-`a_silent_worker_is_waited_for_if_the_executor_of_its_holder_has_died`.
+**Test.** `a_checkpoint_outlasts_a_loss_while_another_worker_has_notice` and
+`a_silent_worker_is_not_waited_for_because_an_executor_has_died`.
 
 **Cost.** Such a worker leaves later, though still within its 20 s, and the job may take one more attempt, which redoes nothing.

@@ -10,7 +10,7 @@ without those two, and left before it had told anybody. The members finished loa
 **Fix.** The members of such an attempt ask for donors if they lack states, as those of a late move do. This holds when it drops several members of an attempt that the leader has not seen get beyond its start or the store's checkpoint.
 In other cases the leader seats donors by itself. If the members of every attempt with reserves asked, a worker that froze in the middle of a checkpoint would be waited for in vain.
 
-**Test.** `workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on` and `members_ask_only_once_for_workers_that_were_dropped_while_they_loaded` (machines).
+**Test.** `a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_abandoned` and `workers_that_fall_silent_while_the_job_first_loads_cost_one_attempt_and_no_wait` (machines).
 The simulator has a test of the first name too. The seed above no longer deals the fault, so that test deals it on purpose (`--unled`).
 
 **Cost.** If several members fall silent during an attempt's first checkpoint, the job may take one more attempt, and wait for them as it does for any silent holders.

@@ -9,6 +9,6 @@
 **Fix.** If a new leader hears of a notice within its first failure timeout, and other workers could take the only copies over, it gives the store only a superstep and a second, unless the upload is on course.
 The waits for a move and for writers still begin anew, which belongs to [an open bug](leavers-wait-too-long-to-be-donors.md).
 
-**Test.** `a_new_leader_does_not_wait_for_the_store_all_over_again`
+**Test.** `leavers_hand_on_although_the_leader_changes_within_their_notice`
 
 **Cost.** Such leavers may hand their states to other workers although the store would have got them in time.

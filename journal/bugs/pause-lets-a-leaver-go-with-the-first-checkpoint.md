@@ -8,6 +8,6 @@
 
 **Fix.** It now allows for one in a halted attempt that has computed, too. If the leavers may have the only copies of some partition, they become donors or salvage, as they do for a checkpoint that has been reported.
 
-**Test.** `a_leaver_hands_on_a_first_checkpoint_that_nobody_has_reported_although_the_job_must_pause`.
+**Test.** `a_leaver_hands_on_a_first_checkpoint_that_was_not_yet_protected_although_the_job_must_pause`.
 
 **Cost.** A job that pauses before its first checkpoint may spend one attempt on donors that have nothing to give.

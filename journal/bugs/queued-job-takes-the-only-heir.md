@@ -9,6 +9,6 @@ their states to, and the older job went from superstep 3,975 back to 0.
 
 **Fix.** During that wait the job holds the queue back. It also keeps the free workers that would take the states over from younger jobs, whether those are queued, paused or recovering.
 
-**Test.** `a_younger_job_does_not_take_the_only_worker_to_which_leavers_can_hand_their_checkpoint`.
+**Test.** `leavers_hand_their_checkpoint_to_a_worker_that_a_younger_job_wants`.
 
 **Cost.** Younger jobs may wait for a free worker for as long as the older one waits for the store, which is 15 s at most.

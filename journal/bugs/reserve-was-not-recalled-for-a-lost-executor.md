@@ -9,6 +9,6 @@ next attempt the other's executor freezes and is ended. The job starts over besi
 
 **Fix.** A reserve that gets no seat is a [donor](worker-stuck-in-a-write-takes-the-only-copies.md) whenever a member or its executor is gone and the checkpoint is at risk.
 
-**Test.** `an_evicted_worker_hands_its_states_on_when_the_executor_of_their_holder_ends_in_the_recovery`
+**Test.** `a_checkpoint_outlasts_an_eviction_and_the_end_of_the_only_other_executor_in_the_recovery`
 
 **Cost.** One more attempt in that case.

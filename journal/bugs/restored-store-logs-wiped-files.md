@@ -8,6 +8,6 @@
 
 **Fix.** Every leader lists the files that an entry names before it appends that entry, and asks once more for each that is not listed. A member whose graph file is gone is ordered to save those partitions again. A checkpoint that has lost a file is given up, and no longer holds up the next. The simulator no longer excuses files that a restore has wiped, and fails a run in which one goes without a restore.
 
-**Test.** `a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped`, `a_checkpoint_that_has_lost_a_file_before_it_is_logged_gives_way_to_the_next_under_any_leader`, `a_graph_file_that_the_store_has_lost_is_saved_again_once_under_another_name`, and `a_checkpoint_that_the_store_has_lost_holds_up_no_later_one`.
+**Test.** `a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped`, `a_file_that_is_lost_before_its_checkpoint_is_logged_is_uploaded_again_under_any_leader`, `a_graph_file_that_the_store_has_lost_is_saved_again_once_under_another_name`, and `a_checkpoint_that_the_store_has_lost_holds_up_no_later_one`.
 
 **Cost.** One listing for the graph and one for each checkpoint in the store. A recovery waits for one if the attempt has left files that are not yet logged. The protocol changes.

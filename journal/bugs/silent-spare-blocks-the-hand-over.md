@@ -8,6 +8,6 @@
 
 **Fix.** In an attempt with donors that have yet to hand their states on, an owner that is new in it is not waited for, as long as all the earlier members are there.
 
-**Test.** `donors_do_not_wait_for_a_silent_heir_that_has_only_just_come`
+**Test.** `leavers_hand_on_although_a_spare_that_has_only_just_come_falls_silent`
 
 **Cost.** None.

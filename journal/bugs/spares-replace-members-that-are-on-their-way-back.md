@@ -12,7 +12,7 @@ the loss would cost, from two failure timeouts to twelve. A worker whose port is
 waited for.
 
 **Test.** `spares_do_not_replace_members_that_come_back_from_an_outage_a_little_later` and
-`silent_holders_are_waited_for_only_a_while_and_dead_ones_not_at_all`
+`silent_holders_are_waited_for_only_a_while_and_dead_ones_only_for_the_work_at_stake`
 
 **Cost.** When an owner and its holder fall silent for good, or a member does so during a recovery, the job goes on at least two
 failure timeouts later.

@@ -9,6 +9,6 @@ old members hand their states on as [donors](worker-stuck-in-a-write-takes-the-o
 
 **Fix.** The list leaves donors out, and so does the count of workers in the coordinator's log.
 
-**Test.** `a_donor_does_not_show_as_one_of_the_jobs_workers`
+**Test.** `an_evicted_worker_that_still_has_segments_does_not_show_as_one_of_the_jobs_workers`
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The member reports at once which checkpoint it has shed. The status, the schedule of uploads and the price of a rollback then leave it out, and any loss counts as a risk to it.
 
-**Test.** `a_status_names_no_checkpoint_on_the_peers_of_which_a_member_has_shed_its_copies` and `a_member_that_lets_go_of_copies_says_so_at_once`.
+**Test.** `a_status_names_no_checkpoint_on_the_peers_that_they_have_lost` and `a_member_that_lets_go_of_copies_says_so_at_once`.
 
 **Cost.** Reports have one more field.

@@ -9,6 +9,6 @@ holder is lost, it is evicted at once, however long ago the first time was, and 
 
 **Fix.** The marks are gone. An evicted worker is a [donor](worker-stuck-in-a-write-takes-the-only-copies.md) whenever the checkpoint is at risk. A donor owns nothing, so its trouble cannot end the attempt again.
 
-**Test.** `an_unfit_worker_hands_its_states_on_each_time_that_it_has_the_only_copies`
+**Test.** `a_checkpoint_outlasts_an_unfit_worker_and_the_executors_of_all_others_each_time`
 
 **Cost.** None.

@@ -11,6 +11,6 @@ is unfit as its holder is lost or leaves. The next attempt has neither, and goes
 At first it got it [even if a reserve needed its seat](unfit-worker-keeps-a-reserves-seat.md).
 [Donors](worker-stuck-in-a-write-takes-the-only-copies.md) have since replaced this fix.
 
-**Test.** `a_worker_whose_scratch_disk_fills_as_its_holder_dies_stays_for_one_attempt_to_hand_its_copies_on`
+**Test.** `a_worker_whose_scratch_disk_fills_as_another_dies_goes_at_once_and_costs_no_checkpoint`
 
 **Cost.** One more attempt when the checkpoint is at risk. It is in vain if the executor did end, which the leader cannot tell, and lasts twelve failure timeouts if the scratch disk hangs.

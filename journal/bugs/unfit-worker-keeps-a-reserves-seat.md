@@ -10,6 +10,6 @@ rank, and it comes back as a reserve. Before its states have been copied again, 
 **Fix.** An unfit worker is not kept while the job has a reserve that is free and under no bar.
 [Donors](worker-stuck-in-a-write-takes-the-only-copies.md) have since replaced this fix.
 
-**Test.** `a_worker_that_was_given_up_is_recalled_when_its_holder_turns_unfit`
+**Test.** `a_checkpoint_outlasts_a_silence_and_then_a_disk_that_does_not_answer`
 
 **Cost.** In that case an unfit worker whose executor lives is evicted at once, as it was before the earlier fix.

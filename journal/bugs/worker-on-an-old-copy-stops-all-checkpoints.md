@@ -10,6 +10,6 @@ and did them again after a restart. A new job failed after five attempts if most
 **Fix.** A member is unfit once three more roll calls have missed its files than another member's. So is one that cannot read a list that the leader finds sound.
 [A worker of a copy at another URL is now refused](worker-of-a-copy-joins-the-live-cluster.md).
 
-**Test.** `a_member_whose_saved_files_alone_never_reach_the_store_is_left_out` and `members_that_miss_a_list_of_input_files_that_is_in_the_store_never_fail_the_job` (machines).
+**Test.** `the_segment_of_a_member_whose_uploads_never_reach_the_store_is_uploaded_by_another` and `members_that_miss_a_list_of_input_files_that_is_in_the_store_never_fail_the_job` (machines).
 
 **Cost.** None.

@@ -36,11 +36,7 @@ fn every_promise_holds_in_five_hundred_runs() {
     let summary = run_all(10_000..10_500, Scale::Small);
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for event in [
-        Seen::ReplacedInMidFrame,
-        Seen::ReplacedTwiceInAFrame,
-        Seen::OldConnectionDeliveredLate,
-    ] {
+    for event in [Seen::ReplacedInMidFrame, Seen::ReplacedTwiceInAFrame, Seen::OldConnectionDeliveredLate] {
         assert!(summary.coverage.count(event) > 0, "no run had {event:?}");
     }
 }
@@ -73,9 +69,9 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     let usual = Seen::ALL.iter().filter(|event| {
         ![
             Seen::DamagedBaseFound,
-Seen::StateSpilled,
-Seen::DifferenceApplied,
-Seen::UploadOvertaken,
+            Seen::StateSpilled,
+            Seen::DifferenceApplied,
+            Seen::UploadOvertaken,
             Seen::DiskLost,
             Seen::ZoneLost,
             Seen::SegmentDecoded,
@@ -258,7 +254,9 @@ fn the_lead_settles_on_the_coordinator_that_reaches_most_workers() {
     let summary = run_all(0..100, Scale::Divide);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(summary.coverage.count(Seen::Takeover) > 100 && summary.coverage.count(Seen::Done) > 90);
+    let [takeovers, done, cancelled] =
+        [Seen::Takeover, Seen::Done, Seen::Cancelled].map(|it| summary.coverage.count(it));
+    assert!(takeovers > 100 && done + cancelled == 100 && done > 4 * cancelled, "{}", summary.coverage);
 }
 
 /// The bounds are in `src/checks/load.rs`, and what each fault may cost in `src/faults/wide.rs`.

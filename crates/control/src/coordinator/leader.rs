@@ -236,8 +236,8 @@ impl Leader {
         // A job has no orders yet for a worker that has just connected.
         let is_unreviewed =
             |key| self.jobs.iter().any(|job| job.key() == key && job.file_orders(worker).is_none());
-        merged.is_needed |= files.is_scanning ||
-            files.checkpoints.iter().any(|kept| !is_closed(kept.name.job) && is_unreviewed(kept.name.job));
+        merged.is_needed |= files.is_scanning
+            || files.checkpoints.iter().any(|kept| !is_closed(kept.name.job) && is_unreviewed(kept.name.job));
         merged
             .release
             .extend(files.checkpoints.iter().map(|kept| kept.name).filter(|name| is_closed(name.job)));

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CheckpointName, CoordinatorId, Exchange, JobId, JobKey,
-    JobSpec, JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, SubmittedInput, Term,
+    Attempt, Checkpoint, CheckpointId, CheckpointName, CoordinatorId, Exchange, JobId, JobKey, JobSpec,
+    JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, SubmittedInput, Term,
 };
 
 pub use self::ancestry::Ancestor;

@@ -1,11 +1,12 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{Engine, JobSpec, JobState, Phase, Rank, Reply, Request, SavedFile, Series, Span, Trouble};
+use lockstep_protocol::{
+    Engine, JobSpec, JobState, Phase, Rank, Reply, Request, SavedFile, Series, Span, Trouble,
+};
 use lockstep_store::Object;
 
 use crate::world::*;
-
 
 #[test]
 fn a_checkpoint_needs_every_part_of_one_superstep() {

@@ -439,8 +439,6 @@ fn a_job_that_has_stalled_lets_the_queue_pass_and_keeps_its_newest_checkpoint() 
     }
 }
 
-
-
 #[test]
 fn a_refusal_of_all_members_fails_the_job_at_once_and_one_that_follows_a_file_soon() {
     let mut world = World::running(4, spec("out", 4));

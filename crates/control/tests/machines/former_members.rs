@@ -21,28 +21,26 @@ fn younger_job_after_an_eviction() -> World {
     world
 }
 
-
-
 /// The younger job is paused. Once it has enough workers, it resumes from its checkpoint.
 #[track_caller]
 fn assert_younger_resumes(world: &mut World) {
-assert_eq!(world.status_of("younger").state, Paused);
-world.begins_by_loading = false;
-(0..4).for_each(|_| world.add_worker());
-world.run(13 * TIMEOUT);
-let younger = world.status_of("younger");
-assert_eq!((younger.state, younger.superstep), (Running, 50));
+    assert_eq!(world.status_of("younger").state, Paused);
+    world.begins_by_loading = false;
+    (0..4).for_each(|_| world.add_worker());
+    world.run(13 * TIMEOUT);
+    let younger = world.status_of("younger");
+    assert_eq!((younger.state, younger.superstep), (Running, 50));
 }
 
 #[test]
 fn an_older_job_takes_an_evicted_worker_at_once_and_the_younger_keeps_its_checkpoint() {
-let mut world = younger_job_after_an_eviction();
-world.kill_worker(1);
-world.run(SECOND);
-assert_eq!(world.executor(3).setup.as_ref().unwrap().id, id("job"));
-world.kill_worker(2);
-world.run(TIMEOUT);
-assert_younger_resumes(&mut world);
+    let mut world = younger_job_after_an_eviction();
+    world.kill_worker(1);
+    world.run(SECOND);
+    assert_eq!(world.executor(3).setup.as_ref().unwrap().id, id("job"));
+    world.kill_worker(2);
+    world.run(TIMEOUT);
+    assert_younger_resumes(&mut world);
 }
 
 /// The younger job needs three workers, has evicted worker 4, and loads on workers 2, 3 and 5.
@@ -68,14 +66,14 @@ fn a_paused_job_keeps_its_checkpoint_when_an_older_job_takes_the_worker_that_it_
             world.kill_worker(2)
         }
         world.run(timeouts_between_losses * TIMEOUT);
-world.run(SECOND);
-world.kill_worker(1);
+        world.run(SECOND);
+        world.kill_worker(1);
         world.run(15 * TIMEOUT);
         assert!(world.executors.values().filter(|it| !it.orders.halt).count() >= 2);
         assert_ne!(world.status().state, Paused);
         // Three of six workers that go at once are more than the code makes up for.
         world.workers[2].is_frozen &= timeouts_between_losses > 0;
-assert_younger_resumes(&mut world);
+        assert_younger_resumes(&mut world);
     }
 }
 
@@ -101,7 +99,7 @@ fn a_job_that_has_no_member_left_keeps_its_checkpoint_when_an_older_job_loses_a_
     world.kill_worker(1);
     world.run(30 * TIMEOUT);
     assert_ne!(world.status().state, Paused);
-assert_younger_resumes(&mut world);
+    assert_younger_resumes(&mut world);
 }
 
 #[test]
@@ -121,36 +119,36 @@ fn a_paused_job_keeps_its_checkpoint_when_a_younger_job_loses_a_worker() {
 
 #[test]
 fn a_paused_job_that_has_no_member_left_saves_what_other_workers_have() {
-let mut world = younger_job_after_an_eviction();
-[2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
-world.run(SECOND);
-world.kill_worker(1);
-world.open_store();
-world.run(6 * TIMEOUT);
-let younger = world.status_of("younger");
-assert_eq!((younger.state, younger.checkpoint_superstep), (Paused, Some(50)));
-assert_ne!(world.status().state, Paused);
+    let mut world = younger_job_after_an_eviction();
+    [2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(SECOND);
+    world.kill_worker(1);
+    world.open_store();
+    world.run(6 * TIMEOUT);
+    let younger = world.status_of("younger");
+    assert_eq!((younger.state, younger.checkpoint_superstep), (Paused, Some(50)));
+    assert_ne!(world.status().state, Paused);
 }
 
 #[test]
 fn what_is_computed_while_an_eviction_is_being_logged_never_shows_as_protected() {
-for dies_during_the_append in [true, false] {
-let mut world = World::with_workers(4);
-world.begins_by_loading = true;
-world.submit("job", spec("out", 4));
-world.hanging_prefix = Some("log/");
-world.complain(3, Trouble::Refused("the store is read-only".into()));
-world.run(MOMENT);
-world.checkpoint_on_peers(4);
-assert_eq!(world.status().peer_checkpoint_superstep, None);
-if !dies_during_the_append {
-world.answer_late();
-world.run(MOMENT);
-}
-world.kill_worker(0);
-world.answer_late();
-world.assert_resumes_from(0);
-}
+    for dies_during_the_append in [true, false] {
+        let mut world = World::with_workers(4);
+        world.begins_by_loading = true;
+        world.submit("job", spec("out", 4));
+        world.hanging_prefix = Some("log/");
+        world.complain(3, Trouble::Refused("the store is read-only".into()));
+        world.run(MOMENT);
+        world.checkpoint_on_peers(4);
+        assert_eq!(world.status().peer_checkpoint_superstep, None);
+        if !dies_during_the_append {
+            world.answer_late();
+            world.run(MOMENT);
+        }
+        world.kill_worker(0);
+        world.answer_late();
+        world.assert_resumes_from(0);
+    }
 }
 
 #[test]
@@ -168,14 +166,14 @@ fn a_worker_that_is_evicted_during_the_first_load_is_let_go_before_that_ends() {
 
 #[test]
 fn a_worker_that_has_missed_two_attempts_gives_the_checkpoint_although_their_members_are_lost() {
-let mut world = World::running(3, all_of("out", 2));
-world.checkpoint_on_peers(50);
-world.begins_by_loading = true;
-world.complain(1, Trouble::Refused("the store is read-only".into()));
-world.run(SECOND);
-world.complain(0, Trouble::OutOfMemory(Footprint::in_memory(1, 1)));
-world.run(TIMEOUT);
-assert_eq!(world.executor(0).progress.attempt.0, 3);
-[0, 2].into_iter().for_each(|worker| world.kill_worker(worker));
-world.assert_resumes_from(50);
+    let mut world = World::running(3, all_of("out", 2));
+    world.checkpoint_on_peers(50);
+    world.begins_by_loading = true;
+    world.complain(1, Trouble::Refused("the store is read-only".into()));
+    world.run(SECOND);
+    world.complain(0, Trouble::OutOfMemory(Footprint::in_memory(1, 1)));
+    world.run(TIMEOUT);
+    assert_eq!(world.executor(0).progress.attempt.0, 3);
+    [0, 2].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.assert_resumes_from(50);
 }

@@ -39,10 +39,7 @@ fn a_worker_that_the_job_can_spare_leaves_by_a_move_even_if_nothing_is_ever_save
         world.give_notice(1);
         world.run(MOMENT);
         let orders = [0, 1, 2].map(|worker| world.executor(worker).orders);
-        assert_eq!(
-            orders.map(|it| it.stop.unwrap().is_leaving),
-            [false, true, false]
-        );
+        assert_eq!(orders.map(|it| it.stop.unwrap().is_leaving), [false, true, false]);
         world.ignores_stops = false;
         world.run(MOMENT);
         assert!(world.workers[1].is_dead);
@@ -91,10 +88,10 @@ fn logging_a_move(leavers: usize) -> World {
 
 /// Once the log answers, the job resumes from the move's checkpoint without its leavers.
 fn assert_leaver_hands_on(mut world: World) {
-world.answer_late();
-world.assert_resumes_from(50);
-assert!(world.workers[1].is_dead);
-assert_eq!(world.member_names(), ["w0"]);
+    world.answer_late();
+    world.assert_resumes_from(50);
+    assert!(world.workers[1].is_dead);
+    assert_eq!(world.member_names(), ["w0"]);
 }
 
 /// The members have taken a newer checkpoint by the time that the move of two leavers is logged. No further entry is logged for now.
@@ -112,7 +109,7 @@ fn after_a_late_move() -> World {
 
 #[test]
 fn a_leaver_stays_if_the_members_have_computed_on_while_its_move_was_being_logged() {
-assert_leaver_hands_on(after_a_late_move());
+    assert_leaver_hands_on(after_a_late_move());
 }
 
 #[test]
@@ -130,7 +127,7 @@ fn a_leaver_hands_on_if_its_move_fails_before_the_members_have_read_the_checkpoi
     world.run(MOMENT);
     world.complain(0, Trouble::Unreachable(Rank(1)));
     world.run(MOMENT);
-world.assert_resumes_from(50);
+    world.assert_resumes_from(50);
 }
 
 #[test]
@@ -201,8 +198,8 @@ fn assert_spares_get_the_checkpoint(superstep_time: Duration) {
     world.begins_by_loading = true;
     (0..2).for_each(|worker| world.give_notice(worker));
     world.run(SECOND);
-assert_eq!((world.plan().attempt.0, world.resumed_superstep()), (2, Some(50)));
-world.executors.values_mut().for_each(|it| it.progress.phase = Phase::Running);
+    assert_eq!((world.plan().attempt.0, world.resumed_superstep()), (2, Some(50)));
+    world.executors.values_mut().for_each(|it| it.progress.phase = Phase::Running);
     world.run(MOMENT);
     assert!(world.workers[0].is_dead && world.workers[1].is_dead);
     assert_eq!(world.member_names(), ["w2", "w3"]);
@@ -225,9 +222,9 @@ fn leavers_hand_their_checkpoint_to_a_worker_that_a_younger_job_wants() {
         }
         world.checkpoint_on_peers(50);
         (0..2).for_each(|worker| world.give_notice(worker));
-world.run(2 * SECOND);
-world.add_worker();
-world.assert_resumes_from(50);
+        world.run(2 * SECOND);
+        world.add_worker();
+        world.assert_resumes_from(50);
     }
 }
 
@@ -304,30 +301,30 @@ fn a_job_waits_for_a_move_no_longer_than_the_grace_allows() {
 
 #[test]
 fn a_worker_stays_until_a_checkpoint_holds_all_that_came_before_its_notice() {
-let mut world = indispensable_at(150, seldom_saved());
-world.ignores_stops = true;
-world.give_notice(1);
-world.run(MOMENT);
-assert!(world.executor(0).orders.stop.is_some());
-// This one was already on its way.
-(0..3).for_each(|worker| world.save_snapshot(worker, 120));
-world.advance_to(151);
-world.assert_job(Running, 1, "");
-world.ignores_stops = false;
-world.run(MOMENT);
-assert!(world.workers[1].is_dead);
-world.add_worker();
-world.run(MOMENT);
-assert_eq!(world.member_names(), ["w0", "w4", "w2"]);
-assert_eq!((world.resumed_superstep(), world.executor(0).orders.stop), (Some(151), None));
+    let mut world = indispensable_at(150, seldom_saved());
+    world.ignores_stops = true;
+    world.give_notice(1);
+    world.run(MOMENT);
+    assert!(world.executor(0).orders.stop.is_some());
+    // This one was already on its way.
+    (0..3).for_each(|worker| world.save_snapshot(worker, 120));
+    world.advance_to(151);
+    world.assert_job(Running, 1, "");
+    world.ignores_stops = false;
+    world.run(MOMENT);
+    assert!(world.workers[1].is_dead);
+    world.add_worker();
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w4", "w2"]);
+    assert_eq!((world.resumed_superstep(), world.executor(0).orders.stop), (Some(151), None));
 }
 
 #[test]
 fn a_job_that_must_pause_waits_for_a_barrier_no_longer_than_the_grace_allows() {
     for superstep in [104, 199] {
         let mut world = indispensable_at(superstep, seldom_saved());
-world.ignores_stops = true;
-world.give_notice(1);
+        world.ignores_stops = true;
+        world.give_notice(1);
         world.run(15 * SECOND - MOMENT);
         world.assert_job(Running, 1, "");
         world.run(2 * MOMENT);
@@ -386,10 +383,10 @@ fn a_leader_that_is_given_notice_with_its_workers_logs_their_checkpoint_before_i
     world.coordinators[0].inbox.push_back(coordinator::Event::Notice);
     world.run(MOMENT / 4);
     (0..4).for_each(|worker| world.give_notice(worker));
-world.advance_to(151);
-world.run(3 * SECOND);
-world.open_store();
-world.run(SECOND);
+    world.advance_to(151);
+    world.run(3 * SECOND);
+    world.open_store();
+    world.run(SECOND);
     assert!(world.coordinators[0].is_dead && world.workers.iter().all(|worker| worker.is_dead));
     world.run(SECOND);
     world.assert_job(Paused, 1, "worker w0 and 2 more are leaving");
@@ -421,7 +418,7 @@ fn a_worker_whose_notice_came_while_loading_hands_over_if_the_attempt_has_got_un
     world.begins_by_loading = false;
     world.answer_late();
     world.run(2 * SECOND);
-assert_eq!((world.resumed_superstep(), world.member_names().len()), (Some(1), 1));
+    assert_eq!((world.resumed_superstep(), world.member_names().len()), (Some(1), 1));
 }
 
 #[test]

@@ -32,7 +32,10 @@ fn assert_pauses_and_keeps_checkpoint(world: &mut World, leavers: &[usize]) {
 #[track_caller]
 fn assert_stores_before_leaving(world: &mut World, leavers: &[usize]) {
     world.run(SECOND);
-    assert!(leavers.iter().all(|&worker| !world.workers[worker].is_dead), "they have gone with the only copies");
+    assert!(
+        leavers.iter().all(|&worker| !world.workers[worker].is_dead),
+        "they have gone with the only copies"
+    );
     world.open_store();
     world.run(2 * SECOND);
     assert_eq!(world.status().checkpoint_superstep, Some(50));
@@ -92,14 +95,14 @@ fn leavers_that_a_checkup_has_borrowed_still_hand_the_checkpoint_on() {
 
 #[test]
 fn the_last_member_saves_the_checkpoint_although_a_checkup_has_borrowed_it() {
-let mut world = unsaved(2, 2, 2);
-world.kill_worker(0);
-lend_to_checkup(&mut world, 1);
-assert_eq!(world.status().checkpoint_superstep, None);
-world.give_notice(1);
-world.open_store();
-world.run(SECOND);
-assert_eq!(world.status().checkpoint_superstep, Some(50));
+    let mut world = unsaved(2, 2, 2);
+    world.kill_worker(0);
+    lend_to_checkup(&mut world, 1);
+    assert_eq!(world.status().checkpoint_superstep, None);
+    world.give_notice(1);
+    world.open_store();
+    world.run(SECOND);
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
 }
 
 #[test]
@@ -134,75 +137,73 @@ fn a_paused_job_does_not_give_up_what_silent_members_have_for_the_sake_of_a_leav
     world.run(GRACE);
     assert!(world.workers[3].is_dead);
     world.assert_job(Paused, 1, "");
-world.cut_pairs.clear();
-world.assert_resumes_from(50);
+    world.cut_pairs.clear();
+    world.assert_resumes_from(50);
 }
 
 #[test]
 fn the_last_members_of_a_paused_job_save_its_checkpoint_before_they_leave() {
-let mut world = unsaved(2, 2, 2);
-world.kill_worker(0);
-world.run(4 * TIMEOUT);
-world.give_notice(1);
-assert_stores_before_leaving(&mut world, &[1]);
+    let mut world = unsaved(2, 2, 2);
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.give_notice(1);
+    assert_stores_before_leaving(&mut world, &[1]);
 }
-
-
 
 #[test]
 fn a_checkup_borrows_the_workers_of_a_paused_job_that_uploads_to_a_slow_store() {
-let mut world = unsaved(3, 3, 3);
-world.kill_worker(0);
-world.run(5 * TIMEOUT);
-assert!(!world.files.uploads.is_empty());
-lend_to_checkup(&mut world, 2);
+    let mut world = unsaved(3, 3, 3);
+    world.kill_worker(0);
+    world.run(5 * TIMEOUT);
+    assert!(!world.files.uploads.is_empty());
+    lend_to_checkup(&mut world, 2);
 }
 
 #[test]
 fn a_paused_job_saves_its_checkpoint_although_nobody_asks_for_the_workers() {
-let mut world = unsaved(3, 3, 3);
-world.kill_worker(0);
-world.run(SECOND);
-world.open_store();
-world.run(SECOND);
-assert_eq!(world.status().checkpoint_superstep, Some(50));
-world.assert_job(Paused, 1, "");
-assert_eq!(world.executors.len(), 2);
+    let mut world = unsaved(3, 3, 3);
+    world.kill_worker(0);
+    world.run(SECOND);
+    world.open_store();
+    world.run(SECOND);
+    assert_eq!(world.status().checkpoint_superstep, Some(50));
+    world.assert_job(Paused, 1, "");
+    assert_eq!(world.executors.len(), 2);
 }
 
 #[test]
 fn a_paused_job_saves_a_checkpoint_that_was_taken_after_the_last_report() {
-let mut world = unsaved(2, 2, 2);
-(0..2).for_each(|worker| _ = world.write_segment(worker, 51));
-world.run(MOMENT);
-world.kill_worker(0);
-world.open_store();
-world.run(TIMEOUT);
-let status = world.status();
-assert_eq!((status.state, status.superstep, status.checkpoint_superstep), (Paused, 51, Some(51)));
+    let mut world = unsaved(2, 2, 2);
+    (0..2).for_each(|worker| _ = world.write_segment(worker, 51));
+    world.run(MOMENT);
+    world.kill_worker(0);
+    world.open_store();
+    world.run(TIMEOUT);
+    let status = world.status();
+    assert_eq!((status.state, status.superstep, status.checkpoint_superstep), (Paused, 51, Some(51)));
 }
 
 #[test]
 fn leavers_hand_the_checkpoint_on_although_their_move_is_too_slow() {
-let mut world = unsaved(4, 4, 2);
-world.ignores_stops = true;
-(0..2).for_each(|worker| world.give_notice(worker));
-world.run(SECOND);
-// The rest of the notice is not needed.
-(0..2).for_each(|worker| world.kill_worker(worker));
-world.kill_worker(2);
-world.assert_resumes_from(50);
+    let mut world = unsaved(4, 4, 2);
+    world.ignores_stops = true;
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(SECOND);
+    // The rest of the notice is not needed.
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.kill_worker(2);
+    world.assert_resumes_from(50);
 }
 
 #[test]
 fn leavers_hand_the_checkpoint_on_while_the_job_loads() {
-let mut world = unsaved(5, 5, 2);
-world.kill_worker(4);
-world.run(SECOND);
-(0..3).for_each(|worker| world.give_notice(worker));
-world.run(SECOND);
-(0..3).for_each(|worker| world.kill_worker(worker));
-world.assert_resumes_from(50);
+    let mut world = unsaved(5, 5, 2);
+    world.kill_worker(4);
+    world.run(SECOND);
+    (0..3).for_each(|worker| world.give_notice(worker));
+    world.run(SECOND);
+    (0..3).for_each(|worker| world.kill_worker(worker));
+    world.assert_resumes_from(50);
 }
 
 #[test]
@@ -241,17 +242,17 @@ fn leavers_hand_on_although_the_leader_changes_within_their_notice() {
     while world.ask(Request::Status(id("job"))) == Reply::NotLeader {
         world.run(MOMENT);
     }
-world.assert_resumes_from(50);
+    world.assert_resumes_from(50);
 }
 
 #[test]
 fn leavers_hand_on_although_a_spare_that_has_only_just_come_falls_silent() {
-let mut world = unsaved(5, 2, 2);
-(0..2).for_each(|worker| world.give_notice(worker));
-world.run(SECOND);
-assert_eq!(world.plan().attempt.0, 2);
-world.workers[2].is_frozen = true;
-world.assert_resumes_from(50);
+    let mut world = unsaved(5, 2, 2);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(SECOND);
+    assert_eq!(world.plan().attempt.0, 2);
+    world.workers[2].is_frozen = true;
+    world.assert_resumes_from(50);
 }
 
 #[test]
@@ -264,7 +265,7 @@ fn leavers_hand_on_to_a_spare_that_was_evicted_long_ago() {
     world.run(4 * TIMEOUT);
     world.begins_by_loading = true;
     (1..3).for_each(|worker| world.give_notice(worker));
-world.run(SECOND);
+    world.run(SECOND);
     assert_pauses_and_keeps_checkpoint(&mut world, &[1, 2]);
 }
 
@@ -282,7 +283,7 @@ fn leavers_hand_on_while_the_next_attempt_is_slow_to_be_logged() {
         world.run(8 * SECOND);
         world.answer_late();
         world.run(MOMENT);
-world.assert_resumes_from(50);
+        world.assert_resumes_from(50);
     }
 }
 
@@ -300,21 +301,23 @@ fn a_job_that_loses_a_member_while_its_move_is_being_logged_still_counts_on_the_
     world.answer_late();
     world.run(MOMENT);
     assert!(world.member_names().contains(&"w2".into()));
-world.assert_resumes_from(50);
+    world.assert_resumes_from(50);
 }
 
 #[test]
 fn leavers_do_not_wait_for_the_store_if_other_workers_stay() {
-let mut world = unsaved(4, 2, 2);
-world.begins_by_loading = false;
-(0..2).for_each(|worker| world.give_notice(worker));
-world.run(SECOND);
-assert!(world.workers[0].is_dead && world.workers[1].is_dead && world.status().checkpoint_superstep.is_none());
-world.assert_resumes_from(50);
+    let mut world = unsaved(4, 2, 2);
+    world.begins_by_loading = false;
+    (0..2).for_each(|worker| world.give_notice(worker));
+    world.run(SECOND);
+    assert!(
+        world.workers[0].is_dead && world.workers[1].is_dead && world.status().checkpoint_superstep.is_none()
+    );
+    world.assert_resumes_from(50);
 
-let mut world = unsaved(3, 3, 3);
-(0..2).for_each(|worker| world.give_notice(worker));
-assert_pauses_and_keeps_checkpoint(&mut world, &[0, 1]);
+    let mut world = unsaved(3, 3, 3);
+    (0..2).for_each(|worker| world.give_notice(worker));
+    assert_pauses_and_keeps_checkpoint(&mut world, &[0, 1]);
 }
 
 /// The job's two members begin to write, and so many of them get notice.
@@ -329,36 +332,36 @@ fn writing_with_notice(workers: usize, leavers: usize) -> World {
 
 #[test]
 fn writers_that_have_the_only_copies_get_the_whole_wait_and_then_hand_them_on_or_save_them() {
-for has_spares in [true, false] {
-let mut world = writing_with_notice(if has_spares { 4 } else { 2 }, 2);
-world.run(15 * SECOND - MOMENT);
-assert!(world.plan().attempt.0 == 1 && !world.executor(0).orders.halt);
-match has_spares {
-true => world.assert_resumes_from(50),
-false => assert_stores_before_leaving(&mut world, &[0, 1]),
-}
-}
+    for has_spares in [true, false] {
+        let mut world = writing_with_notice(if has_spares { 4 } else { 2 }, 2);
+        world.run(15 * SECOND - MOMENT);
+        assert!(world.plan().attempt.0 == 1 && !world.executor(0).orders.halt);
+        match has_spares {
+            true => world.assert_resumes_from(50),
+            false => assert_stores_before_leaving(&mut world, &[0, 1]),
+        }
+    }
 }
 
 #[test]
 fn the_last_upload_is_hurried_only_if_writers_with_notice_have_the_only_copies() {
-for (workers, leavers) in [(4, 0), (4, 1), (4, 2), (2, 2)] {
-let mut world = writing_with_notice(workers, leavers);
-world.open_store();
-world.run(MOMENT);
-(0..2).for_each(|worker| _ = world.write_segment(worker, 51));
-world.run(MOMENT / 4);
-let is_uploaded = world.storage.objects.keys().any(|path| path.contains("/checkpoints/1-51/"));
-assert!(is_uploaded || leavers < workers, "{leavers} of {workers}");
-}
+    for (workers, leavers) in [(4, 0), (4, 1), (4, 2), (2, 2)] {
+        let mut world = writing_with_notice(workers, leavers);
+        world.open_store();
+        world.run(MOMENT);
+        (0..2).for_each(|worker| _ = world.write_segment(worker, 51));
+        world.run(MOMENT / 4);
+        let is_uploaded = world.storage.objects.keys().any(|path| path.contains("/checkpoints/1-51/"));
+        assert!(is_uploaded || leavers < workers, "{leavers} of {workers}");
+    }
 }
 
 #[test]
 fn writers_hand_the_checkpoint_on_although_neither_they_nor_the_store_get_on() {
-let mut world = writing_with_notice(4, 2);
-world.run(SECOND);
-(0..2).for_each(|worker| world.kill_worker(worker));
-world.assert_resumes_from(50);
+    let mut world = writing_with_notice(4, 2);
+    world.run(SECOND);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.assert_resumes_from(50);
 }
 
 #[test]
@@ -373,43 +376,42 @@ fn the_only_member_of_a_job_hands_its_states_to_a_spare_if_the_store_is_too_slow
     while !world.executors.contains_key(&1) {
         world.run(MOMENT / 4);
     }
-world.assert_resumes_from(50);
+    world.assert_resumes_from(50);
     assert_eq!(world.status().supersteps_redone, 0);
 }
 
 #[test]
 fn executors_that_all_stall_for_two_failure_timeouts_keep_their_checkpoint() {
-let mut world = unsaved(2, 2, 2);
-world.executors.values_mut().for_each(|it| it.is_frozen = true);
-world.run(2 * TIMEOUT);
-world.assert_resumes_from(50);
+    let mut world = unsaved(2, 2, 2);
+    world.executors.values_mut().for_each(|it| it.is_frozen = true);
+    world.run(2 * TIMEOUT);
+    world.assert_resumes_from(50);
 }
-
-
 
 #[test]
 fn an_upload_goes_on_when_its_job_stops_for_leavers() {
-for (workers, members) in [(4, 2), (3, 3)] {
-let mut world = unsaved(workers, members, members);
-let running = |world: &World| Vec::from_iter(world.files.uploads.iter().map(|(&worker, (id, _))| (worker, *id)));
-let before = running(&world);
-(0..2).for_each(|worker| world.give_notice(worker));
-world.run(MOMENT / 4);
-assert!(!before.is_empty() && running(&world) == before);
-world.open_store();
-world.run(2 * SECOND);
-assert_eq!(world.status().checkpoint_superstep, Some(50));
+    for (workers, members) in [(4, 2), (3, 3)] {
+        let mut world = unsaved(workers, members, members);
+        let running = |world: &World| {
+            Vec::from_iter(world.files.uploads.iter().map(|(&worker, (id, _))| (worker, *id)))
+        };
+        let before = running(&world);
+        (0..2).for_each(|worker| world.give_notice(worker));
+        world.run(MOMENT / 4);
+        assert!(!before.is_empty() && running(&world) == before);
+        world.open_store();
+        world.run(2 * SECOND);
+        assert_eq!(world.status().checkpoint_superstep, Some(50));
+    }
 }
-}
-
 
 #[test]
 fn members_that_all_get_notice_while_they_load_save_the_checkpoint_that_they_hold() {
-let mut world = unsaved(3, 2, 2);
-world.kill_worker(0);
-world.run(SECOND);
-(1..3).for_each(|worker| world.give_notice(worker));
-assert_stores_before_leaving(&mut world, &[1, 2]);
+    let mut world = unsaved(3, 2, 2);
+    world.kill_worker(0);
+    world.run(SECOND);
+    (1..3).for_each(|worker| world.give_notice(worker));
+    assert_stores_before_leaving(&mut world, &[1, 2]);
 }
 
 #[test]
@@ -462,8 +464,8 @@ fn leavers_hand_on_although_their_leader_has_notice_too() {
     assert!(world.coordinators[0].is_dead);
     world.run(GRACE - 18 * SECOND);
     assert!(world.workers[0].is_dead && world.workers[1].is_dead);
-world.add_coordinator();
-world.assert_resumes_from(50);
+    world.add_coordinator();
+    world.assert_resumes_from(50);
 }
 
 #[test]
@@ -485,7 +487,7 @@ fn the_leavers_of_a_move_hand_on_under_the_standby_that_takes_over() {
     world.run(SECOND);
     assert_eq!((world.status().moves, world.executor(0).progress.phase), (1, Phase::Loading));
     world.kill_coordinator(0);
-world.assert_resumes_from(50);
+    world.assert_resumes_from(50);
 }
 
 #[test]
@@ -506,33 +508,33 @@ fn a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_ab
         world.run(MOMENT);
     }
     assert_eq!(world.member_names(), ["w0"]);
-// No status has shown that checkpoint, and the log has abandoned it.
-world.assert_resumes_from(0);
-assert!(world.kept_supersteps(0).is_empty());
+    // No status has shown that checkpoint, and the log has abandoned it.
+    world.assert_resumes_from(0);
+    assert!(world.kept_supersteps(0).is_empty());
 }
 
 #[test]
 fn workers_that_fall_silent_while_the_job_first_loads_cost_one_attempt_and_no_wait() {
-let mut world = World::with_workers(3);
-world.begins_by_loading = true;
-world.submit("job", JobSpec { min_workers: Some(1), ..spec("out", 3) });
-(1..3).for_each(|worker| world.workers[worker].is_frozen = true);
-world.run(TIMEOUT + SECOND);
-assert_eq!(world.plan().attempt.0, 2);
-world.run(13 * TIMEOUT);
-assert_eq!(world.plan().attempt.0, 2);
+    let mut world = World::with_workers(3);
+    world.begins_by_loading = true;
+    world.submit("job", JobSpec { min_workers: Some(1), ..spec("out", 3) });
+    (1..3).for_each(|worker| world.workers[worker].is_frozen = true);
+    world.run(TIMEOUT + SECOND);
+    assert_eq!(world.plan().attempt.0, 2);
+    world.run(13 * TIMEOUT);
+    assert_eq!(world.plan().attempt.0, 2);
 }
 
 #[test]
 fn a_leaver_saves_the_checkpoint_after_its_move_if_no_worker_is_left_to_take_it() {
-for (workers, min_workers) in [(2, 1), (3, 2)] {
-let mut world = unsaved(workers, workers as u32, min_workers);
-world.give_notice(1);
-world.run(SECOND);
-assert_eq!(world.status().moves, 1);
-(0..workers).filter(|&worker| worker != 1).for_each(|worker| world.kill_worker(worker));
-assert_stores_before_leaving(&mut world, &[1]);
-}
+    for (workers, min_workers) in [(2, 1), (3, 2)] {
+        let mut world = unsaved(workers, workers as u32, min_workers);
+        world.give_notice(1);
+        world.run(SECOND);
+        assert_eq!(world.status().moves, 1);
+        (0..workers).filter(|&worker| worker != 1).for_each(|worker| world.kill_worker(worker));
+        assert_stores_before_leaving(&mut world, &[1]);
+    }
 }
 
 /// The job needs all of its members. They have superstep 50, and the store has
@@ -600,33 +602,32 @@ fn members_that_all_get_notice_save_their_checkpoint_although_no_barrier_comes_i
     // The job does not wait at all for the longer supersteps, and waits in vain for the shorter.
     for (seconds, wait) in [(60, SECOND), (1, 16 * SECOND)] {
         let mut world = unsaved(2, 2, 2);
-world.ignores_stops = true;
+        world.ignores_stops = true;
         for worker in 0..2 {
             world.executor(worker).progress.own.timing.superstep_micros *= seconds;
         }
         world.run(MOMENT);
         (0..2).for_each(|worker| world.give_notice(worker));
-world.open_store();
-world.run(wait);
+        world.open_store();
+        world.run(wait);
         assert!(world.workers.iter().all(|worker| worker.is_dead));
         assert_eq!(world.status().checkpoint_superstep, Some(50));
     }
 }
 
-
 #[test]
 fn the_last_leaver_saves_the_checkpoint_however_long_the_job_has_loaded() {
-for loading in [MOMENT, 6 * SECOND] {
-let mut world = World::running(2, JobSpec { min_workers: Some(1), ..spec("out", 2) });
-world.checkpoint(10);
-world.checkpoint_on_peers(50);
-world.begins_by_loading = true;
-world.give_notice(1);
-world.run(SECOND);
-world.kill_worker(0);
-world.run(loading);
-assert_stores_before_leaving(&mut world, &[1]);
-}
+    for loading in [MOMENT, 6 * SECOND] {
+        let mut world = World::running(2, JobSpec { min_workers: Some(1), ..spec("out", 2) });
+        world.checkpoint(10);
+        world.checkpoint_on_peers(50);
+        world.begins_by_loading = true;
+        world.give_notice(1);
+        world.run(SECOND);
+        world.kill_worker(0);
+        world.run(loading);
+        assert_stores_before_leaving(&mut world, &[1]);
+    }
 }
 
 #[test]
@@ -643,37 +644,37 @@ fn leavers_are_not_let_go_because_a_new_leader_has_yet_to_learn_how_long_a_super
     }
     (0..2).for_each(|worker| world.give_notice(worker));
     world.run(MOMENT);
-assert_stores_before_leaving(&mut world, &[0, 1]);
+    assert_stores_before_leaving(&mut world, &[0, 1]);
 }
 
 #[test]
 fn a_leaver_hands_on_a_first_checkpoint_that_was_not_yet_protected() {
-let mut world = World::running(5, JobSpec { min_workers: Some(3), ..spec("out", 5) });
-world.begins_by_loading = true;
-(0..5).for_each(|worker| _ = world.write_segment(worker, 1));
-world.give_notice(3);
-world.kill_executor(0);
-world.run(MOMENT);
-world.kill_worker(2);
-world.assert_resumes_from(1);
+    let mut world = World::running(5, JobSpec { min_workers: Some(3), ..spec("out", 5) });
+    world.begins_by_loading = true;
+    (0..5).for_each(|worker| _ = world.write_segment(worker, 1));
+    world.give_notice(3);
+    world.kill_executor(0);
+    world.run(MOMENT);
+    world.kill_worker(2);
+    world.assert_resumes_from(1);
 }
 
 #[test]
 fn a_leaver_hands_on_a_first_checkpoint_that_was_not_yet_protected_although_the_job_must_pause() {
-let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
-(0..3).for_each(|worker| _ = world.write_segment(worker, 1));
-world.give_notice(1);
-world.kill_executor(0);
-world.assert_resumes_from(1);
+    let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+    (0..3).for_each(|worker| _ = world.write_segment(worker, 1));
+    world.give_notice(1);
+    world.kill_executor(0);
+    world.assert_resumes_from(1);
 }
 
 #[test]
 fn a_paused_job_keeps_its_checkpoint_if_a_worker_is_lost_just_after_a_leaver_has_handed_on() {
-let mut world = unsaved(4, 4, 4);
-world.kill_worker(0);
-world.run(4 * TIMEOUT);
-world.give_notice(1);
-world.run(MOMENT);
-world.kill_worker(2);
-assert_pauses_and_keeps_checkpoint(&mut world, &[1]);
+    let mut world = unsaved(4, 4, 4);
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.give_notice(1);
+    world.run(MOMENT);
+    world.kill_worker(2);
+    assert_pauses_and_keeps_checkpoint(&mut world, &[1]);
 }

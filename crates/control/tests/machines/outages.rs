@@ -37,7 +37,6 @@ fn executor_ids(world: &World) -> Vec<(usize, u64)> {
     world.executors.iter().map(|(&worker, executor)| (worker, executor.id.0)).collect()
 }
 
-
 #[test]
 fn spares_do_not_replace_members_that_come_back_from_an_outage_a_little_later() {
     for late in [3, 6] {
@@ -222,7 +221,6 @@ fn members_that_are_cut_off_and_cannot_save_hold_the_job_up_only_for_a_while() {
     world.run(24 * TIMEOUT);
     assert!(world.plan().attempt.0 == 4 && world.plan().members < 4);
 }
-
 
 #[test]
 fn a_younger_job_does_not_yield_to_an_older_one_as_an_outage_ends() {
@@ -625,4 +623,3 @@ fn a_job_in_the_queue_takes_an_evicted_worker_and_leaves_its_segments() {
     assert_eq!(world.kept_supersteps(3), [50]);
     world.assert_resumes_from(50);
 }
-

@@ -1,6 +1,5 @@
 //! Jobs that want the same workers.
 
-
 use lockstep_control::io::StoreCall;
 use lockstep_protocol::JobState::{self, Paused, Queued, Running};
 use lockstep_protocol::{Footprint, JobSpec, Reply, Trouble};
@@ -44,7 +43,6 @@ fn rivals(younger_workers: u32) -> World {
     world
 }
 
-
 #[track_caller]
 fn assert_younger_has_yielded(world: &mut World, stored_superstep: Option<u64>) {
     assert_eq!(states(world, ["job", "younger"]), [Running, Paused]);
@@ -54,34 +52,34 @@ fn assert_younger_has_yielded(world: &mut World, stored_superstep: Option<u64>) 
 /// Once the younger job has workers again, it resumes from this superstep.
 #[track_caller]
 fn assert_younger_resumes_from(world: &mut World, superstep: u64) {
-(0..4).for_each(|_| world.add_worker());
-world.run(13 * TIMEOUT);
-let younger = world.status_of("younger");
-assert_eq!((younger.state, younger.superstep), (Running, superstep));
+    (0..4).for_each(|_| world.add_worker());
+    world.run(13 * TIMEOUT);
+    let younger = world.status_of("younger");
+    assert_eq!((younger.state, younger.superstep), (Running, superstep));
 }
 
 #[test]
 fn a_younger_paused_job_yields_before_the_store_has_its_checkpoint_and_loses_nothing() {
-let mut world = rivals(2);
-world.run(5 * TIMEOUT);
-assert_younger_has_yielded(&mut world, None);
-assert_younger_resumes_from(&mut world, 50);
+    let mut world = rivals(2);
+    world.run(5 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, None);
+    assert_younger_resumes_from(&mut world, 50);
 }
 
 #[test]
 fn a_new_leader_carries_the_upload_of_a_paused_job_on_after_an_outage_of_the_store() {
-let mut world = rivals(3);
-world.run(20 * TIMEOUT);
-world.storage.is_down = true;
-world.run(40 * TIMEOUT);
-world.kill_coordinator(0);
-world.storage.is_down = false;
-world.add_coordinator();
-world.run(20 * TIMEOUT);
-world.kill_worker(3);
-world.open_store();
-world.run(TIMEOUT);
-assert_younger_has_yielded(&mut world, Some(50));
+    let mut world = rivals(3);
+    world.run(20 * TIMEOUT);
+    world.storage.is_down = true;
+    world.run(40 * TIMEOUT);
+    world.kill_coordinator(0);
+    world.storage.is_down = false;
+    world.add_coordinator();
+    world.run(20 * TIMEOUT);
+    world.kill_worker(3);
+    world.open_store();
+    world.run(TIMEOUT);
+    assert_younger_has_yielded(&mut world, Some(50));
 }
 
 #[test]
@@ -89,74 +87,71 @@ fn the_upload_of_a_paused_job_outlasts_a_store_that_is_full() {
     let mut world = rivals(2);
     world.run(TIMEOUT);
     world.files.refused.extend(0..4);
-world.open_store();
+    world.open_store();
     world.storage.meddler = Some(|_, call| {
         let is_write = matches!(call, StoreCall::Put(_) | StoreCall::Create(_));
         is_write.then(|| Err(lockstep_store::Error::Unavailable("it is full".into())))
     });
     world.run(40 * TIMEOUT);
     world.storage.meddler = None;
-world.files.refused.clear();
-world.run(5 * TIMEOUT);
+    world.files.refused.clear();
+    world.run(5 * TIMEOUT);
     assert_younger_has_yielded(&mut world, Some(50));
 }
 
 #[test]
 fn a_paused_job_uploads_the_newest_checkpoint_of_which_the_workers_have_every_segment() {
-let mut world = rivals(3);
-(2..4).for_each(|worker| _ = world.write_segment(worker, 60));
-world.open_store();
-world.run(5 * TIMEOUT);
-assert_younger_has_yielded(&mut world, Some(50));
+    let mut world = rivals(3);
+    (2..4).for_each(|worker| _ = world.write_segment(worker, 60));
+    world.open_store();
+    world.run(5 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, Some(50));
 }
-
 
 #[test]
 fn a_job_whose_survivors_lack_part_of_its_checkpoint_yields_at_once() {
-let mut world = rivals(3);
-world.kill_worker(3);
-world.open_store();
-world.run(5 * TIMEOUT);
-assert_younger_has_yielded(&mut world, None);
-assert_younger_resumes_from(&mut world, 0);
+    let mut world = rivals(3);
+    world.kill_worker(3);
+    world.open_store();
+    world.run(5 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, None);
+    assert_younger_resumes_from(&mut world, 0);
 }
 
 #[test]
 fn an_older_job_does_not_wait_for_workers_that_cannot_save() {
-for younger_workers in [2, 3] {
-let mut world = rivals(younger_workers);
-world.files.refused.extend(0..5);
-world.run(5 * TIMEOUT);
-assert_younger_has_yielded(&mut world, None);
-assert_younger_resumes_from(&mut world, 50);
-}
+    for younger_workers in [2, 3] {
+        let mut world = rivals(younger_workers);
+        world.files.refused.extend(0..5);
+        world.run(5 * TIMEOUT);
+        assert_younger_has_yielded(&mut world, None);
+        assert_younger_resumes_from(&mut world, 50);
+    }
 }
 
 #[test]
 fn another_worker_uploads_the_segment_of_one_that_the_store_refuses() {
-let mut world = rivals(3);
-world.files.refused.insert(3);
-world.open_store();
-world.run(5 * TIMEOUT);
-assert_younger_has_yielded(&mut world, Some(50));
+    let mut world = rivals(3);
+    world.files.refused.insert(3);
+    world.open_store();
+    world.run(5 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, Some(50));
 }
 
 #[test]
 fn the_segment_of_a_refused_worker_is_uploaded_however_often_that_worker_falls_silent() {
-let mut world = rivals(3);
-world.files.refused.insert(3);
-for _ in 0..3 {
-world.run(TIMEOUT);
-world.workers[3].is_frozen = true;
-world.run(2 * TIMEOUT);
-world.workers[3].is_frozen = false;
+    let mut world = rivals(3);
+    world.files.refused.insert(3);
+    for _ in 0..3 {
+        world.run(TIMEOUT);
+        world.workers[3].is_frozen = true;
+        world.run(2 * TIMEOUT);
+        world.workers[3].is_frozen = false;
+    }
+    world.open_store();
+    world.run(7 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, Some(50));
 }
-world.open_store();
-world.run(7 * TIMEOUT);
-assert_younger_has_yielded(&mut world, Some(50));
-}
-
-
 
 #[test]
 fn a_job_that_is_paused_for_memory_gets_the_workers_that_fitted_back_from_a_younger_paused_job() {
@@ -201,46 +196,46 @@ fn a_younger_job_does_not_yield_while_an_outage_of_the_store_keeps_restarted_wor
 
 #[test]
 fn a_younger_job_yields_to_an_older_one_that_has_nothing_to_lose_and_keeps_its_checkpoint() {
-for time_between_losses in [MOMENT, 30 * TIMEOUT] {
-let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
-world.submit("younger", all_of("younger", 2));
-(2..4).for_each(|worker| _ = world.write_segment(worker, 7));
-world.advance_to(7);
-world.kill_worker(2);
-world.run(time_between_losses);
-world.kill_worker(0);
-world.run(5 * TIMEOUT);
-assert_younger_has_yielded(&mut world, None);
-assert_younger_resumes_from(&mut world, 7);
-}
+    for time_between_losses in [MOMENT, 30 * TIMEOUT] {
+        let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
+        world.submit("younger", all_of("younger", 2));
+        (2..4).for_each(|worker| _ = world.write_segment(worker, 7));
+        world.advance_to(7);
+        world.kill_worker(2);
+        world.run(time_between_losses);
+        world.kill_worker(0);
+        world.run(5 * TIMEOUT);
+        assert_younger_has_yielded(&mut world, None);
+        assert_younger_resumes_from(&mut world, 7);
+    }
 }
 
 #[test]
 fn jobs_that_yield_to_the_oldest_keep_their_checkpoints() {
-let mut world = World::running(6, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
-["second", "younger"].into_iter().for_each(|name| _ = world.submit(name, all_of(name, 2)));
-(2..6).for_each(|worker| _ = world.write_segment(worker, 7));
-world.advance_to(7);
-for worker in [0, 2, 4] {
-world.kill_worker(worker);
-world.run(MOMENT);
-}
-world.run(5 * TIMEOUT);
-assert_eq!(states(&mut world, ["job", "second", "younger"]), [Running, Paused, Paused]);
-assert_younger_resumes_from(&mut world, 7);
-assert_eq!(world.status_of("second").superstep, 7);
+    let mut world = World::running(6, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
+    ["second", "younger"].into_iter().for_each(|name| _ = world.submit(name, all_of(name, 2)));
+    (2..6).for_each(|worker| _ = world.write_segment(worker, 7));
+    world.advance_to(7);
+    for worker in [0, 2, 4] {
+        world.kill_worker(worker);
+        world.run(MOMENT);
+    }
+    world.run(5 * TIMEOUT);
+    assert_eq!(states(&mut world, ["job", "second", "younger"]), [Running, Paused, Paused]);
+    assert_younger_resumes_from(&mut world, 7);
+    assert_eq!(world.status_of("second").superstep, 7);
 }
 
 #[test]
 fn a_younger_job_that_cannot_resume_yields_to_an_older_one_and_keeps_its_checkpoint() {
-let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 1) });
-world.submit("younger", all_of("younger", 3));
-(1..4).for_each(|worker| _ = world.write_segment(worker, 7));
-world.advance_to(7);
-(0..2).for_each(|worker| world.kill_worker(worker));
-world.run(5 * TIMEOUT);
-assert_younger_has_yielded(&mut world, None);
-assert_younger_resumes_from(&mut world, 7);
+    let mut world = World::running(4, JobSpec { checkpoint_every: Some(0), ..all_of("out", 1) });
+    world.submit("younger", all_of("younger", 3));
+    (1..4).for_each(|worker| _ = world.write_segment(worker, 7));
+    world.advance_to(7);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.run(5 * TIMEOUT);
+    assert_younger_has_yielded(&mut world, None);
+    assert_younger_resumes_from(&mut world, 7);
 }
 
 /// The job needs all of its six workers, and has lost all but two. The rest of the cluster is idle.
@@ -390,20 +385,20 @@ fn a_job_that_has_paused_in_a_recovery_yields_and_keeps_its_checkpoint() {
     world.checkpoint(3);
     world.submit("younger", all_of("younger", 4));
     for worker in 2..6 {
-world.executor(worker).progress.superstep = 50;
-world.write_segment(worker, 50);
+        world.executor(worker).progress.superstep = 50;
+        world.write_segment(worker, 50);
     }
     world.run(MOMENT);
     world.begins_by_loading = true;
     world.kill_worker(3);
     world.run(SECOND);
     // The older job's last worker would not be enough for the younger.
-for worker in [1, 4, 6] {
-world.kill_worker(worker);
-world.run(MOMENT);
-}
+    for worker in [1, 4, 6] {
+        world.kill_worker(worker);
+        world.run(MOMENT);
+    }
     world.begins_by_loading = false;
     world.run(6 * TIMEOUT);
     assert_younger_has_yielded(&mut world, None);
-assert_younger_resumes_from(&mut world, 50);
+    assert_younger_resumes_from(&mut world, 50);
 }

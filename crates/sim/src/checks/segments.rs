@@ -304,7 +304,8 @@ impl Checks {
 
 /// Once all jobs have ended, a worker that follows a leader keeps nothing.
 pub(super) fn check_tidiness(world: &World) -> Verdict {
-    for (_, disk) in world.checks.disks.live().iter().filter(|(it, _)| world.checks.reach.is_led(world, *it)) {
+    for (_, disk) in world.checks.disks.live().iter().filter(|(it, _)| world.checks.reach.is_led(world, *it))
+    {
         let left = disk.files.borrow().keys().next().map(|name| name.segment);
         ensure!(left.is_none(), "{} still keeps {left:?}", disk.worker.name);
     }

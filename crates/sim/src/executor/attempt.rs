@@ -122,13 +122,13 @@ impl Executor {
                 Event::SnapshotTaken(assignment.line.holdings.new_snapshot(id, state.clone()))
             }
             Task::Checkpoint(segment) => {
-assignment.is_saving_checkpoint.set(true);
+                assignment.is_saving_checkpoint.set(true);
                 let disk = &assignment.line.disk;
                 assignment.work_for(self.world.scenario.copy_time).await?;
                 assignment.wait_for(|| (!disk.worker.is_paused()).then_some(())).await?;
                 if disk.worker.is_alive() {
                     disk.put(segment.into(), Rc::new(state.clone()));
-assignment.is_saving_checkpoint.set(false);
+                    assignment.is_saving_checkpoint.set(false);
                 }
                 Event::CheckpointWritten
             }

@@ -26,7 +26,8 @@ impl Saboteur {
         world.await_seeing(&self.process, Seen::PeerCheckpointShown, seconds(60)).await;
         let (members, mut keepers) = (world.checks.members(), self.workers().to_vec());
         keepers.sort_by_key(|it| !members.contains(&it.name));
-        let sleepers = Vec::from_iter(keepers[..3].iter().flat_map(|it| [it.process(), it.executor()]).flatten());
+        let sleepers =
+            Vec::from_iter(keepers[..3].iter().flat_map(|it| [it.process(), it.executor()]).flatten());
         world.see(Seen::WorkerPaused);
         sleepers.iter().for_each(|process| process.pause());
         world.await_seeing(&self.process, Seen::InputRead, seconds(90)).await;

@@ -386,7 +386,9 @@ impl Durability {
         // Nor may it know how far the job had come, or how long a superstep takes.
         if let Some(newest) = newest.filter(|_| is_inherited && attempt.furthest().is_none()) {
             let kept = choice.map_or(0, |name| name.superstep) as f64 / newest.superstep as f64;
-            let age = self.job_age.saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| self.io.now() - at));
+            let age = self
+                .job_age
+                .saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| self.io.now() - at));
             stake = stake.max(age.mul_f64((1.0 - kept).max(0.0)));
         }
         let holders = self.last_protected.iter().flat_map(|(_, holders)| holders);

@@ -107,7 +107,7 @@ impl Uploader {
         self.hear(now, catalogue);
         let is_overtaken = |it: &mut Target| {
             let is_stuck = it.is_hopeless
-|| (self.failure.is_some() && (it.files.is_empty() || !it.lost_paths.is_empty()));
+                || (self.failure.is_some() && (it.files.is_empty() || !it.lost_paths.is_empty()));
             Some(it.name) < levels.local && !it.is_complete(record) && (urgency == Urgency::Final || is_stuck)
         };
         self.target.take_if(is_overtaken);
@@ -225,7 +225,8 @@ impl Target {
                 let mut preferred = assigned.into_iter().chain(census.holders(rank).iter().copied());
                 preferred.find(is_fit).or_else(|| (0..loads.len()).filter(is_fit).min_by_key(load))
             };
-            let Some(site) = find(&|site| is_able(site) && is_untried(site)).or_else(|| find(&is_untried)) else {
+            let Some(site) = find(&|site| is_able(site) && is_untried(site)).or_else(|| find(&is_untried))
+            else {
                 self.is_hopeless = true;
                 continue;
             };

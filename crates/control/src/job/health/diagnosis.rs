@@ -186,7 +186,9 @@ impl Diagnosis {
             && let Some(verdict) = self.newcomers.blame(&evidence.links, &prospects)
         {
             verdicts.push(verdict);
-        } else if links_persist && !self.links.are_excused(&evidence.links, &slow_machines, attempt, was_outage) {
+        } else if links_persist
+            && !self.links.are_excused(&evidence.links, &slow_machines, attempt, was_outage)
+        {
             verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, bars));
             backoff.count_eviction(io.now(), None);
         } else if evidence.only_links {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_checkpoint::keeper::{Action, Event, TransferId};
 use lockstep_control::worker;
-use lockstep_protocol::{CheckpointName, FileName, Fragment, Protect, SegmentName, Sources, TransferFailure, Upload};
+use lockstep_protocol::{
+    CheckpointName, FileName, Fragment, Protect, SegmentName, Sources, TransferFailure, Upload,
+};
 
 use super::{MOMENT, World};
 
@@ -77,7 +79,9 @@ impl World {
                 self.files.uploads.insert(worker, (id, order));
                 self.end_uploads();
             }
-            Action::Cancel(id) => self.files.uploads.retain(|it, (running, _)| (*it, *running) != (worker, id)),
+            Action::Cancel(id) => {
+                self.files.uploads.retain(|it, (running, _)| (*it, *running) != (worker, id))
+            }
         }
     }
 
@@ -88,7 +92,9 @@ impl World {
                 continue;
             } else if self.files.refused.contains(&worker) {
                 Err(TransferFailure::Store("the store is full".into()))
-            } else if self.files.takes_all || self.files.storable.iter().any(|it| it.job == name.job && *it >= name) {
+            } else if self.files.takes_all
+                || self.files.storable.iter().any(|it| it.job == name.job && *it >= name)
+            {
                 self.obtain(worker, order.segment, &order.sources)
             } else {
                 continue;
@@ -105,24 +111,35 @@ impl World {
         self.obtain(sender, order.segment, &order.sources)?;
         let mut undelivered = Vec::new();
         for (index, address) in order.targets {
-            let name = FileName { segment: order.segment, fragment: Some(Fragment { code: order.code, index }) };
+            let name =
+                FileName { segment: order.segment, fragment: Some(Fragment { code: order.code, index }) };
             match self.peer_at(sender, &address) {
                 Some(target) => self.keep(target, name),
                 None => undelivered.push(address),
             }
         }
-        if undelivered.is_empty() { Ok(SEGMENT_BYTES) } else { Err(TransferFailure::Undelivered(undelivered)) }
+        if undelivered.is_empty() {
+            Ok(SEGMENT_BYTES)
+        } else {
+            Err(TransferFailure::Undelivered(undelivered))
+        }
     }
 
-    fn obtain(&mut self, worker: usize, segment: SegmentName, sources: &Sources) -> Result<u64, TransferFailure> {
+    fn obtain(
+        &mut self,
+        worker: usize,
+        segment: SegmentName,
+        sources: &Sources,
+    ) -> Result<u64, TransferFailure> {
         let has = |peer: usize, fragment| {
             self.files.disks.get(&peer).is_some_and(|disk| disk.contains(&FileName { segment, fragment }))
         };
         let gives = |address, fragment| self.peer_at(worker, address).is_some_and(|peer| has(peer, fragment));
         let fragments = sources.fragments.iter().filter(|(it, address)| gives(address, Some(*it)));
         let fragments = BTreeSet::from_iter(fragments.map(|(fragment, _)| *fragment));
-        let is_decodable =
-            |one: &Fragment| fragments.iter().filter(|it| it.code == one.code).count() >= one.code.data.into();
+        let is_decodable = |one: &Fragment| {
+            fragments.iter().filter(|it| it.code == one.code).count() >= one.code.data.into()
+        };
         if !has(worker, None) {
             if !sources.holders.iter().any(|it| gives(it, None)) && !fragments.iter().any(is_decodable) {
                 return Err(TransferFailure::Unavailable("no source has it".into()));

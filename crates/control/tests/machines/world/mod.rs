@@ -13,9 +13,7 @@ use lockstep_control::coordinator::{self, Coordinator};
 use lockstep_control::io::{Answer, Operation, OperationId, StoreCall};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
-use lockstep_protocol::{
-    Build, FromCoordinator, Phase, Reply, Request, ToCoordinator, ToExecutor,
-};
+use lockstep_protocol::{Build, FromCoordinator, Phase, Reply, Request, ToCoordinator, ToExecutor};
 use lockstep_store::{outputs, split_url};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -211,7 +209,9 @@ impl World {
         let end = self.now + duration;
         while self.now < end {
             let running = self.executors.iter_mut().filter(|(_, it)| !it.is_frozen && !self.ignores_stops);
-            for (worker, superstep) in Vec::from_iter(running.filter_map(|(&worker, it)| Some((worker, it.obey_stop()?)))) {
+            for (worker, superstep) in
+                Vec::from_iter(running.filter_map(|(&worker, it)| Some((worker, it.obey_stop()?))))
+            {
                 self.write_segment(worker, superstep);
             }
             self.end_uploads();

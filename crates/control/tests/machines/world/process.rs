@@ -6,8 +6,7 @@ use std::sync::Arc;
 use lockstep_control::worker::ExecutorId;
 use lockstep_control::{Machine, Tick};
 use lockstep_protocol::{
-    AttemptPlan, JobSetup, Orders, PartitionId, Phase, Progress, Rank,
-    Stopped, ToExecutor,
+    AttemptPlan, JobSetup, Orders, PartitionId, Phase, Progress, Rank, Stopped, ToExecutor,
 };
 
 pub struct Process<M: Machine> {
@@ -44,15 +43,7 @@ pub struct Executor {
 impl Executor {
     pub fn new(id: ExecutorId) -> Executor {
         let (orders, progress) = Default::default();
-        Executor {
-            id,
-            setup: None,
-            plan: None,
-            rank: Rank(0),
-            orders,
-            progress,
-            is_frozen: false,
-        }
+        Executor { id, setup: None, plan: None, rank: Rank(0), orders, progress, is_frozen: false }
     }
 
     pub fn partitions(&self) -> Vec<PartitionId> {
@@ -68,7 +59,6 @@ impl Executor {
         stop.filter(|_| self.progress.stopped != stopped).map(|_| superstep)
     }
 
-
     /// It loads in no time, and then stays in the superstep that it restored.
     pub fn hear(&mut self, message: ToExecutor, first_phase: Phase) {
         match message {
@@ -76,12 +66,8 @@ impl Executor {
             ToExecutor::Begin(plan, rank) => {
                 assert!(plan.attempt > self.progress.attempt, "an attempt is begun once");
                 let superstep = plan.resume_from.as_ref().map_or(0, |it| it.checkpoint.superstep);
-                self.progress = Progress {
-                    attempt: plan.attempt,
-                    phase: first_phase,
-                    superstep,
-                    ..Progress::default()
-                };
+                self.progress =
+                    Progress { attempt: plan.attempt, phase: first_phase, superstep, ..Progress::default() };
                 (self.plan, self.rank) = (Some(plan), rank);
             }
             ToExecutor::Orders(orders) => self.orders = orders,

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use lockstep_control::GRACE;
 use lockstep_protocol::{
-    AttemptPlan, InputSpec, JobId, JobSpec, JobState, JobStatus,
-    OutputFormat, Part, Phase, ProgramSpec, Reply, Request, SavedFile, Seal, Staged,
-    SubmissionKey, Submitter, Trouble,
+    AttemptPlan, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat, Part, Phase, ProgramSpec,
+    Reply, Request, SavedFile, Seal, Staged, SubmissionKey, Submitter, Trouble,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -180,7 +179,8 @@ impl World {
         }
         let status = self.status();
         assert_eq!((status.state, status.superstep), (JobState::Running, superstep), "{:?}", status.reason);
-        let plans = self.executors.values().filter(|it| it.setup.as_ref().is_some_and(|it| it.id == id("job")));
+        let plans =
+            self.executors.values().filter(|it| it.setup.as_ref().is_some_and(|it| it.id == id("job")));
         let plan = plans.filter_map(|it| it.plan.clone()).max_by_key(|plan| plan.attempt).unwrap();
         assert_eq!(plan.resume_from.as_ref().map_or(0, |it| it.checkpoint.superstep), superstep);
     }

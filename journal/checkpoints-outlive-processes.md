@@ -1,0 +1,58 @@
+# Checkpoints outlive processes
+
+**Question.** Checkpoints lived in executors' memory, so every eviction, notice, pause and restart needed a rule of its own to keep them: donors, reserves, salvage and
+rescue. Those rules were the largest source of [bugs](bugs/README.md), and a restart of everything still lost the checkpoint. Can one mechanism replace them?
+
+**Answer.** Yes. A checkpoint is now a set of files on the workers' disks, and the leader orders what is protected, uploaded and deleted.
+[The architecture](../docs/architecture.md#checkpoints-on-workers) describes it. This page says what was decided on the leader's side, what the tests found, and what is left.
+
+## Where the decisions are
+
+All paths are in `crates/control/src/job/`.
+
+| File | Decides |
+|---|---|
+| `durability/catalogue.rs` | What the workers hold, from their reports |
+| `durability/protection.rs`, `upload.rs` | Which checkpoint is coded or uploaded next, and by whom |
+| `durability/retention.rs` | What may be deleted |
+| `durability/mod.rs` | The levels, whether a leaver is still needed, and where an attempt resumes |
+| `durability/absentees.rs` | The one wait, for workers that have part of a newer checkpoint |
+| `durability/hurry.rs` | A shorter interval when failures outrun the checkpoints |
+| `succession.rs` | What follows an attempt that is over |
+
+The simulator checks the four invariants in `crates/sim/src/checks/segments.rs`, and `--disks` aims at them. The state-machine tests get disks from `world/files.rs`.
+
+## Choices
+
+- The log holds no hashes. A checkpoint's name has the job's key, the attempt and the leader that began it, and each segment is sealed with its name.
+- A worker deletes only what an order names. So a deposed leader's silence deletes nothing.
+- Protection rests for three times as long as it took. Uploads come at Young's interval, and half a second apart at least.
+- A dead holder is waited for as long as redoing the work would take, a silent one for two failure timeouts at least, and none for more than twelve.
+- The last checkpoint waits a second at least for protection before the output is written.
+
+## What the tests found
+
+- A new leader must hear the spares before it chooses, since they have fragments. The files of a worker that was given up count again once it speaks.
+- An upload's permit must stay taken until its worker has reported, or a withdrawn order lets one writer too many in.
+- A leaver that connected again was told that nobody needed it, before its files had been reviewed.
+- A leaver now stays for its files, so it reported the failures that its shutdown caused, and failed the job.
+- The stake of the wait grew while the job waited, so a job with nothing to lose waited for the full cap.
+- If the store lost every worker's upload of a segment, no later checkpoint was ever stored.
+- Damage to the store's copy made the job pass over a sound copy on a worker.
+
+## What got worse
+
+- A code survives a number of losses in the whole cluster. Three of six machines at once cost every job its checkpoint, where pairs of copies sometimes survived.
+- A checkpoint that members take while the next attempt's entry is on its way to a slow log is abandoned. The status never shows it as protected.
+- Segments are whole, and are written while the members wait. [Increments](incremental-checkpoints.md) are gone.
+
+## What is left
+
+1. Measure coding against plain copies and against the store alone, and run the design's gate on 16 machines. Neither has been done.
+2. The simulator no longer bounds how far the store lags. Add that to `checks/segments.rs`.
+3. `health/handover.rs` waits 15 s at most for a barrier, whatever `--notice` says. Send the notice in the worker's report. A leaver also goes if it has no coordinator.
+4. Workers of one machine are lost in one attempt only if their losses fall within the diagnosis's short wait. Treat them as suspects together in `health/diagnosis.rs`.
+5. Scheduling is still spread over `admission.rs`, `succession.rs` and the flags of `Context` (`ahead`, `older_needs_workers`, `several_wait`). Make it one function from the jobs'
+   wants and the workers to their shares. No job needs its workers for its checkpoint any more, which was the obstacle.
+6. Blame is still judged by `health/culprits.rs`, `links.rs`, `newcomers.rs`, `stranded.rs` and `misreads.rs` apart. An eviction no longer risks a checkpoint, so one rule can replace them.
+7. `take_newcomers` prefers one machine, so a small job does not spread over idle ones.
