@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use lockstep_protocol::{FileName, Fragment, Protect, SegmentName, Sources, TransferFailure, Upload};
 use lockstep_store::bundle::{BundleReader, Source};
@@ -25,6 +26,11 @@ const SENDERS: usize = 2;
 
 /// A segment is fetched and uploaded in pieces of this size.
 const PIECE_BYTES: u64 = 256 << 10;
+
+/// An upload is tried so often within this time before it is reported to have failed. The leader drops a checkpoint whose
+/// uploads fail, so a store that fails the first write of every path would otherwise never get one.
+const QUICK_TRIES: u32 = 5;
+const QUICK_TRIES_TIME: Duration = Duration::from_secs(3);
 
 pub(crate) struct Transfer {
     pub files: Arc<Files>,
@@ -114,6 +120,20 @@ impl Transfer {
 
     pub fn upload(&self, order: &Upload) -> Result<u64, TransferFailure> {
         let segment = self.obtain(order.segment, &order.sources, &Pace::new(None))?;
+        let began = Instant::now();
+        let is_worth_repeating = |outcome: &Result<u64, TransferFailure>| {
+            matches!(outcome, Err(TransferFailure::Store(_))) && began.elapsed() < QUICK_TRIES_TIME
+        };
+        for _ in 1..QUICK_TRIES {
+            let outcome = self.write_to_store(order, segment.clone());
+            if !is_worth_repeating(&outcome) {
+                return outcome;
+            }
+        }
+        self.write_to_store(order, segment)
+    }
+
+    fn write_to_store(&self, order: &Upload, segment: Arc<KeptFile>) -> Result<u64, TransferFailure> {
         let (bytes, pace) = (segment.trailer.content_bytes, Pace::new(order.permit.bytes_per_second));
         let mut writer = WatchedWriter::create(&self.store, &order.path).map_err(TransferFailure::Store)?;
         let mut reader = self.files.open(segment);
