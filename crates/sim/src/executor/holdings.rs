@@ -89,45 +89,10 @@ impl Holdings {
     pub fn new_copy(&self, content: Content) -> Rc<Replica> {
         track(&self.copies, Replica { content, is_damaged: Cell::new(false) })
     }
-
-    fn snapshots(&self) -> Vec<Rc<Snapshot>> {
-        still_held(&self.snapshots)
-    }
-
-    pub fn copies(&self) -> Vec<Rc<Replica>> {
-        still_held(&self.copies)
-    }
-
-    /// Returns the checkpoints of which anything is here, with repeats.
-    pub fn checkpoints(&self) -> impl Iterator<Item = CheckpointId> {
-        let copied = self.copies().into_iter().filter_map(|copy| copy.content.item().checkpoint());
-        self.snapshots().into_iter().map(|snapshot| snapshot.id).chain(copied)
-    }
-
-    /// Returns the partitions whose state in a checkpoint is here, damaged or not.
-    pub fn states(&self, id: CheckpointId) -> impl Iterator<Item = PartitionId> {
-        self.states_among(self.copies(), id)
-    }
-
-    pub fn sound_states(&self, id: CheckpointId) -> impl Iterator<Item = PartitionId> {
-        self.states_among(self.copies().into_iter().filter(|copy| !copy.is_damaged.get()).collect(), id)
-    }
-
-    fn states_among(&self, copies: Vec<Rc<Replica>>, id: CheckpointId) -> impl Iterator<Item = PartitionId> {
-        let own =
-            self.snapshots().into_iter().filter(move |it| it.id == id).flat_map(|it| it.state.partitions());
-        let copied = copies.into_iter().map(|copy| copy.content.item());
-        own.chain(copied.filter(move |item| item.checkpoint() == Some(id)).filter_map(Item::partition))
-    }
 }
 
 fn track<T>(list: &RefCell<Vec<Weak<T>>>, value: T) -> Rc<T> {
     let value = Rc::new(value);
     list.borrow_mut().push(Rc::downgrade(&value));
     value
-}
-
-fn still_held<T>(list: &RefCell<Vec<Weak<T>>>) -> Vec<Rc<T>> {
-    list.borrow_mut().retain(|it| it.strong_count() > 0);
-    list.borrow().iter().filter_map(Weak::upgrade).collect()
 }
