@@ -18,7 +18,8 @@ const HIGHEST_MEASURED_BOUND: u32 = 32;
 
 #[derive(Default)]
 pub struct Permits {
-    transfers: RefCell<Vec<Weak<Transfer>>>,
+    /// Each with the id of its process.
+    transfers: RefCell<Vec<(u32, Weak<Transfer>)>>,
 }
 
 pub struct Transfer {
@@ -45,9 +46,9 @@ impl Permits {
     pub fn begin(&self, executor: &Process, transfer: Transfer) -> Rc<Transfer> {
         let transfer = Rc::new(transfer);
         let mut transfers = self.transfers.borrow_mut();
-        transfers.retain(|other| other.strong_count() > 0);
-        transfers.push(Rc::downgrade(&transfer));
-        let open = transfers.iter().filter_map(Weak::upgrade);
+        transfers.retain(|(process, other)| other.strong_count() > 0 && executor.world.is_alive(*process));
+        transfers.push((executor.id, Rc::downgrade(&transfer)));
+        let open = transfers.iter().filter_map(|(_, it)| it.upgrade());
         let counted: Vec<_> = open.filter(|it| it.counts(&executor.world)).collect();
         judge(&executor.world, check_limits(&executor.world, &counted));
         transfer

@@ -42,7 +42,7 @@ use crate::io::Io;
 use crate::ledger::{JobRecord, Roster, Stage};
 use crate::periods::review_gap;
 
-/// A new leader releases nothing for this many failure timeouts, unless it has found a protected checkpoint. Until it has
+/// A new leader releases only what a protected checkpoint has superseded for this many failure timeouts. Until it has
 /// heard all workers, it cannot tell which checkpoint an earlier leader has protected.
 const TAKEOVER_TIMEOUTS: u32 = 4;
 
@@ -79,6 +79,8 @@ pub(super) struct Durability {
     io: Io,
     /// When this leader took the job over, if another had started it.
     inherited_at: Option<Tick>,
+    /// When this leader first found a checkpoint on the workers.
+    found_at: Option<Tick>,
     next_review: Tick,
     job_age: Duration,
     levels: Levels,
@@ -104,6 +106,7 @@ impl Durability {
         Durability {
             io: io.clone(),
             inherited_at: record.start.is_some().then(|| io.now()),
+            found_at: None,
             next_review: io.now(),
             job_age: Duration::ZERO,
             levels: Levels::default(),
@@ -278,15 +281,14 @@ impl Durability {
         resumed_from: Option<CheckpointName>,
         context: &Context,
     ) {
+        let Some(local) = self.levels.local else { return };
         let takeover_ends =
-            self.inherited_at.map(|at| at + TAKEOVER_TIMEOUTS * context.config.failure_timeout);
-        let knows_levels =
-            self.last_protected.is_some() || takeover_ends.is_none_or(|at| self.io.now() >= at);
-        let Some(local) = self.levels.local.filter(|_| knows_levels) else { return };
+            *self.found_at.get_or_insert(self.io.now()) + TAKEOVER_TIMEOUTS * context.config.failure_timeout;
+        let is_taking_over = self.inherited_at.is_some() && self.io.now() < takeover_ends;
         // A checkpoint that has fragments may be protected for all that the leader knows, if some workers are silent.
         let last_protected = self.last_protected();
-        let coded =
-            checkpoints.iter().filter(|&&it| Some(it) > last_protected && catalogue.has_fragments(it));
+        let may_be_protected = |name| is_taking_over || catalogue.has_fragments(name);
+        let coded = checkpoints.iter().filter(|&&it| Some(it) > last_protected && may_be_protected(it));
         let in_use = [last_protected, self.protection.target(), self.uploader.target(), resumed_from];
         let wanted = in_use.iter().chain(&self.proposed).flatten().chain(coded);
         self.retention.advance(local, wanted.copied());
