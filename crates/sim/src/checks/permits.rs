@@ -1,7 +1,7 @@
 //! No more members move saved state at once, or faster, than the cluster allows.
 //!
 //! A leader cannot stop a worker that it has lost, and must not wait for it. So a transfer stops counting
-//! once its attempt is replaced, or its worker has been out of the leader's reach.
+//! once its attempt is replaced, or has paused and dismissed its member, or its worker has been out of the leader's reach.
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
@@ -66,7 +66,11 @@ impl Transfer {
             Mover::Member(attempt, rank) => {
                 let current = job.attempts.last().filter(|_| job.attempts.len() == attempt.0 as usize);
                 // The transfer may be of a larger attempt of this number, which the log has lost.
-                current.and_then(|it| it.roster.seats.get(rank.index())).map(|seat| seat.worker.incarnation)
+                let seat = current.and_then(|it| it.roster.seats.get(rank.index()));
+                let is_dismissed = |it: &Incarnation| {
+                    current.is_some_and(|it| it.has_paused) && !world.checks.reach.is_staying(*it)
+                };
+                seat.map(|seat| seat.worker.incarnation).filter(|it| !is_dismissed(it))
             }
         };
         worker.is_some_and(|worker| world.checks.reach.has_lasted_since(world, worker, self.wanted_at))
