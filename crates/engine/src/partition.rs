@@ -88,8 +88,7 @@ impl PagedPartition {
                 .max()
                 .unwrap_or_default(),
             own: Blocks::new(blocks, pager, PageKind::Partition)?,
-            // Busy supersteps read these as they are.
-            from_hubs: Blocks::new(hub_blocks, pager, PageKind::Tape)?,
+            from_hubs: Blocks::new(hub_blocks, pager, PageKind::HubEdges)?,
             hub_degrees,
             names,
             strings,

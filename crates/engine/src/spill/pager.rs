@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use super::folder::{Folder, MakeRoom};
 use crate::{Caller, Error, Extent, Result, Scratch};
 
-/// A new file is begun once the last has this share of all that is on scratch, which keeps the open files few.
+/// A new file is begun once the last has this share of what its kind has on scratch, which keeps the open files few.
 const FILE_SHARE: u64 = 8;
-const LEAST_FILE_BYTES: u64 = 64 << 20;
+const LEAST_FILE_BYTES: u64 = 1 << 20;
 
 /// What memory is used for, from the use that gains least by it to the one that gains most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +31,8 @@ pub enum PageKind {
     Temporary,
     /// What every busy superstep reads.
     Tape,
+    /// A partition's edges from hubs, which busy supersteps read as they are.
+    HubEdges,
     /// What every superstep reads, however few vertices are active.
     Vertices,
     /// What a superstep writes and the next one reads.
@@ -39,16 +41,35 @@ pub enum PageKind {
     Working,
 }
 
+impl PageKind {
+    /// The pages of a plan are dropped together, and so are those of a superstep. Their space is freed with their files, which
+    /// takes far less time than punching a hole for each.
+    fn is_freed_singly(self) -> bool {
+        matches!(self, PageKind::Partition | PageKind::Temporary | PageKind::HubEdges)
+    }
+
+    /// Such a page is dropped soon after it is read, so it would be a waste to have the page cache write it back then.
+    fn is_read_once(self) -> bool {
+        matches!(self, PageKind::Temporary | PageKind::Messages)
+    }
+}
+
 pub struct Pager {
     folder: Folder,
     allowance_bytes: AtomicU64,
     held_bytes: AtomicU64,
-    scratch_bytes: AtomicU64,
     serials: AtomicU64,
     /// The pages that are in memory, in the order in which they are evicted.
     held: Mutex<BTreeMap<Key, Weak<Entry>>>,
     /// Each kind is appended to a file of its own, so that its pages lie in the order in which they are read.
-    files: [Mutex<Option<Scratch>>; PageKind::Working as usize + 1],
+    files: [Files; PageKind::Working as usize + 1],
+}
+
+#[derive(Default)]
+struct Files {
+    newest: Mutex<Option<Scratch>>,
+    /// This is the size of the pages in all of them.
+    bytes: AtomicU64,
 }
 
 /// The number is a page's serial with its bits reversed. Evicted pages are thus spread evenly among the others, and the
@@ -61,7 +82,7 @@ pub struct Reservation {
     bytes: u64,
 }
 
-/// A handle on some bytes. Their memory or scratch space is freed with the last handle.
+/// A handle on some bytes. Their memory is freed with the last handle, and their scratch space then or soon after.
 #[derive(Clone)]
 pub struct Page(Arc<Entry>);
 
@@ -110,7 +131,6 @@ impl Pager {
             folder: Folder::new(folder, "cannot spill the graph's pages to"),
             allowance_bytes: u64::MAX.into(),
             held_bytes: 0.into(),
-            scratch_bytes: 0.into(),
             serials: 0.into(),
             held: Mutex::default(),
             files: Default::default(),
@@ -143,7 +163,7 @@ impl Pager {
 
     /// Returns the size of the pages that are on scratch now.
     pub fn scratch_bytes(&self) -> u64 {
-        self.scratch_bytes.load(Relaxed)
+        self.files.iter().map(|files| files.bytes.load(Relaxed)).sum()
     }
 
     /// Takes so many `bytes` of the allowance, if that is possible by evicting pages of lower kinds.
@@ -182,11 +202,12 @@ impl Pager {
     }
 
     fn append(&self, kind: PageKind, bytes: &[u8]) -> Result<Place> {
-        let mut file = Caller::waiting(|| self.files[kind as usize].lock());
+        let files = &self.files[kind as usize];
+        let mut file = Caller::waiting(|| files.newest.lock());
         let own_bytes = self.scratch_bytes();
-        file.take_if(|file| file.bytes() >= LEAST_FILE_BYTES.max(own_bytes / FILE_SHARE));
+        file.take_if(|file| file.bytes() >= LEAST_FILE_BYTES.max(files.bytes.load(Relaxed) / FILE_SHARE));
         let extent = self.folder.write(&mut file, own_bytes, |file| file.append_uncached(bytes))?;
-        self.scratch_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        files.bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(Place::Scratch(Arc::new(extent)))
     }
 
@@ -231,8 +252,13 @@ impl Drop for Entry {
     fn drop(&mut self) {
         match self.place.get_mut().take() {
             Some(Place::Scratch(extent)) => {
-                self.pager.scratch_bytes.fetch_sub(self.len as u64, Relaxed);
-                Caller::waiting(|| Arc::into_inner(extent).map(Extent::free));
+                let (kind, files) = (self.key.0, &self.pager.files[self.key.0 as usize]);
+                if files.bytes.fetch_sub(self.len as u64, Relaxed) == self.len as u64 {
+                    drop(files.newest.try_lock().and_then(|mut file| file.take()));
+                }
+                Caller::waiting(|| {
+                    Arc::into_inner(extent).filter(|_| kind.is_freed_singly()).map(Extent::free)
+                });
             }
             _ => _ = self.pager.held.lock().remove(&self.key),
         }
@@ -266,11 +292,14 @@ impl Page {
             buffer.words = vec![0; words];
         }
         let bytes = &mut bytemuck::cast_slice_mut(&mut buffer.words)[..self.len()];
-        Caller::waiting(|| extent.read_uncached(bytes)).map_err(|error| {
+        Caller::waiting(|| extent.read_page(bytes)).map_err(|error| {
             self.0.is_spoilt.store(true, Relaxed);
             let folder = self.0.pager.folder.path().display();
             Error::broken(format!("cannot read a page of the graph back from {folder}: {error}"))
         })?;
+        if !self.0.key.0.is_read_once() {
+            Caller::waiting(|| extent.uncache());
+        }
         Ok(bytes)
     }
 

@@ -131,6 +131,10 @@ impl Scratch {
     pub(super) fn append_uncached(&mut self, bytes: &[u8]) -> io::Result<Extent> {
         let disk_bytes = (bytes.len() as u64).next_multiple_of(BLOCK_BYTES);
         let extent = SCRATCH_USAGE.wait_for(|| self.append_within(bytes, disk_bytes))?;
+        if extent.offset == 0 {
+            // The kernel's own read-ahead would fetch neighbours that are not wanted yet, and leave them in its cache.
+            self.file.call(|file| fadvise(file, 0, None, Advice::Random)).ok();
+        }
         if extent.offset / WRITE_BEHIND_BYTES < self.bytes / WRITE_BEHIND_BYTES {
             let start = extent.offset.saturating_sub(WRITE_BEHIND_STEPS * WRITE_BEHIND_BYTES);
             self.file.advise(start, self.bytes - start, Advice::DontNeed);
@@ -150,11 +154,14 @@ impl Extent {
         self.read_exactly(into)
     }
 
-    /// Fills `into`, which has the extent's length, and drops the extent from the page cache.
-    pub(super) fn read_uncached(&self, into: &mut [u8]) -> io::Result<()> {
-        SCRATCH_USAGE
-            .wait_for(|| self.read_exactly(into))
-            .inspect(|()| self.file.advise(self.offset, self.disk_bytes(), Advice::DontNeed))
+    /// Fills `into`, which has the extent's length.
+    pub(super) fn read_page(&self, into: &mut [u8]) -> io::Result<()> {
+        SCRATCH_USAGE.wait_for(|| self.read_exactly(into))
+    }
+
+    /// Drops the extent from the page cache. If it has not been written back yet, this only begins that.
+    pub(super) fn uncache(&self) {
+        self.file.advise(self.offset, self.disk_bytes(), Advice::DontNeed);
     }
 
     /// Has the kernel begin to read the extent.
