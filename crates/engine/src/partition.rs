@@ -118,7 +118,7 @@ impl PagedPartition {
         self.load().map(|partition| partition.put(out))
     }
 
-    /// Returns whether any of its pages has failed to be read, in which case the partition is lost.
+    /// Returns whether any of its pages is [spoilt](Page::is_spoilt), in which case the partition is lost.
     pub fn is_spoilt(&self) -> bool {
         self.pages().any(Page::is_spoilt)
     }

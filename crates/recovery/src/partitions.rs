@@ -1,4 +1,4 @@
-//! The partitions that a member has in memory.
+//! The partitions that a member has.
 //!
 //! Invariant: all of them have the numbering of the member's survey. When the survey changes its
 //! numbering they are dropped, and built again.
@@ -59,6 +59,12 @@ impl<D: Data> Partitions<D> {
     pub fn keep_only(&mut self, kept: &[PartitionId]) {
         let others = self.held.extract_if(.., |id, _| kept.binary_search(id).is_err());
         self.released.extend(others.map(|(_, held)| held.partition));
+    }
+
+    /// Drops the partitions that are [lost](Data::is_lost).
+    pub fn release_lost(&mut self) {
+        let lost = self.held.extract_if(.., |_, held| D::is_lost(&held.partition));
+        self.released.extend(lost.map(|(_, held)| held.partition));
     }
 
     /// A member keeps its former partitions for their new owners, but only as many as fit beside all of its `own`, which

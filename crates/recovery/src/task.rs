@@ -25,6 +25,11 @@ pub trait Data {
 
     fn bytes_of(partition: &Self::Partition) -> usize;
 
+    /// Whether `partition` lies on a disk that has failed a read since, so that it must be got again as a lost one is.
+    fn is_lost(_partition: &Self::Partition) -> bool {
+        false
+    }
+
     /// Returns the partitions whose state is in `snapshot`, ascending.
     fn partitions_in(snapshot: &Self::Snapshot) -> Vec<PartitionId>;
 

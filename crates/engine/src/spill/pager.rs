@@ -8,8 +8,8 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use bytemuck::Pod;
@@ -59,6 +59,7 @@ pub struct Pager {
     allowance_bytes: AtomicU64,
     held_bytes: AtomicU64,
     serials: AtomicU64,
+    failed_reads: AtomicU64,
     /// The pages that are in memory, in the order in which they are evicted.
     held: Mutex<BTreeMap<Key, Weak<Entry>>>,
     /// Each kind is appended to a file of its own, so that its pages lie in the order in which they are read.
@@ -92,13 +93,13 @@ struct Entry {
     len: usize,
     /// It is taken only when the entry is dropped.
     place: Mutex<Option<Place>>,
-    is_spoilt: AtomicBool,
 }
 
 #[derive(Clone)]
 enum Place {
     Memory(Arc<Held>),
-    Scratch(Arc<Extent>),
+    /// The number is that of the pager's reads that had failed when the page was written.
+    Scratch(Arc<Extent>, u64),
 }
 
 struct Held {
@@ -132,6 +133,7 @@ impl Pager {
             allowance_bytes: u64::MAX.into(),
             held_bytes: 0.into(),
             serials: 0.into(),
+            failed_reads: 0.into(),
             held: Mutex::default(),
             files: Default::default(),
         })
@@ -198,7 +200,7 @@ impl Pager {
     fn page(self: &Arc<Self>, kind: PageKind, len: usize, place: Place) -> Page {
         let key = (kind, self.serials.fetch_add(1, Relaxed).reverse_bits());
         let place = Mutex::new(Some(place));
-        Page(Arc::new(Entry { pager: self.clone(), key, len, place, is_spoilt: false.into() }))
+        Page(Arc::new(Entry { pager: self.clone(), key, len, place }))
     }
 
     fn append(&self, kind: PageKind, bytes: &[u8]) -> Result<Place> {
@@ -208,7 +210,7 @@ impl Pager {
         file.take_if(|file| file.bytes() >= LEAST_FILE_BYTES.max(files.bytes.load(Relaxed) / FILE_SHARE));
         let extent = self.folder.write(&mut file, own_bytes, |file| file.append_uncached(bytes))?;
         files.bytes.fetch_add(bytes.len() as u64, Relaxed);
-        Ok(Place::Scratch(Arc::new(extent)))
+        Ok(Place::Scratch(Arc::new(extent), self.failed_reads.load(Relaxed)))
     }
 
     /// Returns whether there was a page of a lower kind in memory. One that cannot be written stays there.
@@ -229,7 +231,7 @@ impl Pager {
     #[cfg(test)]
     pub(crate) fn damage<'a>(pages: impl IntoIterator<Item = &'a Page>) {
         for page in pages {
-            if let Place::Scratch(extent) = page.0.place() {
+            if let Place::Scratch(extent, _) = page.0.place() {
                 extent.damage();
             }
         }
@@ -251,7 +253,7 @@ impl Entry {
 impl Drop for Entry {
     fn drop(&mut self) {
         match self.place.get_mut().take() {
-            Some(Place::Scratch(extent)) => {
+            Some(Place::Scratch(extent, _)) => {
                 let (kind, files) = (self.key.0, &self.pager.files[self.key.0 as usize]);
                 if files.bytes.fetch_sub(self.len as u64, Relaxed) == self.len as u64 {
                     drop(files.newest.try_lock().and_then(|mut file| file.take()));
@@ -284,7 +286,7 @@ impl Page {
         buffer.held = None;
         let extent = match self.0.place() {
             Place::Memory(held) => return Ok(buffer.held.insert(held).items.bytes()),
-            Place::Scratch(extent) => extent,
+            Place::Scratch(extent, _) => extent,
         };
         let words = self.len().div_ceil(size_of::<u64>());
         if buffer.words.len() < words {
@@ -293,7 +295,7 @@ impl Page {
         }
         let bytes = &mut bytemuck::cast_slice_mut(&mut buffer.words)[..self.len()];
         Caller::waiting(|| extent.read_page(bytes)).map_err(|error| {
-            self.0.is_spoilt.store(true, Relaxed);
+            self.0.pager.failed_reads.fetch_add(1, Relaxed);
             let folder = self.0.pager.folder.path().display();
             Error::broken(format!("cannot read a page of the graph back from {folder}: {error}"))
         })?;
@@ -303,18 +305,19 @@ impl Page {
         Ok(bytes)
     }
 
-    /// Returns whether a read of this page has failed, so that what it holds must be got again.
+    /// Returns whether this page was on scratch when any read failed, so that what it holds must be got again. Damage seldom
+    /// stops at one page, and finding the others one by one would cost an attempt each.
     pub fn is_spoilt(&self) -> bool {
-        self.0.is_spoilt.load(Relaxed)
+        matches!(self.0.place(), Place::Scratch(_, failed_reads) if failed_reads < self.0.pager.failed_reads.load(Relaxed))
     }
 
     pub fn is_on_scratch(&self) -> bool {
-        matches!(self.0.place(), Place::Scratch(_))
+        matches!(self.0.place(), Place::Scratch(..))
     }
 
     /// Has the kernel begin to read the page if it is on scratch, and returns whether it is.
     pub fn read_ahead(&self) -> bool {
-        let Place::Scratch(extent) = self.0.place() else { return false };
+        let Place::Scratch(extent, _) = self.0.place() else { return false };
         Caller::waiting(|| extent.read_ahead());
         true
     }
@@ -373,12 +376,13 @@ mod tests {
     }
 
     #[test]
-    fn a_damaged_page_is_an_error_and_spoils_no_other() {
+    fn a_damaged_page_is_an_error_and_spoils_those_that_were_on_scratch_with_it() {
         let (pager, _folder) = pager(0);
         let [damaged, sound] = [1u8, 2].map(|byte| pager.keep(Tape, vec![byte; 100]).unwrap());
         Pager::damage([&damaged]);
         assert!(matches!(damaged.read(&mut PageBuffer::default()), Err(Error::Trouble(Trouble::Broken(_)))));
-        assert!(damaged.is_spoilt() && contents(&sound) == [2; 100] && !sound.is_spoilt());
+        assert!(damaged.is_spoilt() && sound.is_spoilt() && contents(&sound) == [2; 100]);
+        assert!(!pager.keep(Tape, vec![3u8; 100]).unwrap().is_spoilt());
     }
 
     #[test]

@@ -31,6 +31,10 @@ impl lockstep_recovery::Data for Data {
         partition.bytes()
     }
 
+    fn is_lost(partition: &Arc<PagedPartition>) -> bool {
+        partition.is_spoilt()
+    }
+
     fn is_spoilt(snapshot: &Arc<Snapshot>) -> bool {
         snapshot.is_spoilt()
     }

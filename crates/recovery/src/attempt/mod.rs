@@ -196,6 +196,7 @@ impl<D: Data> Course<D> {
         Next::Run(match &self.stage {
             Stage::Link => {
                 kept.partitions.time_saving(now, false);
+                kept.partitions.release_lost();
                 kept.release_spoilt_snapshots();
                 Task::Link
             }
