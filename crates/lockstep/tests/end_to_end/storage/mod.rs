@@ -16,3 +16,4 @@ mod log_faults;
 mod mounts;
 mod outages;
 mod places;
+mod scratch_pages;

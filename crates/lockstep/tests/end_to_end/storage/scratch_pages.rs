@@ -1,0 +1,84 @@
+//! A scratch disk that goes bad while a worker computes from it costs time, but never a right answer.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use crate::support::storage_rig::build_shim;
+use crate::support::{Cluster, Limits, Process, Site};
+
+const QUESTION: &str = "checksum --iterations 150 --input generated:web?scale=16&ids=random&copies=4";
+
+/// Runs a job on three workers that are short of memory, and lets `strike` act while they compute from their disks. The scratch
+/// folder of `w0` is `faulty`. Returns the job's status before that, and its report.
+fn run_with(strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus) {
+    let site = Site::new();
+    let limits = Limits::TINY.advice_for(&site, QUESTION, 2);
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("--failure-timeout 2s");
+    let line = format!("worker --name w0 --threads 1 --machine m0 {limits} --scratch faulty --store store");
+    let mut faulty = site.command(&line);
+    faulty.env("LD_PRELOAD", build_shim("storage/scratch_reads.c"));
+    cluster.workers.insert("w0".into(), Process::spawn(faulty));
+    (1..3).for_each(|number| limits.add_worker(&mut cluster, number));
+    cluster.await_workers(3);
+
+    let job =
+        cluster.submit(&format!("{QUESTION} --output out --workers 3 --min-workers 2 --checkpoint-every 5"));
+    let before = cluster.await_status(&job, |it| it.state == JobState::Running && it.superstep >= 7);
+    strike(&site, &cluster, &job);
+    let report = cluster.await_done(&job);
+    site.lockstep(&format!("verify {QUESTION} --output out")).succeeded();
+    limits.assert_kept(&report);
+    (before, report)
+}
+
+fn has_faulty_worker(status: &JobStatus) -> bool {
+    status.workers.iter().any(|worker| worker.name == "w0")
+}
+
+/// Overwrites a byte in each disk block of the files that executors have open in `faulty`, though they have no names.
+fn damage_open_files(site: &Site) {
+    let folders = site
+        .processes_running("execute")
+        .into_iter()
+        .map(|it| format!("/proc/{}/fd", it.pid.as_raw_nonzero()));
+    for link in folders.flat_map(|folder| fs::read_dir(folder).unwrap().flatten()).map(|entry| entry.path()) {
+        // A file may be closed at any moment, and its number be used for another.
+        let Ok(file) = File::options().read(true).write(true).open(&link) else { continue };
+        let name =
+            fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file))).unwrap();
+        if name.to_string_lossy().contains("/faulty/") {
+            let offsets = (0..file.metadata().unwrap().len()).step_by(4096);
+            offsets.for_each(|offset| file.write_all_at(&[0xa5; 8], offset).unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_worker_whose_pages_are_all_damaged_gets_its_partitions_again_in_one_rollback() {
+    let (before, report) = run_with(|site, _, _| damage_open_files(site));
+    assert!(has_faulty_worker(&report) && report.attempt.0 == before.attempt.0 + 1, "{report:?}");
+}
+
+#[test]
+fn a_job_goes_on_without_a_worker_whose_pages_can_no_longer_be_read() {
+    for fault in ["faulty.broken", "faulty.hung"] {
+        let (_, report) = run_with(|site, _, _| site.write(fault, ""));
+        assert!(!has_faulty_worker(&report), "{fault}: {report:?}");
+    }
+}
+
+#[test]
+fn a_slow_scratch_disk_costs_no_rollback_and_shows_in_the_status() {
+    let disk_seconds =
+        |status: &JobStatus| status.workers.iter().find(|it| it.name == "w0").unwrap().disk_seconds;
+    let (before, report) = run_with(|site, cluster, job| {
+        let seconds = disk_seconds(&cluster.status(job));
+        site.write("faulty.slow", "");
+        cluster.await_status(job, |status| disk_seconds(status) > seconds + 3.0);
+        fs::remove_file(site.path("faulty.slow")).unwrap();
+    });
+    assert!(has_faulty_worker(&report) && report.attempt == before.attempt, "{report:?}");
+}
