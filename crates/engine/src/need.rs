@@ -6,6 +6,7 @@
 use crate::plan::shard::Outlet;
 use crate::plan::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
 use crate::slots::stripe::STRIPE_SLOTS;
+use crate::weights::WeightWidth;
 use crate::{PagedPartition, Plan, history_bytes};
 
 /// A wave may have this many rows however short memory is, or the tape's pages would become too many and too small.
@@ -14,8 +15,8 @@ const LEAST_WAVE_ROWS: u64 = 1 << 20;
 const LEAST_PAGE_BYTES: u64 = 16 << 20;
 /// Each vertex is in five sets, and has a byte in a mask.
 const FLAG_BYTES: u64 = 2;
-/// A vertex of a job that settles has up to two entries in the queue.
-const QUEUE_BYTES: u64 = 24;
+/// The queue of a job that settles has up to five entries for every four vertices.
+const QUEUE_BYTES: u64 = 15;
 /// A thread holds a message for each slot of a stripe this many times: in the totals, in a tray, and in entries and a frame that
 /// grow by doubling.
 const STRIPE_COPIES: u64 = 6;
@@ -36,6 +37,8 @@ pub struct Counts {
     /// These are the vertices with out-edges.
     pub senders: u64,
     pub edges: u64,
+    /// Whether any weight would change as an `f32`. A job that settles keeps the others so.
+    pub has_wide_weights: bool,
     pub rows: u64,
     pub hub_rows: u64,
     /// So many values arrive in a busy superstep, from this member too.
@@ -95,6 +98,7 @@ impl Counts {
             counts.resident_bytes += partition.resident_bytes() as u64;
             counts.senders += partition.senders();
             counts.edges += partition.edges();
+            counts.has_wide_weights |= partition.weight_width == WeightWidth::Wide;
             counts.rows += partition.rows();
             counts.hub_rows += partition.hub_rows();
         }
@@ -153,7 +157,10 @@ impl Need {
                 counts.partition_bytes.saturating_sub(edges * (2 + weight_bytes) + counts.senders * 4),
             ),
         };
-        let index_bytes = edges * (4 + weight_bytes) + (vertices + hub_indexes * hubs) * 4 + target_bytes;
+        let kept_weight_bytes =
+            if mode.settle && !counts.has_wide_weights { weight_bytes / 2 } else { weight_bytes };
+        let index_bytes =
+            edges * (4 + kept_weight_bytes) + (vertices + hub_indexes * hubs) * 4 + target_bytes;
         let needs_index = !by_slot || mode.reads_edges;
 
         let outlet_bytes = vertices * size_of::<Outlet>() as u64;

@@ -168,7 +168,9 @@ impl Extent {
     pub(super) fn read_ahead(&self) {
         for start in (0..self.bytes).step_by(READ_AHEAD_STEP_BYTES) {
             let bytes = READ_AHEAD_STEP_BYTES.min(self.bytes - start);
-            self.file.advise(self.offset + start as u64, bytes as u64, Advice::WillNeed);
+            // This waits while the disk's queue is full.
+            SCRATCH_USAGE
+                .wait_for(|| self.file.advise(self.offset + start as u64, bytes as u64, Advice::WillNeed));
         }
     }
 

@@ -63,6 +63,7 @@ impl Budget {
         let high = Counts {
             resident_bytes: high.resident_bytes + string_bytes / 2 + name_bytes + hub_degree_bytes(high),
             senders: vertices.min(edges),
+            has_wide_weights: true,
             ..high
         };
         Estimate { low, high: with_most_slots(assignment, cuts, high, leaving_edges) }

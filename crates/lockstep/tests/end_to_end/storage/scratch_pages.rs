@@ -8,7 +8,8 @@ use lockstep_protocol::{JobState, JobStatus};
 use crate::support::storage_rig::build_shim;
 use crate::support::{Cluster, Limits, Process, Site};
 
-const QUESTION: &str = "checksum --iterations 150 --input generated:web?scale=16&ids=random&copies=4";
+/// With their weights, the edges take much more than the least memory that a worker asks for.
+const QUESTION: &str = "pagerank --weighted --iterations 40 --input generated:power-law?scale=20";
 
 /// Runs a job on three workers that are short of memory, and lets `strike` act while they compute from their disks. The scratch
 /// folder of `w0` is `faulty`. Returns the job's status before that, and its report.
@@ -27,6 +28,7 @@ fn run_with(strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus
     let job =
         cluster.submit(&format!("{QUESTION} --output out --workers 3 --min-workers 2 --checkpoint-every 5"));
     let before = cluster.await_status(&job, |it| it.state == JobState::Running && it.superstep >= 7);
+    assert!(before.workers.iter().all(|worker| worker.disk_seconds > 0.0), "{before:?}");
     strike(&site, &cluster, &job);
     let report = cluster.await_done(&job);
     site.lockstep(&format!("verify {QUESTION} --output out")).succeeded();
