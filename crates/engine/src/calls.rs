@@ -170,6 +170,9 @@ impl Stint {
         let caller = Caller::own();
         caller.begin(self);
         let outcome = catch_unwind(AssertUnwindSafe(|| calls(caller))).map_err(|panic| {
+            if let Some(error) = panic.downcast_ref::<Error>() {
+                return error.clone();
+            }
             let (stopped, why) = how_stopped(&*panic);
             Error::fatal(format!("{}: {why}", caller.tell(stopped).expect("the stint has begun")))
         });

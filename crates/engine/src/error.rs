@@ -48,6 +48,11 @@ impl Error {
         })
     }
 
+    /// Ends a call of the program, whose [stint](crate::calls::Stint) then returns this error.
+    pub(crate) fn unwind(self) -> ! {
+        std::panic::resume_unwind(Box::new(self))
+    }
+
     /// `what` is a part of a checkpoint.
     pub(crate) fn misfit(what: impl Display) -> Error {
         Error::Trouble(Trouble::CheckpointDamaged(format!("{what} does not fit this job's graph")))

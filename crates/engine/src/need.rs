@@ -161,7 +161,13 @@ impl Need {
             if mode.settle && !counts.has_wide_weights { weight_bytes / 2 } else { weight_bytes };
         let index_bytes =
             edges * (4 + kept_weight_bytes) + (vertices + hub_indexes * hubs) * 4 + target_bytes;
-        let needs_index = !by_slot || mode.reads_edges;
+        let needs_index = !by_slot;
+        // Without an index, a thread whose program reads edges holds a block and that block's index.
+        let reading_bytes = if mode.reads_edges && !needs_index {
+            (counts.partition_bytes + index_bytes) / partitions.max(1)
+        } else {
+            0
+        };
 
         let outlet_bytes = vertices * size_of::<Outlet>() as u64;
         let stripe_slots = counts.largest_partition_vertices.max(rows.min(STRIPE_SLOTS));
@@ -178,7 +184,7 @@ impl Need {
         };
         let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
         Need {
-            thread_bytes: stripe_bytes,
+            thread_bytes: stripe_bytes + reading_bytes,
             hub_bytes: hubs * HUB_BYTES,
             share_bytes: share_bytes + if needs_index { index_bytes } else { 0 },
             index_bytes: if needs_index { 0 } else { index_bytes },

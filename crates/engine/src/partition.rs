@@ -2,11 +2,12 @@
 //!
 //! Invariant: as a partition does, it never changes, and it is valid in any attempt of its job.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use lockstep_graph::{
-    BLOCK_SENDERS, Block, BlockView, Names, OutEdges, Packed, Partition, Renumbering, Sender, SenderIndex,
-    Strings, words,
+    BLOCK_SENDERS, Block, BlockView, EdgeOrder, Names, OutEdges, Packed, Partition, Renumbering, Sender,
+    SenderIndex, Strings, words,
 };
 
 use crate::weights::WeightWidth;
@@ -201,23 +202,19 @@ impl Blocks {
     pub fn find_edges(
         &self,
         senders: &[Sender],
-        may_index: bool,
+        how: (EdgeOrder, bool),
         mut take: impl FnMut(OutEdges) -> Result<()>,
     ) -> Result<u64> {
         let (mut buffer, mut cost) = (PageBuffer::default(), 0);
         for senders in senders.chunk_by(|a, b| a.number / BLOCK_SENDERS == b.number / BLOCK_SENDERS) {
             let block = senders[0].number / BLOCK_SENDERS;
-            cost += self.indexes[block].find(
-                || self.pages[block].read(&mut buffer),
-                senders,
-                may_index,
-                &mut take,
-            )?;
+            cost +=
+                self.indexes[block].find(|| self.pages[block].read(&mut buffer), senders, how, &mut take)?;
         }
         Ok(cost)
     }
 
-    /// Builds the indexes that [`Self::out_edge`] needs, so that [`Self::find_edges`] builds none in another order.
+    /// Builds and keeps the indexes that an [`EdgeReader`] would otherwise build again in each superstep.
     pub fn index_by_target(&self) -> Result<()> {
         let mut buffer = PageBuffer::default();
         self.indexes
@@ -225,10 +222,38 @@ impl Blocks {
             .zip(&self.pages)
             .try_for_each(|(index, page)| index.build_by_target(|| page.read(&mut buffer)))
     }
+}
 
-    /// See [`SenderIndex::out_edge`].
+/// Gives a program its vertices' edges. Without a lasting index it indexes one block at a time, which is enough because ascending
+/// vertices come block by block.
+pub(crate) struct EdgeReader<'a> {
+    blocks: &'a Blocks,
+    /// This comes with the number of its block.
+    latest: RefCell<(usize, SenderIndex)>,
+}
+
+impl EdgeReader<'_> {
+    pub fn new(blocks: &Blocks) -> EdgeReader<'_> {
+        EdgeReader { blocks, latest: RefCell::default() }
+    }
+
+    /// See [`SenderIndex::out_edge`]. The program cannot be handed an error, so a block that cannot be read ends its call by unwinding.
     #[inline]
     pub fn out_edge(&self, sender: usize, nth: usize) -> (u64, f64) {
-        self.indexes[sender / BLOCK_SENDERS].out_edge(sender, nth)
+        let lasting = &self.blocks.indexes[sender / BLOCK_SENDERS];
+        lasting
+            .out_edge(sender, nth)
+            .unwrap_or_else(|| self.read_edge(sender, nth).unwrap_or_else(|error| error.unwind()))
+    }
+
+    #[inline(never)]
+    fn read_edge(&self, sender: usize, nth: usize) -> Result<(u64, f64)> {
+        let (block, (latest, index)) = (sender / BLOCK_SENDERS, &mut *self.latest.borrow_mut());
+        if std::mem::replace(latest, block) != block {
+            *index = SenderIndex::default();
+        }
+        let mut buffer = PageBuffer::default();
+        index.build_by_target(|| self.blocks.pages[block].read(&mut buffer))?;
+        Ok(index.out_edge(sender, nth).expect("the index has just been built"))
     }
 }

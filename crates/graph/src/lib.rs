@@ -24,7 +24,7 @@ pub use cut::hubs::Hubs;
 pub use cut::sample::{Sample, Sampler};
 pub use layout::block::{BLOCK_SENDERS, Block};
 pub use layout::build::{BuildError, Builder, Pages};
-pub use layout::by_sender::{OutEdges, Sender, SenderIndex};
+pub use layout::by_sender::{EdgeOrder, OutEdges, Sender, SenderIndex};
 pub use layout::names::{Names, Renumbering};
 pub use layout::partition::Partition;
 pub use layout::view::{BlockView, RowShape, Rows};

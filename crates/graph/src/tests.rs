@@ -37,7 +37,7 @@ fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
         }
         for (sender, id) in partition.senders.iter().enumerate() {
             let its_edges = (0..partition.degrees[sender] as usize)
-                .map(|nth| indexes[sender / BLOCK_SENDERS].out_edge(sender, nth));
+                .map(|nth| indexes[sender / BLOCK_SENDERS].out_edge(sender, nth).unwrap());
             let its_edges = Vec::from_iter(its_edges.map(|(target, weight)| (id, target, weight)));
             assert_eq!(its_edges, sorted(its_edges.clone()), "a sender's edges ascend by target");
             edges.extend(its_edges);
@@ -350,15 +350,19 @@ fn found_edges(
     for senders in senders.chunk_by(|a, b| a.number / BLOCK_SENDERS == b.number / BLOCK_SENDERS) {
         let block = senders[0].number / BLOCK_SENDERS;
         let read = || Ok::<_, Infallible>(partition.blocks[block].view());
-        let Ok(more) =
-            indexes[block].find(read, senders, may_index, |OutEdges { sender, rows, weights, targets }| {
+        let Ok(more) = indexes[block].find(
+            read,
+            senders,
+            (EdgeOrder::ByRow, may_index),
+            |OutEdges { sender, rows, weights, targets }| {
                 edges.extend(
                     rows.iter()
                         .zip(weights)
                         .map(|(&row, &weight)| (sender, targets.get(row as usize), weight)),
                 );
                 Ok(())
-            });
+            },
+        );
         cost += more;
     }
     (edges, cost)

@@ -3,7 +3,7 @@
 //! A shard passes over all its edges from hubs only if a fair share of them carry a message. Otherwise it
 //! walks those of the hubs that sent.
 
-use lockstep_graph::{BLOCK_SENDERS, OutEdges, Sender};
+use lockstep_graph::{BLOCK_SENDERS, EdgeOrder, OutEdges, Sender};
 use lockstep_program::{Combiner, Datum, Program};
 
 use super::inbox::Received;
@@ -144,7 +144,8 @@ impl<M: Datum> FromHubs<M> {
                 take(vertex, along(program, &layer.messages[hub], || weights[nth]))
             })
         };
-        let finding = shard.partition.from_hubs.find_edges(&hubs, self.may_index, send)?;
+        let finding =
+            shard.partition.from_hubs.find_edges(&hubs, (EdgeOrder::ByRow, self.may_index), send)?;
         Ok(Received { messages, work: finding + messages * WALK_COST })
     }
 }

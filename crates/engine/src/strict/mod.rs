@@ -189,7 +189,7 @@ impl<P: Program> Engine<P> for Strict<P> {
 
 impl<P: Program> Strict<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Result<Self> {
-        if Chore::Building.run(|| program.declarations().edges) == Edges::Own {
+        if Chore::Building.run(|| program.declarations().edges) == Edges::Own && settings.index.is_ok() {
             parallel_map(&plan.shards, |(), shard| shard.partition.own.index_by_target())?;
         }
         let bins = Bins::new(&plan.waves, &plan.pager)?;

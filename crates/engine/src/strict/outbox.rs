@@ -1,9 +1,9 @@
 //! What one shard sends in a superstep, other than by slot.
 
-use lockstep_graph::{OutEdges, Sender};
+use lockstep_graph::{EdgeOrder, OutEdges, Sender};
 use lockstep_net::Round;
 use lockstep_program::host::{Given, Host};
-use lockstep_program::{Program, VertexId, combine_all};
+use lockstep_program::{Edges, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
@@ -91,13 +91,19 @@ impl<'a, P: Program> Outbox<'a, P> {
     /// Addresses the message of each of some ascending `senders` to all its neighbours.
     pub fn send_along_edges<'m>(&mut self, senders: &[Sender], message_of: impl Fn(usize) -> &'m P::Message) {
         let (blocks, may_index) = (&self.shard.partition.own, self.settings.index.is_ok());
-        let found = blocks.find_edges(senders, may_index, |OutEdges { sender, rows, weights, targets }| {
-            let message = message_of(sender);
-            for (nth, &row) in rows.iter().enumerate() {
-                self.send(targets.get(row as usize), along(self.program, message, || weights[nth]));
-            }
-            Ok(())
-        });
+        let order = if self.program.declarations().edges == Edges::Own {
+            EdgeOrder::ByTarget
+        } else {
+            EdgeOrder::ByRow
+        };
+        let found =
+            blocks.find_edges(senders, (order, may_index), |OutEdges { sender, rows, weights, targets }| {
+                let message = message_of(sender);
+                for (nth, &row) in rows.iter().enumerate() {
+                    self.send(targets.get(row as usize), along(self.program, message, || weights[nth]));
+                }
+                Ok(())
+            });
         match found {
             Ok(finding) => self.sent.finding += finding,
             Err(error) => _ = self.failure.get_or_insert(error),

@@ -9,6 +9,7 @@ use super::outbox::Outbox;
 use super::requests::Responses;
 use crate::bits::Set;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
+use crate::partition::EdgeReader;
 use crate::plan::shard::{HUB, Shard};
 use crate::slots::rows::Broadcast;
 use crate::spill::sorter::Merge;
@@ -130,6 +131,7 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
 ) -> Computed<P> {
     let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
     let outlets = if active.is_empty() { &[] } else { &outbox.outlets[..values.len()] };
+    let edges = &EdgeReader::new(&shard.partition.own);
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
     for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
@@ -149,7 +151,7 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             };
             let value = &mut values[vertex];
             let edge = &move |nth| {
-                let (target, weight) = shard.partition.own.out_edge(outlet.place as usize, nth as usize);
+                let (target, weight) = edges.out_edge(outlet.place as usize, nth as usize);
                 Edge { target, weight }
             };
             let call =

@@ -1,7 +1,7 @@
 //! Where pages lie must change no bit of an answer.
 
 use lockstep_program::Program;
-use lockstep_programs::{Components, PageRank, ShortestPaths};
+use lockstep_programs::{Components, PageRank, ShortestPaths, WeightedPageRank};
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::Footprint;
 
@@ -37,6 +37,14 @@ fn quiet_supersteps_find_their_weighted_edges_on_scratch_with_or_without_an_inde
     for index in [Ok(()), Err(Footprint::default())] {
         assert_paging_changes_nothing::<ShortestPaths>(Cluster { index, ..THREE }, &[("source", "2")]);
     }
+}
+
+#[test]
+fn a_program_that_reads_its_edges_gets_the_same_bits_without_an_index() {
+    let without_index = Cluster { index: Err(Footprint::default()), ..THREE };
+    assert_paging_changes_nothing::<WeightedPageRank>(without_index, &[]);
+    let run = |cluster: Cluster| cluster.run(program::<WeightedPageRank>(&[]), &graph()).unwrap().values;
+    assert!(run(without_index) == run(THREE));
 }
 
 #[test]

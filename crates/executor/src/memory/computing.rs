@@ -91,15 +91,17 @@ impl Budget {
         let mut message_bytes = if self.sends_singly { spare.take(spare.free_bytes / 2) } else { 0 };
         let busy_bytes = need.busy_page_bytes - need.least_page_bytes;
 
-        // A program may turn out to need the index, so compression never takes its place.
-        let for_index = match need.index_bytes <= spare.beyond(busy_bytes) + message_bytes {
+        // A program may turn out to need the index, so compression never takes its place. One that reads its edges would
+        // index them again in every superstep, so then the pages do not either.
+        let before_index_bytes = if self.reads_edges { 0 } else { busy_bytes };
+        let for_index = match need.index_bytes <= spare.beyond(before_index_bytes) + message_bytes {
             true => {
                 message_bytes -=
-                    need.index_bytes - spare.take(need.index_bytes.min(spare.beyond(busy_bytes)));
+                    need.index_bytes - spare.take(need.index_bytes.min(spare.beyond(before_index_bytes)));
                 Ok(())
             }
             false => {
-                let more_bytes = (busy_bytes + need.index_bytes) / counts.partitions;
+                let more_bytes = (before_index_bytes + need.index_bytes) / counts.partitions;
                 Err(Footprint {
                     partition_bytes: footprint.partition_bytes + more_bytes + more_bytes / 8,
                     ..footprint

@@ -8,7 +8,7 @@
 //! need be neither saved nor repeated after a rollback.
 //!
 //! That order is the rows', which depends on how the graph was cut. A program that reads its edges must not
-//! see it, so such a job always uses an index in which each sender's edges are in ascending order of target.
+//! see it, so such a job has each sender's edges in ascending order of target.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -58,19 +58,19 @@ struct BySender {
 
 /// The order of each sender's edges.
 #[derive(Clone, Copy)]
-enum Order {
+pub enum EdgeOrder {
     ByRow,
     ByTarget,
 }
 
 impl SenderIndex {
     /// Hands the edges of each of the `senders` to `take`, and returns the cost of finding them, in edges scanned. That comes
-    /// to nothing in the long run, if there is memory so that it `may_index` them.
+    /// to nothing in the long run, if there is memory so that it `may_index` them. All calls must ask for the same `order`.
     pub fn find<'a, E>(
         &self,
         read_block: impl FnOnce() -> Result<BlockView<'a>, E>,
         senders: &[Sender],
-        may_index: bool,
+        (order, may_index): (EdgeOrder, bool),
         mut take: impl FnMut(OutEdges) -> Result<(), E>,
     ) -> Result<u64, E> {
         let mut take_all = |found: &BySender, targets| {
@@ -84,35 +84,35 @@ impl SenderIndex {
             (block.senders().len() as u64, senders.iter().map(|it| u64::from(it.degree)).sum::<u64>());
         let (search_cost, index_cost) = (edges + wanted * GROUPING_COST, edges * GROUPING_COST);
         if self.spent.fetch_add(search_cost, Relaxed) + search_cost > index_cost && may_index {
-            let (all, targets) = self.build(block, Order::ByRow);
+            let (all, targets) = self.build(block, order);
             return take_all(all, targets.as_view()).map(|()| index_cost);
         }
         let mut degrees = vec![0; block.sender_count()];
         senders.iter().for_each(|sender| degrees[sender.number % BLOCK_SENDERS] = sender.degree);
-        take_all(&BySender::new(block, &degrees, Order::ByRow), block.targets).map(|()| search_cost)
+        take_all(&BySender::new(block, &degrees, order), block.targets).map(|()| search_cost)
     }
 
-    /// Builds the index that [`Self::out_edge`] needs, unless there is one. It must come before any [`Self::find`].
+    /// Builds the index that [`Self::out_edge`] needs, unless there is one.
     pub fn build_by_target<'a, E>(
         &self,
         read_block: impl FnOnce() -> Result<BlockView<'a>, E>,
     ) -> Result<(), E> {
         if self.all.get().is_none() {
-            self.build(read_block()?, Order::ByTarget);
+            self.build(read_block()?, EdgeOrder::ByTarget);
         }
         Ok(())
     }
 
     /// Returns the target and weight of one of a sender's edges, which are in ascending order of target. Duplicate edges
-    /// are in the order of their weights' bits.
+    /// are in the order of their weights' bits. It returns `None` until the index is built.
     #[inline]
-    pub fn out_edge(&self, sender: usize, nth: usize) -> (u64, f64) {
-        let (all, targets) = self.all.get().expect("a program that reads its edges declares that");
+    pub fn out_edge(&self, sender: usize, nth: usize) -> Option<(u64, f64)> {
+        let (all, targets) = self.all.get()?;
         let OutEdges { rows, weights, .. } = all.of(sender, targets.as_view());
-        (targets.get(rows[nth] as usize), weights.get(nth).copied().unwrap_or(1.0))
+        Some((targets.get(rows[nth] as usize), weights.get(nth).copied().unwrap_or(1.0)))
     }
 
-    fn build(&self, block: BlockView, order: Order) -> &(BySender, Packed) {
+    fn build(&self, block: BlockView, order: EdgeOrder) -> &(BySender, Packed) {
         self.all.get_or_init(|| {
             let mut degrees = vec![0; block.sender_count()];
             block.senders().iter().for_each(|&sender| degrees[usize::from(sender)] += 1);
@@ -123,7 +123,7 @@ impl SenderIndex {
 
 impl BySender {
     /// Leaves out the senders whose `degrees` are given as 0.
-    fn new(block: BlockView, degrees: &[u32], order: Order) -> BySender {
+    fn new(block: BlockView, degrees: &[u32], order: EdgeOrder) -> BySender {
         let mut is_wanted = [false; BLOCK_SENDERS];
         is_wanted.iter_mut().zip(degrees).for_each(|(is_wanted, &degree)| *is_wanted = degree > 0);
         let bounds = bounds_of(degrees);
@@ -138,8 +138,8 @@ impl BySender {
             *cursor += 1;
         };
         match order {
-            Order::ByRow => visit_by_row(block, &is_wanted, place),
-            Order::ByTarget => visit_by_target(block, &is_wanted, place),
+            EdgeOrder::ByRow => visit_by_row(block, &is_wanted, place),
+            EdgeOrder::ByTarget => visit_by_target(block, &is_wanted, place),
         }
         BySender { bounds, rows, weights }
     }
