@@ -6,15 +6,15 @@
 use crate::plan::shard::Outlet;
 use crate::plan::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
 use crate::slots::stripe::STRIPE_SLOTS;
-use crate::weights::WeightWidth;
+use crate::weights::WeightShape;
 use crate::{PagedPartition, Plan, history_bytes};
 
 /// A wave may have this many rows however short memory is, or the tape's pages would become too many and too small.
 const LEAST_WAVE_ROWS: u64 = 1 << 20;
 /// Bins for that many rows are done without if they would take more than this.
 const LEAST_PAGE_BYTES: u64 = 16 << 20;
-/// Each vertex is in five sets, and has a byte in a mask.
-const FLAG_BYTES: u64 = 2;
+/// Each vertex has a bit in up to five sets.
+const FLAG_BYTES: u64 = 1;
 /// The queue of a job that settles has up to five entries for every four vertices.
 const QUEUE_BYTES: u64 = 15;
 /// A thread holds a message for each slot of a stripe this many times: in the totals, in a tray, and in entries and a frame that
@@ -37,7 +37,7 @@ pub struct Counts {
     /// These are the vertices with out-edges.
     pub senders: u64,
     pub edges: u64,
-    /// Whether any weight would change as an `f32`. A job that settles keeps the others so.
+    /// Whether the weights need eight bytes each. Otherwise a job that settles keeps them in four.
     pub has_wide_weights: bool,
     pub rows: u64,
     pub hub_rows: u64,
@@ -91,18 +91,18 @@ pub struct Need {
 impl Counts {
     /// Counts all that the `partitions` tell by themselves.
     pub fn of_partitions<'a>(partitions: impl IntoIterator<Item = &'a PagedPartition>) -> Counts {
-        let mut counts = Counts::default();
+        let (mut counts, mut weights) = (Counts::default(), WeightShape::default());
         for partition in partitions {
             counts.partitions += 1;
             counts.partition_bytes += (partition.bytes() - partition.resident_bytes()) as u64;
             counts.resident_bytes += partition.resident_bytes() as u64;
             counts.senders += partition.senders();
             counts.edges += partition.edges();
-            counts.has_wide_weights |= partition.weight_width == WeightWidth::Wide;
+            weights = weights.merge(partition.weights);
             counts.rows += partition.rows();
             counts.hub_rows += partition.hub_rows();
         }
-        counts
+        Counts { has_wide_weights: weights.is_wide(), ..counts }
     }
 
     /// Counts everything but the coded slots.
@@ -142,7 +142,8 @@ impl Need {
                 + counts.exits * (20 + message_bytes)
                 + counts.exits.max(counts.arrivals) * (8 + message_bytes);
         } else {
-            share_bytes += (counts.senders + hubs.min(vertices)) * message_bytes;
+            // A sender has its message, and a byte in a mask.
+            share_bytes += (counts.senders + hubs.min(vertices)) * (message_bytes + 1);
         }
         if mode.requests {
             // A response has its asker and place. The last superstep's memory may not be reusable for this one's. A request has an id in a frame.

@@ -10,7 +10,7 @@ use lockstep_graph::{
     SenderIndex, Strings, words,
 };
 
-use crate::weights::WeightWidth;
+use crate::weights::WeightShape;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
 pub struct PagedPartition {
@@ -18,7 +18,7 @@ pub struct PagedPartition {
     table: Page,
     pub(crate) sender_count: usize,
     pub(crate) listed_count: usize,
-    pub(crate) weight_width: WeightWidth,
+    pub(crate) weights: WeightShape,
     /// These are the edges of the partition's own senders.
     pub(crate) own: Blocks,
     /// These are the edges from hubs to the partition's vertices, with the hubs' numbers for senders.
@@ -82,12 +82,10 @@ impl PagedPartition {
             table: pager.keep(PageKind::Partition, table)?,
             sender_count: senders.len(),
             listed_count: listed.len(),
-            weight_width: blocks
+            weights: blocks
                 .iter()
                 .chain(&hub_blocks)
-                .map(|block| WeightWidth::of(block.view().weights))
-                .max()
-                .unwrap_or_default(),
+                .fold(WeightShape::default(), |shape, block| shape.with(block.view().weights)),
             own: Blocks::new(blocks, pager, PageKind::Partition)?,
             from_hubs: Blocks::new(hub_blocks, pager, PageKind::HubEdges)?,
             hub_degrees,

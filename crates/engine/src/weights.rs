@@ -1,63 +1,110 @@
-//! The weights of a district's edges, in four bytes each if that changes no bit of any, as with whole metres or seconds.
+//! The weights of a district's edges, in four bytes each if that changes no bit of any. It holds for weights that were read
+//! from an `f32` column, and for decimals of up to nine digits, such as metres or tenths of a second.
 
 use crate::cache::{prefetch_past, scattered};
 
+const MOST_DECIMAL_PLACES: i32 = 9;
+
 pub enum EdgeWeights {
-    Narrow(Vec<f32>),
-    Wide(Vec<f64>),
+    Singles(Vec<f32>),
+    /// Each weight is its number divided by the scale, which is a power of ten.
+    Decimals {
+        numbers: Vec<u32>,
+        scale: f64,
+    },
+    Doubles(Vec<f64>),
 }
 
-/// How many bytes each of some weights needs.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum WeightWidth {
-    #[default]
-    Absent,
-    Narrow,
-    Wide,
+/// Tells how some weights can be stored. The default is for none.
+#[derive(Clone, Copy, Default)]
+pub struct WeightShape {
+    is_present: bool,
+    has_doubles: bool,
+    /// It is above [`MOST_DECIMAL_PLACES`] if any weight is no such decimal.
+    decimal_places: i32,
+    greatest: f64,
 }
 
-impl WeightWidth {
-    pub fn of(weights: &[f64]) -> WeightWidth {
-        let is_narrow =
-            |all: bool, &weight: &f64| all & (f64::from(weight as f32).to_bits() == weight.to_bits());
-        match weights {
-            [] => WeightWidth::Absent,
-            _ if weights.iter().fold(true, is_narrow) => WeightWidth::Narrow,
-            _ => WeightWidth::Wide,
+#[inline(always)]
+fn to_decimal(weight: f64, scale: f64) -> u32 {
+    (weight * scale + 0.5) as u32
+}
+
+impl WeightShape {
+    pub fn with(mut self, weights: &[f64]) -> WeightShape {
+        self.is_present |= !weights.is_empty();
+        self.has_doubles =
+            self.has_doubles || weights.iter().any(|&it| f64::from(it as f32).to_bits() != it.to_bits());
+        let mut rest = weights;
+        while self.decimal_places <= MOST_DECIMAL_PLACES {
+            let scale = self.scale();
+            let differs =
+                |&weight: &f64| (f64::from(to_decimal(weight, scale)) / scale).to_bits() != weight.to_bits();
+            let Some(first) = rest.iter().position(differs) else {
+                self.greatest = weights.iter().copied().fold(self.greatest, f64::max);
+                break;
+            };
+            (rest, self.decimal_places) = (&rest[first..], self.decimal_places + 1);
         }
+        self
+    }
+
+    pub fn merge(self, other: WeightShape) -> WeightShape {
+        WeightShape {
+            is_present: self.is_present || other.is_present,
+            has_doubles: self.has_doubles || other.has_doubles,
+            decimal_places: self.decimal_places.max(other.decimal_places),
+            greatest: self.greatest.max(other.greatest),
+        }
+    }
+
+    /// Returns whether each weight takes eight bytes. Division is rounded correctly, so a decimal stays exact with more places
+    /// for as long as its number fits.
+    pub fn is_wide(self) -> bool {
+        self.has_doubles
+            && (self.decimal_places > MOST_DECIMAL_PLACES
+                || self.greatest * self.scale() >= f64::from(u32::MAX))
+    }
+
+    fn scale(self) -> f64 {
+        10u64.pow(self.decimal_places as u32) as f64
     }
 }
 
 impl EdgeWeights {
-    pub fn new(width: WeightWidth, edges: usize) -> EdgeWeights {
-        match width {
-            WeightWidth::Absent => EdgeWeights::Narrow(Vec::new()),
-            WeightWidth::Narrow => EdgeWeights::Narrow(scattered(0.0, edges)),
-            WeightWidth::Wide => EdgeWeights::Wide(scattered(0.0, edges)),
+    pub fn new(shape: WeightShape, edges: usize) -> EdgeWeights {
+        match (shape.has_doubles, shape.is_wide()) {
+            (false, _) => EdgeWeights::Singles(scattered(0.0, if shape.is_present { edges } else { 0 })),
+            (true, false) => EdgeWeights::Decimals { numbers: scattered(0, edges), scale: shape.scale() },
+            (true, true) => EdgeWeights::Doubles(scattered(0.0, edges)),
         }
     }
 
     #[inline(always)]
     pub fn get(&self, edge: usize) -> f64 {
         match self {
-            EdgeWeights::Narrow(weights) => weights[edge].into(),
-            EdgeWeights::Wide(weights) => weights[edge],
+            EdgeWeights::Singles(weights) => weights[edge].into(),
+            EdgeWeights::Decimals { numbers, scale } => f64::from(numbers[edge]) / scale,
+            EdgeWeights::Doubles(weights) => weights[edge],
         }
     }
 
     #[inline(always)]
     pub fn set(&mut self, edge: usize, weight: f64) {
         match self {
-            EdgeWeights::Narrow(weights) => weights[edge] = weight as f32,
-            EdgeWeights::Wide(weights) => weights[edge] = weight,
+            EdgeWeights::Singles(weights) => weights[edge] = weight as f32,
+            EdgeWeights::Decimals { numbers, scale } => numbers[edge] = to_decimal(weight, *scale),
+            EdgeWeights::Doubles(weights) => weights[edge] = weight,
         }
+        debug_assert_eq!(self.get(edge).to_bits(), weight.to_bits());
     }
 
     #[inline(always)]
     pub fn prefetch(&self, edge: usize) {
         match self {
-            EdgeWeights::Narrow(weights) => prefetch_past(&weights[..], edge * size_of::<f32>()),
-            EdgeWeights::Wide(weights) => prefetch_past(&weights[..], edge * size_of::<f64>()),
+            EdgeWeights::Singles(weights) => prefetch_past(&weights[..], edge * size_of::<f32>()),
+            EdgeWeights::Decimals { numbers, .. } => prefetch_past(&numbers[..], edge * size_of::<u32>()),
+            EdgeWeights::Doubles(weights) => prefetch_past(&weights[..], edge * size_of::<f64>()),
         }
     }
 }
@@ -68,15 +115,28 @@ mod tests {
 
     #[test]
     fn every_weight_keeps_its_bits_and_only_those_that_need_it_are_wide() {
-        let narrow = [0.0, -0.0, 0.5, -3.0, 16_777_216.0, f64::INFINITY].map(|weight| (weight, false));
-        let wide = [0.1, 16_777_217.0, 1e300, 5e-324].map(|weight| (weight, true));
-        for (weight, is_wide) in narrow.into_iter().chain(wide) {
-            let mut weights = EdgeWeights::new(WeightWidth::of(&[1.0, weight]), 2);
-            weights.set(1, weight);
-            assert_eq!(
-                (weights.get(1).to_bits(), matches!(weights, EdgeWeights::Wide(_))),
-                (weight.to_bits(), is_wide)
-            );
+        for (all, is_wide) in [
+            (&[0.0, -0.0, 0.5, -3.0, f64::from(0.1f32), f64::INFINITY][..], false),
+            (&[17.7, 0.0, 40.9, 0.001, 4_294_967.294], false),
+            (&[16_777_217.0, 4_294_967_294.0], false),
+            (&[4_294_968.0, 0.001], true),
+            (&[0.001, 4_294_968.0], true),
+            (&[0.1, -0.0], true),
+            (&[0.1, -0.1], true),
+            (&[0.1, f64::INFINITY], true),
+            (&[0.1 + 0.2], true),
+            (&[1e300, 5e-324], true),
+        ] {
+            let singly = all.iter().map(|&weight| WeightShape::default().with(&[weight]));
+            for shape in [WeightShape::default().with(all), singly.reduce(WeightShape::merge).unwrap()] {
+                let mut weights = EdgeWeights::new(shape, all.len());
+                all.iter().enumerate().for_each(|(edge, &weight)| weights.set(edge, weight));
+                assert!(
+                    all.iter().enumerate().all(|(edge, it)| weights.get(edge).to_bits() == it.to_bits()),
+                    "{all:?}"
+                );
+                assert_eq!(matches!(weights, EdgeWeights::Doubles(_)), is_wide, "{all:?}");
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use lockstep_graph::{BLOCK_SENDERS, BlockView, Numbering, Packed, RowShape, Rows
 use crate::cache::scattered;
 use crate::plan::shard::HUB;
 use crate::slots::rows::{RowMap, by_partition};
-use crate::weights::EdgeWeights;
+use crate::weights::{EdgeWeights, WeightShape};
 use crate::{PageBuffer, Plan, Result, Shard};
 
 pub struct Adjacency {
@@ -62,8 +62,9 @@ impl Adjacency {
         }
         add_up(hub_degrees.into_iter(), &mut bounds[vertices..]);
         let edges = bounds[bounds.len() - 1] as usize;
-        let width = own.iter().map(|shard| shard.partition.weight_width).max();
-        let weights = EdgeWeights::new(width.unwrap_or_default(), edges);
+        let shape =
+            own.iter().map(|shard| shard.partition.weights).fold(WeightShape::default(), WeightShape::merge);
+        let weights = EdgeWeights::new(shape, edges);
         let (hubs, targets, exits) = (hubs.collect(), scattered(0, edges), Packed::new(&[]));
         let mut adjacency = Adjacency { shards, firsts, bounds, targets, weights, exits, hubs };
 

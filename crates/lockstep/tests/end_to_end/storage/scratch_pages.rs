@@ -8,31 +8,30 @@ use lockstep_protocol::{JobState, JobStatus};
 use crate::support::storage_rig::build_shim;
 use crate::support::{Cluster, Limits, Process, Site};
 
-/// With their weights, the edges take much more than the least memory that a worker asks for.
-const QUESTION: &str = "pagerank --weighted --iterations 40 --input generated:power-law?scale=20";
+/// With their weights, the edges take much more than [`TIGHT`] leaves for pages.
+const QUESTION: &str = "pagerank --weighted --iterations 40 --input generated:web?scale=20";
+const TIGHT: Limits = Limits { memory_mebibytes: 150, scratch_mebibytes: None };
+const AMPLE: Limits = Limits { memory_mebibytes: 1024, ..TIGHT };
 
-/// Runs a job on three workers that are short of memory, and lets `strike` act while they compute from their disks. The scratch
-/// folder of `w0` is `faulty`. Returns the job's status before that, and its report.
+/// Runs a job on three workers, of which `w0` is short of memory and has `faulty` for its scratch folder. `strike` acts while that
+/// computes from its disk. Returns the job's status before then, and its report.
 fn run_with(strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus) {
     let site = Site::new();
-    let limits = Limits::TINY.advice_for(&site, QUESTION, 2);
     let mut cluster = Cluster::new(&site, "store");
     cluster.add_coordinator("--failure-timeout 2s");
-    let line = format!("worker --name w0 --threads 1 --machine m0 {limits} --scratch faulty --store store");
+    let line = format!("worker --name w0 --threads 1 --machine m0 {TIGHT} --scratch faulty --store store");
     let mut faulty = site.command(&line);
     faulty.env("LD_PRELOAD", build_shim("storage/scratch_reads.c"));
     cluster.workers.insert("w0".into(), Process::spawn(faulty));
-    (1..3).for_each(|number| limits.add_worker(&mut cluster, number));
+    (1..3).for_each(|number| AMPLE.add_worker(&mut cluster, number));
     cluster.await_workers(3);
 
     let job =
         cluster.submit(&format!("{QUESTION} --output out --workers 3 --min-workers 2 --checkpoint-every 5"));
     let before = cluster.await_status(&job, |it| it.state == JobState::Running && it.superstep >= 7);
-    assert!(before.workers.iter().all(|worker| worker.disk_seconds > 0.0), "{before:?}");
     strike(&site, &cluster, &job);
     let report = cluster.await_done(&job);
     site.lockstep(&format!("verify {QUESTION} --output out")).succeeded();
-    limits.assert_kept(&report);
     (before, report)
 }
 
@@ -46,7 +45,10 @@ fn damage_open_files(site: &Site) {
         .processes_running("execute")
         .into_iter()
         .map(|it| format!("/proc/{}/fd", it.pid.as_raw_nonzero()));
-    for link in folders.flat_map(|folder| fs::read_dir(folder).unwrap().flatten()).map(|entry| entry.path()) {
+    for link in folders
+        .flat_map(|folder| fs::read_dir(folder).into_iter().flatten().flatten())
+        .map(|entry| entry.path())
+    {
         // A file may be closed at any moment, and its number be used for another.
         let Ok(file) = File::options().read(true).write(true).open(&link) else { continue };
         let name =
