@@ -11,3 +11,5 @@
 **Test.** `a_store_that_has_a_log_does_not_wait_for_its_note`.
 
 **Cost.** None.
+
+**Since then.** The notes and their tests [have been deleted](../pinned-input.md), so the case cannot arise.

@@ -14,3 +14,5 @@ mount is not missing. That also serves a store that is made anew there, and one 
 
 **Cost.** The notes have more in them, and older ones are still read. If a reboot gives the disk another device number between the two runs, the coordinator
 still waits and names the note to delete.
+
+**Since then.** The notes and their tests [have been deleted](../pinned-input.md), so the case cannot arise.

@@ -37,10 +37,11 @@ fn a_parquet_schema_that_is_too_deep_or_too_large_fails_its_job_wherever_it_is_m
 /// No known file crashes a decoder, so the test sends the signal that a stack overflow ends with.
 #[test]
 fn a_crash_in_listing_an_input_fails_only_that_job_and_a_kill_fails_none() {
-    in_each_case([Signal::ABORT, Signal::KILL].map(|signal| (FOLDER, signal)), |rig, signal| {
+    let cases = [(Signal::ABORT, true), (Signal::KILL, true), (Signal::ABORT, false), (Signal::KILL, false)];
+    in_each_case(cases.map(|case| (FOLDER, case)), |rig, (signal, submitter_lists)| {
         rig.start("", 1);
         rig.release_brake();
-        let job = rig.submit_held(|_| {
+        let job = rig.submit_held(submitter_lists, |_| {
             kill_process(rig.cluster.site.processes_running("inspect")[0].pid, signal).unwrap()
         });
         if signal == Signal::ABORT {

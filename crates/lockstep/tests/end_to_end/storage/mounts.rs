@@ -88,6 +88,14 @@ fn every_command_refuses_a_path_whose_listed_disk_is_missing_unless_it_is_told_t
             lockstep(&format!("{command} {places}")).exited_with(1, &phrases);
         }
     }
+    // The Python package runs these on a lasting cluster. Their standard input must stay open.
+    for command in ["submit wcc", "prepare"] {
+        let script = format!(
+            "mkfifo /etc/input && LOCKSTEP_DRIVEN=1 exec $0 {command} --store store {} <>/etc/input",
+            places[2]
+        );
+        with_fstab(&site, "in/disk auto nofail", &script).finish().exited_with(1, &phrases);
+    }
     assert!(cluster.lockstep("status --json").json::<ClusterStatus>().jobs.is_empty());
     let run = "run wcc --workers 1 --input in/edges.tsv --output out";
     for command in [run, "cluster --workers 1"] {
@@ -229,4 +237,20 @@ fn a_job_is_done_although_its_coordinator_alone_has_an_old_copy_of_the_input() {
     let mut cluster = Cluster::new(&site, "store");
     cluster.add_worker("sound", "--threads 1");
     assert_eq!(cluster.check("wcc --input disk/edges.tsv", "--workers 1").vertices, 3);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a job was acknowledged in the bare point")]
+fn a_coordinator_that_starts_while_its_stores_unlisted_disk_is_away_acknowledges_nothing() {
+    let site = Site::new();
+    let cluster = Cluster::new(&site, "mount/store");
+    let submit =
+        |job: &str| cluster.lockstep(&format!("submit wcc --input generated:web?scale=8 --output {job}"));
+    mount(&site, "disk");
+    let first_leader = cluster.spawn("coordinator");
+    submit("first").succeeded();
+    drop(first_leader);
+    mount(&site, "bare");
+    let _leader = cluster.spawn("coordinator");
+    assert!(submit("second").stdout.is_empty(), "known bug: a job was acknowledged in the bare point");
 }

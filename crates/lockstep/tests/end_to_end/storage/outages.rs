@@ -272,14 +272,20 @@ fn a_process_that_starts_on_a_mount_which_hangs_says_so_and_goes_on_once_it_answ
 }
 
 #[test]
-fn a_submitter_says_soon_that_its_input_does_not_answer() {
-    in_each([FOLDER], |rig| {
+fn whoever_lists_an_input_says_soon_that_it_does_not_answer() {
+    in_each_case([(FOLDER, true), (FOLDER, false)], |rig, submitter_lists| {
         rig.start("", 1);
         rig.release_brake();
-        let job = rig.submit_held(|submitter| {
+        let job = rig.submit_held(submitter_lists, |submitter| {
             // A held call keeps looking at its rules, whereas one to a dead mount stands still.
             signal(rig.cluster.site.processes_running("inspect")[0].pid, Signal::STOP);
-            submitter.await_log("lists the input has had no answer for 10 s");
+            let phrase = "lists the input has had no answer for 10 s";
+            if submitter_lists {
+                submitter.await_log(phrase);
+            } else {
+                rig.cluster
+                    .await_status("job", |it| it.reason.as_ref().is_some_and(|it| it.contains(phrase)));
+            }
         });
         rig.finish(&job);
     });

@@ -61,18 +61,23 @@ impl StorageRig<'_> {
         Job { statuses: StatusRecorder::start(&self.cluster, &id), id, output, question }
     }
 
-    /// Submits the job through a tap that holds the first read of its input, and calls `meanwhile` with the submitter.
+    /// Submits the job, holds the listing of its input, and calls `meanwhile` with the submitter. Unless
+    /// `submitter_lists`, that may not look at the input, and leaves it to the coordinator.
     #[track_caller]
-    pub fn submit_held(&self, meanwhile: impl FnOnce(&Process)) -> Job {
+    pub fn submit_held(&self, submitter_lists: bool, meanwhile: impl FnOnce(&Process)) -> Job {
         let (question, tap, id) = (self.question("out"), super::Tap::new(self.storage), "job".to_owned());
         let output = OutputWatcher::start(self.cluster.site, &format!("{}/results/out", self.volume.url()));
         // The submitter follows the links in a URL itself, but only its inspector touches the files in a folder.
         let question = question.replace(INPUT, INPUT.rsplit_once('/').unwrap().0);
-        tap.hold_reads(INPUT);
+        let held = if submitter_lists { &tap } else { &self.coordinator_tap };
+        if !submitter_lists {
+            tap.deny_looks(INPUT);
+        }
+        held.hold_reads(INPUT);
         let submitter = self.spawn(&format!("submit {question} --job-id {id}"), &tap);
-        tap.await_struck(INPUT);
+        held.await_struck(INPUT);
         meanwhile(&submitter);
-        tap.heal();
+        held.heal();
         submitter.finish().succeeded();
         Job { statuses: StatusRecorder::start(&self.cluster, &id), id, output, question }
     }
