@@ -188,7 +188,15 @@ impl Backend for Bucket {
         }
         let under_root =
             |meta: &ObjectMeta| Some(describe(meta.location.as_ref().strip_prefix(&folder)?.into(), meta));
-        Ok(objects.iter().filter_map(under_root).collect())
+        let mut objects = Vec::from_iter(objects.iter().filter_map(under_root));
+        // For Azure, the library leaves out the blob whose name is the prefix itself.
+        if self.root.client.azure_credentials.is_some() && !prefix.is_empty() {
+            match self.head(prefix) {
+                Err(Error::NotFound(_)) => {}
+                found => objects.push(found?),
+            }
+        }
+        Ok(objects)
     }
 
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {

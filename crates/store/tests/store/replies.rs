@@ -304,3 +304,27 @@ fn uploads_are_listed_only_in_the_ways_that_a_directory_bucket_allows() {
     // Only a listing tells an upload that is being completed from one that is lost.
     assert_fails!(store.publish("staging/1/lockstep-uploads/b", "out/b"), Changed);
 }
+
+#[test]
+fn a_listing_by_prefix_on_azure_has_the_blob_of_that_very_name_and_passes_over_an_odd_one() {
+    const TIME: &str = "Wed, 01 Jan 2020 00:00:00 GMT";
+    let endpoint = serve(|request| {
+        if request.starts_with("head") {
+            return (format!("200 OK\r\nETag: 1\r\nLast-Modified: {TIME}"), "1 2".to_owned());
+        }
+        let blobs = ["edges", "edges-2", "edges//odd"].map(|name| {
+            let properties = format!(
+                "<Last-Modified>{TIME}</Last-Modified><Etag>1</Etag><Content-Length>3</Content-Length>\
+                 <Content-Type>text/plain</Content-Type>"
+            );
+            format!("<Blob><Name>{name}</Name><Properties>{properties}</Properties></Blob>")
+        });
+        (
+            "200 OK".to_owned(),
+            format!("<EnumerationResults><Blobs>{}</Blobs></EnumerationResults>", blobs.concat()),
+        )
+    });
+    let listed = azure(&endpoint).list_from("edges", &|_| false).unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.path.as_str())), ["edges", "edges-2"]);
+    assert_fails!(azure(&endpoint).list_from("edges", &|_| true), Corrupt, "edges//odd");
+}
