@@ -14,6 +14,23 @@ SIGTERM_PATIENCE_SECONDS = 30
 ORPHAN_PATIENCE_SECONDS = 5
 
 
+def empty(folder):
+    shutil.rmtree(folder)
+    folder.mkdir()
+
+
+def flip_a_bit(file, random):
+    """It raises ValueError if the file is empty."""
+    at = random.randrange(os.fstat(file.fileno()).st_size)
+    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 16]), at)
+
+
+def damage_kept_files(scratch, random):
+    for path in scratch.rglob("*.kept"):
+        with contextlib.suppress(ValueError), open(path, "r+b") as file:
+            flip_a_bit(file, random)
+
+
 def restart(dealer, names, random):
     """Each disk comes back as it was, empty, or with damaged files. Returns the names of the emptied."""
     time.sleep(random.uniform(0, 2))
@@ -21,13 +38,10 @@ def restart(dealer, names, random):
     for machine in (dealer.cluster.machines[name] for name in names):
         fate = random.choice(fates) if machine.scratch else "kept"
         if fate == "emptied":
-            shutil.rmtree(machine.scratch)
-            machine.scratch.mkdir()
+            empty(machine.scratch)
             emptied.append(machine.name)
-        for path in machine.scratch.glob("*/*.kept") if fate == "damaged" else []:
-            if content := bytearray(path.read_bytes()):
-                content[random.randrange(len(content))] ^= 1
-                path.write_bytes(content)
+        elif fate == "damaged":
+            damage_kept_files(machine.scratch, random)
         machine.start()
     return emptied
 

@@ -186,7 +186,6 @@ def damage(dealer, aim, random):
         for parent, _, names in os.walk(saved / random.choice(["checkpoints", "checkpoints", "graph"])):
             for name in (it for it in names if random.random() < share):
                 with contextlib.suppress(OSError, ValueError), open(f"{parent}/{name}", "r+b") as file:
-                    at = random.randrange(os.fstat(file.fileno()).st_size)
-                    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 16]), at)
+                    faults.flip_a_bit(file, random)
         victim.kill()
         victim.start()

@@ -367,6 +367,21 @@ def lag(saved, flags=""):
     return lie
 
 
+def lose_work_to(verb, to_superstep):
+    def lie(job):
+        stage(verb, ["w0", "w1", "w2", "w3"], {"to_superstep": to_superstep})(job)
+        staged(job, "fault")[0]["is_covered"] = True
+
+    return lie
+
+
+def resume_what_was_abandoned(job):
+    roll_back_twice(job)
+    first, second = staged(job, "history")[0]["events"]
+    first.update(superstep=50, to_superstep=10)
+    second.update(superstep=30, to_superstep=40)
+
+
 def resume_from_empty_disks(job):
     stage("kill", ["w0", "w1", "w2", "w3"])(job)
     next(it for it in job.events if it["kind"] == "fault")["empties_all_disks"] = True
@@ -467,6 +482,8 @@ LIES = {
         stage("cut two workers from all", ["w0", "w1"], {"to_superstep": 10, "at_seconds": 16}),
         lose_copies_amid("cut the whole network", ["w0", "w1", "w2", "w3"], struck=[], is_wide=True),
     ],
+    "a checkpoint on peers outlives what the code covers": [lose_work_to("kill", 39)],
+    "SIGTERM to all workers loses no work": [lose_work_to("SIGTERM", 49)],
     "the store gets recent checkpoints": [
         lag(lambda n: 1 if n == 29 else 0),
         lag(lambda n: None),
@@ -476,7 +493,7 @@ LIES = {
     "a job's members are at work": [count_a_dead_worker],
     "a job's age is the clock's": [misstate_the_age(28), misstate_the_age(31)],
     "only a job's own history is resumed": [
-        stage("kill", rollback={"superstep": 30}),
+        resume_what_was_abandoned,
         resume_from_empty_disks,
     ],
     "SIGTERM costs no rollback": [stage("SIGTERM", rollback={"to_superstep": 50})],
@@ -559,9 +576,10 @@ LIES = {
     "every fault hit": [lambda job: job.last("fault").update(at=0, job=job.name)],
     "no process dies unasked": [add_to("crash", name="w0", code=101)],
     "no thread panics": [lambda it: having(it, "logs").update(panics=["w0.log: thread 'dial' panicked"])],
-    "SIGTERM ends a process with 0 within 20 s": [
+    "SIGTERM ends a process with 0 within its notice": [
         lambda cluster: with_field(cluster, "fault", "exits")["exits"].update(w0=[143, 0.1]),
         lambda cluster: with_field(cluster, "fault", "exits")["exits"].update(w0=[0, 21]),
+        add_to("fault", until=0, what="SIGTERM", workers=["w0"], exits={"w0": [0, 16]}),
     ],
     "a standby need not wait after SIGTERM": [add_to("fault", until=0, what="SIGTERM", takeover_seconds=60)],
     "the wires are encrypted": [

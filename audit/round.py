@@ -42,6 +42,8 @@ BULK_JOB = ["checksum", "--no-combiner", "--iterations", 6, "--input", "generate
 BULK_SETTINGS = {"megabits_per_second": 200, "mebibytes": 160, "users": 1}
 # Whatever side of a partition the leader is on, it has enough workers for this one job.
 SPARED = {"users": 1, "job_workers": [3, 4], "is_meddling": False}
+# The store is too slow to help these jobs, and no job of theirs waits for another.
+UNAIDED = {"users": 1, "store_bandwidth": "4KiB", "is_meddling": False, "megabits_per_second": 10}
 # Most of these themes have the default timeouts and bound on writers. Their faults come one at a time, with
 # calm between them, so that each rollback has one cause. Jobs often have no spare, so workers join them.
 RECOVERY_THEMES = {
@@ -51,6 +53,11 @@ RECOVERY_THEMES = {
     "racks": {"users": 1, "job_workers": [12, 16], "machine_sizes": [8, 4, 4]},
     "cramped": {"users": 1, "job_workers": [4, 6], "megabits_per_second": 200, "mebibytes": 128},
     "roads": {"users": 1, "job_workers": [3, 5], "megabits_per_second": 50},
+    "disks": UNAIDED | {"job_workers": [4, 8], "machine_sizes": [2, 2, 2, 1, 1]},
+    "zones": UNAIDED | {"job_workers": [5, 9], "machine_sizes": [1] * 9, "zone_count": 3},
+    "paged": UNAIDED
+    | {"job_workers": [4, 4], "min_workers": 4, "machine_sizes": [1] * 6}
+    | {"megabits_per_second": 200, "mebibytes": 88},
     "saturated": {"users": 2, "job_workers": [3, 5]},
     "partitions": SPARED,
     "mounts": SPARED | {"has_bucket": False, "machine_sizes": [2, 2, 2, 2, 2]},
@@ -67,6 +74,7 @@ LONG_JOB = ["checksum", "--iterations", 1500, "--input", "generated:web?scale=14
 ONLY_JOBS = {
     "bulk": BULK_JOB,
     "cramped": ["checksum", "--iterations", 40, "--input", "generated:web?scale=20"],
+    "paged": ["checksum", "--iterations", 100, "--input", "generated:web?scale=16&ids=random&copies=6"],
     "roads": ["sssp", "--source", 1125750, "--input", "generated:road?side=1500"],
     "tight": ["checksum", "--iterations", 400, "--input", "generated:road?scale=19"],
 } | dict.fromkeys(["returns", "restores", "outages", "backlog"], LONG_JOB)
@@ -91,6 +99,8 @@ class Cluster:
         self.megabits_per_second = settings["megabits_per_second"]
         numbers = [number for number, size in enumerate(settings["machine_sizes"]) for _ in range(size)]
         self.machine_names = {name: f"m{number}" for name, number in zip(self.workers, numbers, strict=True)}
+        zone_count = settings.get("zone_count", 1)
+        self.zones = {name: f"z{it % zone_count}" for name, it in zip(self.workers, numbers, strict=True)}
         self.disk = Disk(scratch)
         self.root = (
             self.start_bucket(options["weed"], settings["seed"])
@@ -125,6 +135,7 @@ class Cluster:
                 scratch / name,
             ]
             resources += ["--machine", self.machine_names[name]] * (max(settings["machine_sizes"]) > 1)
+            resources += ["--zone", self.zones[name]] * (zone_count > 1)
             self.start_lockstep(name, "worker", "--name", name, "--tls", settings["tls"], *resources)
             self.machines[name].scratch = scratch / name
         self.client.fetch_token()

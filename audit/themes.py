@@ -3,6 +3,7 @@
 import dataclasses
 import signal
 
+import disk_faults
 import folder_faults
 import recovery_faults
 from faults import (
@@ -96,6 +97,11 @@ BAD_MOUNTS = FOLDER[2:] + 2 * [folder_faults.make_read_only, folder_faults.hide_
 BAD_MOUNTS += 4 * [folder_faults.hang]
 
 
+WHOLE_DISKS = 2 * [disk_faults.lose("two machines", disk_faults.two_machines)]
+WHOLE_DISKS += [disk_faults.restart_everything, disk_faults.restart_with_bad_disks]
+WHOLE_DISKS += [disk_faults.give_all_workers_notice]
+
+
 def lasting(fault):
     return lambda dealer, aim, random: fault(dealer, dataclasses.replace(aim, is_lasting=True), random)
 
@@ -120,6 +126,9 @@ def recovery_decks(has_bucket):
         "racks": 3 * each(ACTS, MACHINE) + WHOLE_MACHINES[-2:] + each(["kill"], some) + moves[-4:],
         "cramped": losses + moves[:4],
         "roads": losses + moves,
+        "disks": WHOLE_DISKS,
+        "zones": WHOLE_DISKS[2:] + 4 * [disk_faults.lose("a zone", disk_faults.a_zone)],
+        "paged": WHOLE_DISKS + 2 * each(["kill", "SIGTERM"], one) + 4 * [disk_faults.damage_pages],
         "saturated": [recovery_faults.saturate],
         "partitions": list(map(lasting, [*PARTITIONS, HALF, *BUCKET[2:] * has_bucket])),
         "mounts": [*map(lasting, BAD_MOUNTS), *2 * [folder_faults.unmount_and_lose_all]],

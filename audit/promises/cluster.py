@@ -6,7 +6,7 @@ import re
 
 from records import VERDICT_TIMEOUTS
 
-SIGTERM_SECONDS = 20
+WORKERS_NOTICE_SECONDS, COORDINATORS_NOTICE_SECONDS = 15, 20
 # The documents say 10 s. The rest is for a loaded machine, on both sides of the connection.
 SHUT_OUT_SECONDS = 15
 # An alert of TLS, and no more.
@@ -33,7 +33,8 @@ def nothing_panics(cluster):
 def sigterm_ends_well(cluster):
     for fault in cluster.of("fault"):
         for name, (code, seconds) in fault.get("exits", {}).items():
-            if code != 0 or seconds > SIGTERM_SECONDS:
+            is_worker = name in fault.get("workers", [])
+            if code != 0 or seconds > (WORKERS_NOTICE_SECONDS if is_worker else COORDINATORS_NOTICE_SECONDS):
                 yield f"{name} exited with {code} after {seconds} s: {fault}"
 
 
@@ -205,7 +206,7 @@ def uploads_are_freed(cluster):
 PROMISES = {
     "no process dies unasked": nothing_crashes,
     "no thread panics": nothing_panics,
-    "SIGTERM ends a process with 0 within 20 s": sigterm_ends_well,
+    "SIGTERM ends a process with 0 within its notice": sigterm_ends_well,
     "a standby need not wait after SIGTERM": standby_does_not_wait,
     "the wires are encrypted": wires_are_encrypted,
     "a worker keeps within its memory": memory_holds,

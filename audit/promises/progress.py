@@ -127,6 +127,9 @@ def causes_of(job, attempt):
     members |= {*event.get("lost", []), *re.findall(r"worker (\S+)", event.get("reason") or "")}
     for fault in job.faults_in(start, after["at"]):
         since = [it for it in earlier if it["state"] == "running" and it.get("asked", 0) > fault["until"]]
+        if fault["what"] == "kill the leaver during a move" and "cannot read" in (event.get("reason") or ""):
+            # It was no longer a member, but the job was still reading its files.
+            yield from ((id(fault), victim) for victim in fault["workers"])
         for victim in set(fault["workers"]) & members if event else fault["workers"]:
             if fault["what"] == "slow a worker down":
                 # It goes by a rollback only if it is evicted, and cannot hand over in time.

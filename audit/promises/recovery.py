@@ -50,7 +50,8 @@ def lone_hits(job, verb, despite=()):
         near = job.faults_in(fault["at"], until + SETTLING_SECONDS, SETTLING_SECONDS)
         others = [it for it in near if it is not fault and it["what"] not in despite]
         victims = set(fault["workers"]) & set(before["workers"])
-        if victims and not any(concerns(job, it) for it in others):
+        # A leaver is soon no member, but the job may still be reading its files.
+        if victims and not any(concerns(job, it) or victims & set(it["workers"]) for it in others):
             yield {**fault, "until": until}, before, victims
 
 
@@ -130,6 +131,37 @@ def peer_checkpoint_outlives_any_faults(job):
             yield f"{brief(before)}, then {[it['what'] for it in faults]}, and then {events[-1]}"
 
 
+def rollbacks_from(job, before):
+    """Returns the rollbacks that ended the attempt of this status, up to the one with which it ran again."""
+    later = (it for it in job.of("status") if it["attempt"] > before["attempt"] and it["state"] == "running")
+    last = next((it["attempt"] for it in later), math.inf)
+    return [it for it in rollbacks(job) if before["attempt"] < it["attempt"] <= last]
+
+
+def covered_losses(job):
+    """Yields each fault that the code covers, with the status of the running job before it."""
+    for fault in (it for it in job.of("fault") if it.get("is_covered")):
+        if (before := job.status_at(fault["at"])).get("state") == "running":
+            yield fault, before
+
+
+def peer_checkpoint_outlives_covered_losses(job):
+    """These are two machines or a zone with their disks, or every process with all other disks."""
+    for fault, before in covered_losses(job):
+        for rollback in rollbacks_from(job, before)[-1:]:
+            if resumed_at(job, rollback) < (before.get("peer_checkpoint_superstep") or 0):
+                yield f"{brief(before)}, then {fault['what']}, and then {rollback}"
+
+
+def notice_to_all_loses_no_work(job):
+    if "--checkpoint-every 0" in job.last("submit").get("words", ""):
+        return
+    for fault, before in covered_losses(job):
+        for rollback in rollbacks_from(job, before)[-1:] if fault["what"].startswith("SIGTERM") else []:
+            if resumed_at(job, rollback) < before["superstep"]:
+                yield f"{brief(before)}, then {fault['what']}, and then {rollback}"
+
+
 def computing_since(job, superstep, end):
     """Returns the seconds that it has run since it last passed that superstep, and its interruptions."""
     statuses = [it for it in job.of("status") if it["at"] <= end]
@@ -169,13 +201,16 @@ def store_gets_recent_checkpoints(job):
 
 
 def only_its_own_history_is_resumed(job):
-    """No rollback leads ahead, as an abandoned checkpoint would.
+    """No rollback leads ahead into the supersteps that an earlier one has abandoned.
 
+    It may lead ahead otherwise, since the leader can hear of a checkpoint before it hears of the superstep.
     With every disk emptied, only the store is left.
     """
-    for rollback in rollbacks(job):
-        if (rollback["to_superstep"] or 0) > rollback.get("superstep", math.inf):
-            yield f"{rollback} leads beyond what its attempt had reached"
+    for earlier, rollback in itertools.combinations(rollbacks(job), 2):
+        resumed = rollback["to_superstep"] or 0
+        is_abandoned = (earlier["to_superstep"] or 0) < resumed <= earlier.get("superstep", 0)
+        if is_abandoned and resumed > rollback.get("superstep", math.inf):
+            yield f"{rollback} leads to a superstep that {earlier} had abandoned"
     for fault in job.of("fault"):
         if not fault.get("empties_all_disks") or not rollbacks_after(job, fault):
             continue
@@ -284,6 +319,8 @@ PROMISES = {
     "checkpoint_superstep is in the store": stored_checkpoint_is_in_the_store,
     "a checkpoint on peers outlives a machine": peer_checkpoint_is_true,
     "a checkpoint on peers outlives faults that overlap": peer_checkpoint_outlives_any_faults,
+    "a checkpoint on peers outlives what the code covers": peer_checkpoint_outlives_covered_losses,
+    "SIGTERM to all workers loses no work": notice_to_all_loses_no_work,
     "the store gets recent checkpoints": store_gets_recent_checkpoints,
     "only a job's own history is resumed": only_its_own_history_is_resumed,
     "SIGTERM costs no rollback": drain_costs_no_rollback,
