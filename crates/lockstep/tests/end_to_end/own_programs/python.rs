@@ -28,6 +28,39 @@ fn a_python_program_reaches_a_running_cluster_and_survives_a_killed_worker() {
     });
 }
 
+/// Every item depends on all earlier messages and random numbers.
+const STIRRED: &str = "
+from lockstep import Array, Messages, Vertex, program
+
+Items = Array[int, 12]
+
+@program(combiner=sum)
+def stirred(vertex: Vertex[Items, Items], messages: Messages[Items]):
+    items = vertex.value
+    for message in messages:
+        items += message
+    items[vertex.randrange(12)] += vertex.randrange(1000)
+    vertex.value = items % 1_000_003
+    if vertex.superstep < 40:
+        vertex.send_to_neighbours(vertex.value)
+    else:
+        vertex.vote_to_halt()
+";
+
+#[test]
+fn arrays_and_random_numbers_are_the_same_after_a_worker_is_killed() {
+    side_by_side([(Bucket, ""), (Folder, "--no-combiner")], |(storage, how)| {
+        let mut rig = NetworkRig::start(storage, 3);
+        rig.place.site.write("stirred.py", STIRRED);
+        compile(&rig.place.site, &rig.place.site.path("stirred.py"), "stirred");
+        let mut job = rig.submit("job", ("stirred.so", how), [2, 3], "--checkpoint-every 10 --output-format tsv");
+        let before = job.advance_past_checkpoint(10);
+        rig.kill("w1", Target::Both);
+        assert!(before.superstep < job.finish_with_the_same_rows().superstep, "the kill came too late");
+        assert!(job.resumed_supersteps()[0] >= 10);
+    });
+}
+
 const WAYS: [&str; 3] = ["", "--strict", "--no-combiner"];
 
 /// The star's centre, 20000, is a hub, whose edges are spread over the workers.
