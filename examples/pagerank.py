@@ -6,7 +6,7 @@ accuracy = {"relative_error": lambda tolerance: 0.0 if tolerance else 5e-10}
 
 @program(combiner=sum, check=lambda damping, tolerance: 0 <= damping <= 1 and tolerance >= 0, **accuracy)
 def pagerank(v: Vertex[float, float], messages, iterations: int | None = None, damping=0.85, tolerance=0.0):
-    """Takes 20 iterations unless told otherwise, or as many as a tolerance needs. `--max-supersteps` limits those."""
+    """Takes 20 iterations unless told otherwise, or as many as a tolerance needs."""
     if v.superstep > 1 and v.aggregated(change) < tolerance:
         return v.vote_to_halt()
     updated = (1 - damping + damping * v.aggregated(dangling)) / v.vertex_count + damping * sum(messages)

@@ -40,3 +40,16 @@ A call's stream is SplitMix64 from a hash of the seed, the id and the superstep,
 
 `harmonic` uses Ertl's estimator. The classic one switches to linear counting for small sets and can fall when an element is added, which would subtract from a centrality.
 Counters are compiled for 64, 256 and 1,024 registers, and smaller numbers use the next size.
+
+## Measured
+
+`bench/features --scale 22 --no-verify`: a crawl of a million pages, on 16 workers of one thread. Seconds, as medians of 3 runs at `b015eb9`. The command's time includes compiling.
+
+| Program | Compute | Write | Whole command |
+|---|--:|--:|--:|
+| `harmonic` | 0.64 | 0.06 | 1.03 |
+| `random_walks.py` | 1.16 | 0.12 | 2.93 |
+| `average_features.py` | 1.35 | 0.40 | 3.61 |
+
+ALS is the slowest: 10 sweeps over 5 million ratings took 133 s of processor time on a busy machine, or 1.3 µs a message. The largest share is copying, since
+`along_edge` copies all 272 words to the stack and back to scale 16 of them. Sending only the factors, without a combiner, took 155 s.

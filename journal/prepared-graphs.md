@@ -58,3 +58,9 @@ in 16 processes takes 0.054 s. Turning the edges round takes about 0.025 s of a 
 of a worker's 0.2; page faults and clearing pages took more. What is left to try is to save the edges by sender, and let a job
 that settles do without the partitions. That is a second layout through the plan, the shards and the memory budget, for 0.1 s.
 From a bucket, where the bytes would dominate, nothing has been timed.
+
+## String ids
+
+The runs of strings are files of their own, so a graph of numbers keeps its format. The plain copy of the edges holds the strings' numbers, and a job that
+loads anew takes the runs as they are. That is why it cannot add `--vertices`, whose strings would shift the numbers. `prepare` sorts the strings twice,
+because the first sort's numbers are freed to build the partitions.

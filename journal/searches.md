@@ -16,3 +16,21 @@ two additions to the public trait: `Program::rows`, and `Master::has_messages`, 
 - **Each source is a round.** Values and messages carry the round's number, so nothing is cleared between rounds. Searching from all sources at once
   would hold a distance for each source at every vertex, which is 13 GB for 100 sources on `road24`. Rounds hold only the rows that will be written.
   Their price is barriers: many small isochrones each take a few supersteps, and all sources that still wait are called in each.
+
+## Measured
+
+`bench/features --scale 22 --no-verify`: a prepared road graph of 4.2 million vertices, on 16 workers of one thread and a quiet machine. Seconds, as medians of 3 runs at `b015eb9`.
+
+| Search | Compute | Write | Whole command | Rows |
+|---|--:|--:|--:|--:|
+| Plain, from the middle | 0.13 | 0.07 | 0.35 | 4,161,306 |
+| `--max-distance 1000` | 0.04 | 0.05 | 0.26 | 25,444 |
+| 100 `--targets` | 0.14 | 0.06 | 0.40 | 100 |
+| 100 sources | 0.20 | 0.07 | 0.45 | 4,161,306 |
+| The same with `--nearest` | 0.39 | 0.15 | 0.76 | 4,161,306 |
+| 100 isochrones by `--each-source` | 0.50 | 0.08 | 0.77 | 1,053,744 |
+| A table of 100 by 100 | 28.6 | 0.09 | 28.9 | 10,000 |
+
+Two aims are not met. An isochrone was to take a tenth of a whole query's compute and write, and takes nearly half at this size, since any job takes 0.05 s to commit.
+The table was to take a tenth of SciPy's time, and takes a quarter: SciPy needs 1.1 s for each source. One search keeps only the workers along its front busy,
+so the next step is several rounds at once.

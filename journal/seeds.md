@@ -18,3 +18,12 @@ from millions of pages. With string ids, `--initial` was refused, and only param
 | `--seeds` as a name | It is an ordinary parameter, which a program may take for a table | An option of every job, which would take the name from users' programs |
 
 The missing seeds are counted when the table is read. Each executor remembers the count, and if none of an attempt's members does, they read the table again.
+
+## Measured
+
+`bench/features --scale 22 --no-verify`: 20 iterations on a crawl of a million pages, half of them seeds, on 16 workers of one thread. Seconds, as medians of 3 runs at `b015eb9`.
+
+| Ids | Load | Load with seeds | Compute | Compute with seeds |
+|---|--:|--:|--:|--:|
+| Numbers | 0.16 | 0.25 | 0.15 | 0.15 |
+| Strings | 0.81 | 1.07 | 0.16 | 0.18 |

@@ -39,8 +39,9 @@ def stirred(vertex: Vertex[Items, Items], messages: Messages[Items]):
     items = vertex.value
     for message in messages:
         items += message
-    items[vertex.randrange(12)] += vertex.randrange(1000)
-    vertex.value = items % 1_000_003
+    place = vertex.randrange(12)
+    items[place] += vertex.randrange(1000)
+    vertex.value = [item % 1_000_003 for item in items]
     if vertex.superstep < 40:
         vertex.send_to_neighbours(vertex.value)
     else:
@@ -53,7 +54,8 @@ fn arrays_and_random_numbers_are_the_same_after_a_worker_is_killed() {
         let mut rig = NetworkRig::start(storage, 3);
         rig.place.site.write("stirred.py", STIRRED);
         compile(&rig.place.site, &rig.place.site.path("stirred.py"), "stirred");
-        let mut job = rig.submit("job", ("stirred.so", how), [2, 3], "--checkpoint-every 10 --output-format tsv");
+        let mut job =
+            rig.submit("job", ("stirred.so", how), [2, 3], "--checkpoint-every 10 --output-format tsv");
         let before = job.advance_past_checkpoint(10);
         rig.kill("w1", Target::Both);
         assert!(before.superstep < job.finish_with_the_same_rows().superstep, "the kill came too late");
