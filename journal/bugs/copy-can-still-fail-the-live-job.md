@@ -11,4 +11,4 @@
 **Test.** `a_cluster_on_a_copy_leaves_alone_an_output_that_the_live_job_has_yet_to_claim`, `a_cluster_on_a_copy_publishes_nothing_while_the_live_job_is_held_up_in_its_commit` and
 `a_cluster_on_an_adopted_copy_leaves_the_live_clusters_jobs_alone`.
 
-**Cost.** None.
+**Cost.** An operator who resumes a job in the copy while the original runs it can still make the original fail. No test does that.

@@ -12,7 +12,7 @@ from support import await_progress, endless_job, interrupt, wait_until
 import lockstep
 from lockstep import Messages, Vertex, VertexId
 from lockstep.command import Command, call
-from lockstep.storage import creating, versions
+from lockstep.storage import creating, reading, versions
 
 EDGES = polars.DataFrame({"src": [1, 2, 5], "dst": [2, 3, 4]})
 COMPONENTS = {1: 1, 2: 1, 3: 1, 4: 4, 5: 4}
@@ -60,9 +60,14 @@ def test_an_earlier_job_is_announced_and_is_an_error_once_its_output_is_gone(sto
         assert caplog.messages == []
         assert cluster.wcc(**job).to_dict() == first
         assert "job nightly is an earlier job" in caplog.text
+        parts = {}
+        for name, version in versions(job["output"]).items():
+            with reading(url := f"{job['output']}/{name}", version) as file:
+                parts |= {} if name == "_SUCCESS" else {url: file.read()}
         call("files", "remove", job["output"])
-        with creating(f"{job['output']}/part-00000.parquet"):
-            pass
+        for url, content in parts.items():
+            with creating(url) as file:
+                file.write(content)
         with pytest.raises(lockstep.JobError, match="_SUCCESS is gone"):
             cluster.wcc(**job)
 
