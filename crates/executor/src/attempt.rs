@@ -18,7 +18,7 @@ use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
 use crate::load::tables::Tables;
 use crate::load::{self, Loader, Partitions, Purpose};
-use crate::member::{Assignment, Event, Restore, Task};
+use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
 use crate::replicas::{self, Holdings};
@@ -29,7 +29,7 @@ use crate::strings::{self, Spellings};
 
 pub type BuildProgram<'a> = &'a dyn Fn(&ProgramSpec) -> Result<Watched<Arc<dyn AnyProgram>>>;
 
-/// What lasts from one attempt to the next, besides the partitions and snapshots that the state machine keeps.
+/// What lasts from one attempt to the next, besides the partitions and copies that the state machine keeps.
 pub struct Executor {
     job: Arc<JobSetup>,
     store: Store,
@@ -97,19 +97,18 @@ impl Executor {
         assignment.perform_tasks(|task| match task {
             Task::Link => self.link(assignment),
             Task::Plan { partitions, resumes_at_end } => {
-                self.holdings.shed_partitions();
-                self.budget.stranded = self.holdings.stranded();
+                self.holdings.shed();
                 let (_, room) = planned.insert(self.plan(assignment, partitions, resumes_at_end, build)?);
                 self.holdings.allow_memory(room.replicas.copy_bytes);
-                self.holdings.shed_partitions();
-                Ok(Event::Planned { has_spare_memory: room.replicas.has_spare_snapshots })
+                self.holdings.shed();
+                Ok(Event::Planned)
             }
-            Task::Restore(restore) => {
+            Task::Restore => {
                 let (plan, room) = planned.as_ref().expect(IN_ORDER);
                 let (folder, spools) = (self.spill.folder().into(), self.loader.spools().by_split());
                 let spills_as_a_rule = !self.combine || self.traits.sends_by_id;
                 self.spill.when_full(Arc::new(Warden::start(assignment, folder, spools, spills_as_a_rule)?));
-                let computation = self.restore(assignment, plan, room, restore)?;
+                let computation = self.restore(assignment, plan, room)?;
                 let (started, restored) = self.start(assignment, computation)?;
                 running = Some(started);
                 Ok(restored)
@@ -119,39 +118,26 @@ impl Executor {
                 .expect(IN_ORDER)
                 .superstep(&self.budget, self.job.spec.max_supersteps)
                 .map_err(|error| self.defer_failure(error)),
-            Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
             Task::Checkpoint(name) => running.as_mut().expect(IN_ORDER).checkpoint(|computation| {
                 self.loader.segments.write(assignment, name, self.loader.survey().grouping, computation)
             }),
-            Task::Copy { outgoing, base, is_hand_over } => replicas::copy(
-                &assignment.mesh,
-                &self.budget,
-                &mut self.holdings,
-                outgoing,
-                base,
-                is_hand_over,
-            ),
-            Task::Spill(states) => {
-                let spilled = replicas::spill(&self.holdings, states)?;
-                running.iter_mut().for_each(Running::resume);
-                Ok(spilled)
+            Task::Copy(outgoing) => {
+                replicas::copy(&assignment.mesh, &self.budget, &mut self.holdings, outgoing)
             }
             Task::ReadGraph { .. } | Task::ReadPrepared { .. } => {
-                self.holdings.shed_partitions();
-                self.loader.count_stranded(self.holdings.stranded());
+                self.holdings.shed();
                 self.loader.perform(assignment, task)
             }
             Task::Conclude(outcome) => {
                 let outcome = assignment.mesh.all_reduce(outcome, Outcome::merge)?;
-                tracing::debug!(?outcome, "a round of copies has ended");
+                tracing::debug!(?outcome, "a checkpoint or a round of copies has ended");
                 running.iter_mut().for_each(Running::resume);
                 Ok(Event::Concluded(outcome))
             }
             Task::Build(_) => {
                 // Loading plans with all the memory that there is, and counts on freed edges leaving the process.
                 self.holdings.allow_memory(0);
-                self.holdings.shed_partitions();
-                self.loader.count_stranded(self.holdings.stranded());
+                self.holdings.shed();
                 self.vertices = KnownVertices::default();
                 memory::free_eagerly();
                 self.loader.perform(assignment, task)
@@ -164,11 +150,7 @@ impl Executor {
                 let ((plan, room), running) = planned.as_ref().zip(running.as_ref()).expect(IN_ORDER);
                 self.write(assignment, plan, &*running.computation, room)
             }
-            loading => self.loader.perform(assignment, loading).inspect(|event| {
-                if let Event::Adopted { states, .. } = event {
-                    self.holdings.count_adopted(states);
-                }
-            }),
+            loading => self.loader.perform(assignment, loading),
         })
     }
 
@@ -297,10 +279,9 @@ impl Executor {
         assignment: &Assignment,
         plan: &Arc<Plan>,
         room: &Room,
-        restore: Option<Restore>,
     ) -> Result<Box<dyn Computation>> {
         assignment.begin(Activity::Restore);
-        let initial = self.read_tables(assignment, plan, restore.is_none())?;
+        let initial = self.read_tables(assignment, plan, !assignment.resumes_midway())?;
         memory::keep_freed_memory();
         self.spill.allow(room.message_bytes);
         let settings = Settings {
@@ -315,8 +296,6 @@ impl Executor {
             memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings))?;
         if let Some(from) = &assignment.plan.resume_from {
             self.loader.segments.restore(assignment, &self.budget, from, &mut *computation)?;
-        } else if let Some(restore) = restore {
-            save::restore(assignment, &self.store, &self.budget, &restore, &mut *computation)?;
         }
         // Nobody is running until everybody is.
         assignment.mesh.barrier()?;

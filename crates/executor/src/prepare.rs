@@ -54,7 +54,7 @@ impl Preparer {
             }
             Task::Plan { partitions, .. } => {
                 planned = Some(self.plan(assignment, partitions)?);
-                Ok(Event::Planned { has_spare_memory: false })
+                Ok(Event::Planned)
             }
             Task::Write => {
                 let ((splits, weights), (plan, room)) = spooled

@@ -1,6 +1,6 @@
 //! Gives a full scratch disk to the pages and the messages, which the job cannot do without.
 //!
-//! Spools, copies, and snapshots that share the runs of past supersteps only make a recovery cheaper. A member lets go of
+//! Spools and copies of partitions only make a recovery cheaper. A member lets go of
 //! them when its disk is full. It also watches the disk for that, since the member that needs the room may be another.
 //! A spill waits meanwhile, so no attempt ends while there is room to be made.
 //!
@@ -22,8 +22,6 @@ use crate::memory::Budget;
 const POLL_GAP: Duration = Duration::from_millis(50);
 /// A spill waits this many polls for the other members on its disk to let go.
 const SIBLING_POLLS: u32 = 60;
-/// It waits for an upload to end too, but for no more than ten minutes.
-const MOST_POLLS: u32 = 12_000;
 
 /// A disk is full once less than this is free, or less than one part in a thousand.
 const LEAST_FREE_BYTES: u64 = 1 << 20;
@@ -92,7 +90,7 @@ fn waits_for_room(progress: &Progress) -> bool {
 /// It serves one attempt.
 #[derive(Clone)]
 pub struct Warden {
-    /// Snapshots outlive their attempt, and lead here.
+    /// The spill outlives the attempt, and leads here.
     assignment: Weak<Assignment>,
     folder: PathBuf,
     spools: SpoolMap,
@@ -127,16 +125,13 @@ impl Warden {
         thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(crate::unstarted)
     }
 
-    /// Returns whether the end of an upload may free more.
-    fn shed(&self, assignment: &Assignment) -> bool {
-        let mut _spools = None;
-        assignment.drive(|member, attempt| {
-            // No task reads the spools while the state machine lets its member shed.
-            _spools = member
-                .shed_scratch(attempt, |snapshot| snapshot.uses_scratch(), |copy| copy.uses_scratch())
-                .then(|| std::mem::take(&mut *self.spools.lock()));
-            member.is_uploading(attempt)
-        })
+    fn shed(&self, assignment: &Assignment) {
+        // No task reads the spools while the state machine lets its member shed.
+        let _spools = assignment.drive(|member, attempt| {
+            member
+                .shed_scratch(attempt, |copy| copy.uses_scratch())
+                .then(|| std::mem::take(&mut *self.spools.lock()))
+        });
     }
 
     /// They are taken while the state machine stands still, and freed afterwards.
@@ -150,13 +145,10 @@ impl Warden {
 impl MakeRoom for Warden {
     fn make_room(&self, own_bytes: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
         let assignment = self.assignment.upgrade().ok_or(Error::Interrupted)?;
-        let mut idle_polls = 0;
-        for _ in 0..MOST_POLLS {
-            idle_polls = if self.shed(&assignment) { 0 } else { idle_polls + 1 };
+        for _ in 0..=SIBLING_POLLS {
+            self.shed(&assignment);
             if write() {
                 return Ok(());
-            } else if idle_polls > SIBLING_POLLS {
-                break;
             } else if assignment.mesh.interrupt().wait(POLL_GAP) {
                 return Err(Error::Interrupted);
             }

@@ -214,22 +214,6 @@ impl Routes {
         candidates.retain(|candidate| drawbacks(candidate) == least);
         (0..partitions).map(|nth| candidates[nth * candidates.len() / partitions]).collect()
     }
-
-    /// As [`Self::holders`], for the partitions' states. Losing an owner with any of these loses the checkpoint, so it has only
-    /// one: the members stand in a ring, machine by machine, and each holds for the one that is a machine's length behind it.
-    /// If one machine has most of the members, no ring keeps all of its copies elsewhere, and they are spread evenly instead.
-    pub fn state_holders(&self, owner: Rank, partitions: usize) -> Vec<Rank> {
-        let Tables { machines, machine_sizes, .. } = &*self.0;
-        let stride =
-            machine_sizes.iter().max().filter(|_| !self.is_one_machine()).map_or(1, |&it| it as usize);
-        if 2 * stride > self.members() {
-            return self.holders(owner, partitions, |_| true);
-        }
-        let mut ring = Vec::from_iter((0..self.members() as u32).map(Rank));
-        ring.sort_by_key(|member| machines[member.index()]);
-        let place = ring.iter().position(|&member| member == owner).expect("the owner is a member");
-        vec![ring[(place + stride) % ring.len()]; partitions]
-    }
 }
 
 #[cfg(test)]
@@ -260,26 +244,6 @@ mod tests {
             assert!(!is_uniform || held.iter().all(|held| *held <= 24), "{sizes:?}, {wanted:?}: {held:?}");
         }
         assert_eq!(chosen(&[1], 0, None).holders(Rank(0), 16, |_| true), []);
-    }
-
-    #[test]
-    fn few_pairs_of_members_have_both_copies_of_a_state_and_none_holds_more_than_it_has() {
-        let interleaved = Routes::choose([0, 1, 2, 0, 1, 0, 2].into(), 0, None);
-        let shapes = [&[8; 20][..], &[1; 17], &[16], &[2], &[8, 8], &[3, 1, 2, 3]];
-        for routes in shapes.map(|sizes| chosen(sizes, 1 << 40, None)).into_iter().chain([interleaved]) {
-            let mut all = Vec::new();
-            for owner in ranks(routes.members()) {
-                let holders = routes.state_holders(owner, 16);
-                assert!(holders == [holders[0]; 16] && holders[0] != owner, "{holders:?}");
-                assert!(routes.is_one_machine() || !routes.share_a_machine(owner, holders[0]));
-                all.push(holders[0]);
-            }
-            all.sort_unstable();
-            assert!(all.into_iter().eq(ranks(routes.members())));
-        }
-        for routes in [chosen(&[8, 1, 3], 0, None), chosen(&[1], 0, None)] {
-            assert_eq!(routes.state_holders(Rank(0), 16), routes.holders(Rank(0), 16, |_| true));
-        }
     }
 
     fn relayed(members: usize) -> Routes {

@@ -81,7 +81,7 @@ pub struct Resources {
 }
 
 /// What one member needs to know of an attempt. It follows from the log before anyone acts on it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AttemptPlan {
     pub attempt: Attempt,
     /// The leader that logged the attempt. A log that has lost its tail uses a number again, but never with this.

@@ -42,6 +42,11 @@ pub struct JobSpec {
 }
 
 impl JobSpec {
+    /// A job that saves nothing takes a checkpoint only for a move.
+    pub fn saves_anything(&self) -> bool {
+        self.checkpoint_every != Some(0)
+    }
+
     /// With every option as a user gets it who gives none.
     // The switches are explained beside their options, in crates/lockstep/src/args/job.rs.
     pub fn new(program: ProgramSpec, input: InputSpec, output: String) -> JobSpec {

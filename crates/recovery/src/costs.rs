@@ -37,11 +37,10 @@ impl GraphCosts {
         !self.rebuilding.is_zero() && self.saving.mul_f64(share) > self.rebuilding.max(NEGLIGIBLE_READ)
     }
 
-    /// Whether to copy the graph to the holders, if a checkpoint's speed suggests that it takes so long. A small
-    /// checkpoint is mostly latency, so the shuffle may be the better guide.
-    pub fn favours_copying(self, by_checkpoint: Duration, members: u32) -> bool {
+    /// Whether to copy the graph to the holders, which takes about as long as a shuffle.
+    pub fn favours_copying(self, members: u32) -> bool {
         let reading = if self.has_unsaved { Duration::MAX } else { self.saving / members };
-        by_checkpoint.min(self.shuffling) * COPY_PAYOFF < self.rebuilding.min(reading)
+        self.shuffling * COPY_PAYOFF < self.rebuilding.min(reading)
     }
 }
 
@@ -58,10 +57,10 @@ mod tests {
             saving: seconds(0),
             has_unsaved: true,
         };
-        assert!(plain.favours_copying(seconds(2), 16) && !plain.favours_copying(seconds(12), 16));
+        assert!(!plain.favours_copying(16));
         let renumbered = GraphCosts { rebuilding: seconds(60), ..plain };
-        assert!(renumbered.favours_copying(seconds(1000), 16));
+        assert!(renumbered.favours_copying(16));
         let saved = |saving| GraphCosts { saving: seconds(saving), has_unsaved: false, ..renumbered };
-        assert!(saved(160).favours_copying(seconds(2), 16) && !saved(16).favours_copying(seconds(2), 16));
+        assert!(saved(640).favours_copying(16) && !saved(160).favours_copying(16));
     }
 }

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_protocol::{CheckpointId, PartitionId, Rank};
+use lockstep_protocol::{PartitionId, Rank};
 use serde::{Deserialize, Serialize};
 
-use crate::agreement::Lineage;
 use crate::costs::GraphCosts;
 
 /// The ids that a survey gives the vertices: a hash of the renumbering, or `None` for the input's own ids.
@@ -23,17 +22,6 @@ pub struct Inventory {
     /// The partitions that it has laid out. It is about to drop those that it no longer owns.
     pub graph: Vec<PartitionId>,
     pub graph_copies: Vec<PartitionId>,
-    /// The partitions whose state it has, by checkpoint. Its own snapshots and its copies count alike.
-    pub states: Vec<(CheckpointId, Vec<PartitionId>)>,
-    pub lineage: Option<Lineage>,
-    /// The newest checkpoint that has had all of its copies, as far as this member knows.
-    pub complete: Option<CheckpointId>,
-    /// This is the last checkpoint that this member took from its peers' replicas and failed to restore. No member resumes
-    /// from those replicas again.
-    pub misfit: Option<CheckpointId>,
-    /// The last checkpoint that it has sent to the store, and how many uploads before that one were interrupted in a row.
-    pub last_upload: Option<CheckpointId>,
-    pub interrupted_uploads: u32,
     /// Whether the members have decided that the graph is worth copying to the holders.
     pub copies_graph: bool,
     pub graph_costs: GraphCosts,
@@ -88,11 +76,6 @@ pub fn wanted(all: &[Inventory], owners: &[Rank], numbering: Numbering) -> Vec<b
         .flat_map(|inventory| &inventory.missing)
         .for_each(|partition| wanted[partition.index()] = true);
     wanted
-}
-
-/// Returns the newest checkpoint of which any member has a part, or has let its part go.
-pub(crate) fn newest_checkpoint(all: &[Inventory]) -> Option<CheckpointId> {
-    all.iter().flat_map(|it| it.states.iter().map(|(id, _)| *id).chain(it.complete)).max()
 }
 
 #[cfg(test)]

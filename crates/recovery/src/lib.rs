@@ -10,31 +10,26 @@
 //! | The computation | The [`Event`] that ends each task | [`Member::poll_task`], [`Member::vote`] |
 //! | The uploader | The [`Event`] that ends each upload | [`Member::poll_upload`] |
 //!
-//! A fourth comes only once a halted attempt is ordered to salvage a checkpoint, and asks [`Member::poll_salvage`].
-//!
 //! Every call names the attempt that its caller works for, because a thread may still be busy with an
 //! attempt that a newer one has replaced.
 
-mod agreement;
 mod attempt;
 mod costs;
 pub mod inventory;
 mod kept;
 mod member;
+mod outcome;
 mod partitions;
 mod replicas;
 mod retry;
-mod salvage;
 mod schedule;
-mod snapshots;
 mod stop;
 mod task;
+mod transfers;
 
-pub use self::agreement::Item;
 pub use self::member::{Member, Released};
-pub use self::replicas::Outcome;
+pub use self::outcome::Outcome;
 pub use self::retry::{Need, Retry};
-pub use self::salvage::SalvageUpload;
-pub use self::schedule::Changes;
 pub use self::stop::Stopping;
-pub use self::task::{Base, Data, Event, Next, Outgoing, Restore, Source, State, Task, Upload};
+pub use self::task::{Data, Event, Next, Outgoing, Source, Task, Upload};
+pub use self::transfers::Item;

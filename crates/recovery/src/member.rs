@@ -6,16 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{
-    Attempt, AttemptPlan, CheckpointId, JobSetup, Orders, Permit, Phase, Progress, Rank, Salvage, SavedFile,
-    Share,
-};
+use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Phase, Progress, Rank, Share};
 
-use crate::agreement::Item;
 use crate::attempt::Course;
 use crate::kept::Kept;
 use crate::retry::{Need, Retry};
-use crate::salvage::{SalvageUpload, Salvager};
 use crate::task::{Data, Event, Next, Task, Upload};
 
 /// One executor's state machine. The [crate's documentation](crate) says how it is driven.
@@ -25,7 +20,6 @@ pub struct Member<D: Data> {
     orders: Orders,
     course: Option<Course<D>>,
     kept: Kept<D>,
-    salvager: Salvager,
     /// How many threads are using storage, or waiting to try again.
     storage_calls: usize,
 }
@@ -33,22 +27,14 @@ pub struct Member<D: Data> {
 /// Handles that the state machine has let go of. Freeing them may take long, so the driver does it without holding a lock.
 pub struct Released<D: Data> {
     _partitions: Vec<D::Partition>,
-    _snapshots: Vec<D::Snapshot>,
     _copies: Vec<D::Copy>,
 }
 
 /// The channel to the worker.
 impl<D: Data> Member<D> {
     pub fn new(job: Arc<JobSetup>) -> Self {
-        let kept = Kept::new(job.spec.checkpoint_every);
-        Member {
-            job,
-            orders: Orders::default(),
-            course: None,
-            kept,
-            salvager: Salvager::default(),
-            storage_calls: 0,
-        }
+        let kept = Kept::new();
+        Member { job, orders: Orders::default(), course: None, kept, storage_calls: 0 }
     }
 
     /// Returns whether the attempt is newer than all before it. If so, it is now the current one.
@@ -61,13 +47,11 @@ impl<D: Data> Member<D> {
         let own = Share { input_bytes_read, footprint, ..Share::default() };
         *progress = Progress { attempt: plan.attempt, graph, own, ..Progress::default() };
         self.course = Some(Course::new(self.job.clone(), plan, rank));
-        self.salvager = Salvager::default();
         true
     }
 
     pub fn handle_orders(&mut self, orders: Orders) {
         if orders.attempt >= self.orders.attempt {
-            self.kept.is_urgent |= orders.salvage != self.orders.salvage;
             self.orders = orders;
             orders.lost_graph_file.into_iter().for_each(|file| self.kept.lose_graph_file(file));
         }
@@ -125,9 +109,6 @@ impl<D: Data> Member<D> {
         report
             .graph
             .retain(|file| !self.course.as_ref().is_some_and(|course| course.is_logged(file, &orders)));
-        if (orders.salvage.is_some() || !self.salvager.files.is_empty()) && !self.kept.is_adopting {
-            report.holdings = Some(Box::new(self.salvager.holdings(&self.kept)));
-        }
         report
     }
 }
@@ -141,24 +122,18 @@ impl<D: Data> Member<D> {
         course.map_or(Next::Over, |course| course.poll_task(now, &orders, &mut self.kept))
     }
 
-    /// Whether this member would take a snapshot after the superstep that it is running.
+    /// Whether this member would take a checkpoint after the superstep that it is running.
     pub fn vote(&self, now: Duration, attempt: Attempt) -> bool {
         self.course_of(attempt).is_some_and(|course| course.vote(now, &self.orders_for(attempt), &self.kept))
     }
 
     /// The uploader calls this whenever it has ended an upload.
     pub fn poll_upload(&mut self, now: Duration, attempt: Attempt) -> Next<Upload<D>> {
-        let (orders, is_live) = (self.orders_for(attempt), self.is_live(attempt));
+        let is_live = self.is_live(attempt);
         self.course
             .as_mut()
             .filter(|_| is_live)
-            .map_or(Next::Over, |course| course.poll_upload(now, &orders, &mut self.kept))
-    }
-
-    /// Whether a newer snapshot waits behind the one that is being uploaded, which should then be dropped.
-    /// That is a job's last snapshot, one that a leaving member could not hand over to its peers, or one taken in an outage.
-    pub fn is_overtaken(&self, attempt: Attempt) -> bool {
-        self.course_of(attempt).is_some_and(Course::is_overtaken)
+            .map_or(Next::Over, |course| course.poll_upload(now, &mut self.kept))
     }
 
     /// Whether the file of the graph that is being written should end before its next partition, because a checkpoint is waiting.
@@ -174,18 +149,12 @@ impl<D: Data> Member<D> {
         }
     }
 
-    /// Lets go of the checkpoints and copies that take scratch space, except for what is still to be uploaded. It does so
-    /// only while the computation runs or restores, and returns whether that is now.
-    pub fn shed_scratch(
-        &mut self,
-        attempt: Attempt,
-        snapshot_takes_any: impl Fn(&D::Snapshot) -> bool,
-        copy_takes_any: impl Fn(&D::Copy) -> bool,
-    ) -> bool {
-        let Some(course) = self.course_of(attempt).filter(|course| course.may_shed()) else { return false };
-        let needed = course.still_to_upload(&self.kept);
-        self.kept.shed_scratch(needed, snapshot_takes_any, copy_takes_any);
-        true
+    /// Lets go of the copies that take scratch space. It does so only while the computation runs or restores, and returns
+    /// whether that is now.
+    pub fn shed_scratch(&mut self, attempt: Attempt, takes_any: impl Fn(&D::Copy) -> bool) -> bool {
+        let may_shed = self.course_of(attempt).is_some_and(Course::may_shed);
+        self.kept.replicas.release(|_, copy| may_shed && takes_any(copy));
+        may_shed
     }
 
     /// Whether the driver may drop its spools now.
@@ -193,25 +162,9 @@ impl<D: Data> Member<D> {
         self.course_of(attempt).is_some_and(Course::is_past_spools)
     }
 
-    /// Lets go of the states that this member holds for others, whose memory it needs to load or plan. Their owners have
-    /// them by then.
-    pub fn shed_copies(&mut self, attempt: Attempt) {
-        if self.course_of(attempt).is_some_and(Course::loads_or_plans) {
-            self.kept.shed_copies();
-        }
-    }
-
-    /// Whether the members are uploading a checkpoint, and nothing is known to be in their way.
-    pub fn is_uploading(&self, attempt: Attempt) -> bool {
-        self.kept.progress.phase > Phase::Loading
-            && self.kept.progress.cannot_save.is_none()
-            && self.kept.snapshots.is_saving(&self.orders_for(attempt))
-    }
-
     pub fn take_released(&mut self) -> Released<D> {
         Released {
             _partitions: std::mem::take(&mut self.kept.partitions.released),
-            _snapshots: std::mem::take(&mut self.kept.snapshots.released),
             _copies: std::mem::take(&mut self.kept.replicas.released),
         }
     }
@@ -221,54 +174,13 @@ impl<D: Data> Member<D> {
     }
 }
 
-/// The thread that salvages a checkpoint, after the attempt has been halted.
-impl<D: Data> Member<D> {
-    pub fn poll_salvage(&mut self, attempt: Attempt) -> Next<SalvageUpload<D>> {
-        let Some(course) = self.course_of(attempt) else { return Next::Over };
-        let Some(Salvage::Save(id)) = self.orders_for(attempt).salvage else { return Next::Wait(None) };
-        let states = self.salvager.unsaved(id, &self.kept);
-        match states.is_empty() || self.kept.is_adopting {
-            true => Next::Wait(None),
-            false => Next::Run(SalvageUpload { path: course.salvage_path(id), id, states }),
-        }
-    }
-
-    /// As [`Self::poll_permit`]. It first waits until the halted threads have given theirs back.
-    pub fn poll_salvage_permit(&mut self, attempt: Attempt) -> Next<Permit> {
-        if !self.is_current(attempt) {
-            return Next::Over;
-        }
-        self.salvager.has_the_request |= !self.kept.progress.wants_permit;
-        if self.salvager.has_the_request { self.request_permit(attempt) } else { Next::Wait(None) }
-    }
-
-    pub fn release_salvage_permit(&mut self, attempt: Attempt, bytes: u64) {
-        self.salvager.has_the_request &= !self.is_current(attempt);
-        self.release_permit(attempt, bytes);
-    }
-
-    /// Drops copies that have turned out to be damaged, and any snapshot that is [spoilt](Data::is_spoilt).
-    pub fn handle_damage(&mut self, damaged: &[Item]) {
-        self.kept.release_spoilt_snapshots();
-        self.kept.replicas.release_damaged(damaged);
-    }
-
-    pub fn handle_salvaged(&mut self, attempt: Attempt, id: CheckpointId, file: SavedFile) {
-        if self.is_current(attempt) {
-            self.salvager.files.insert(id, file);
-            self.kept.announce();
-        }
-    }
-}
-
 /// Work with storage, on any thread.
 impl<D: Data> Member<D> {
     /// Asks for a permit to move saved state, and returns it once it is granted. One thread at a time may ask.
     pub fn poll_permit(&mut self, attempt: Attempt) -> Next<Permit> {
-        if self.is_live(attempt) { self.request_permit(attempt) } else { Next::Over }
-    }
-
-    fn request_permit(&mut self, attempt: Attempt) -> Next<Permit> {
+        if !self.is_live(attempt) {
+            return Next::Over;
+        }
         match (self.kept.progress.wants_permit, self.orders_for(attempt).permit) {
             (true, Some(permit)) => return Next::Run(permit),
             (false, None) => self.kept.announce().wants_permit = true,
@@ -281,7 +193,7 @@ impl<D: Data> Member<D> {
     /// Gives the permit back, or withdraws the request for it.
     /// The coordinator measures the store by the `bytes` that were moved, which are none if the transfer failed.
     pub fn release_permit(&mut self, attempt: Attempt, bytes: u64) {
-        if self.is_current(attempt) && !self.salvager.has_the_request {
+        if self.is_current(attempt) {
             let progress = self.kept.announce();
             (progress.wants_permit, progress.last_transfer_bytes) = (false, bytes);
         }
@@ -303,14 +215,6 @@ impl<D: Data> Member<D> {
         let pause = retry.fail(now);
         self.show_outage(attempt, retry, Some(why.to_owned()));
         pause
-    }
-
-    /// The current try has written `bytes` so far. A long one thus stops showing an outage that is over.
-    pub fn handle_headway(&mut self, now: Duration, attempt: Attempt, retry: &mut Retry, bytes: u64) {
-        if retry.advance(now, bytes) {
-            self.show_outage(attempt, retry, None);
-            retry.hide();
-        }
     }
 
     pub fn end_retry(&mut self, attempt: Attempt, retry: Retry) {
@@ -336,7 +240,7 @@ impl<D: Data> Member<D> {
     /// small read. `tick` counts the calls, from any number.
     pub fn handle_store_tick(&mut self, tick: u64) -> bool {
         // While the job computes, this member's worker has segments to upload.
-        let has_uploads = self.kept.snapshots.saves_anything() && self.kept.progress.phase == Phase::Running;
+        let has_uploads = self.job.spec.saves_anything() && self.kept.progress.phase == Phase::Running;
         let (interval, has_work) = (self.store_tick_interval(), has_uploads || self.storage_calls > 0);
         // The silence is counted in advance and not by a clock, so that a pause of this process adds nothing.
         let silence = &mut self.kept.progress.store_silence;

@@ -90,10 +90,6 @@ impl<D: Data> Partitions<D> {
         self.held.get(&id).map(|held| &held.partition)
     }
 
-    pub fn bytes(&self) -> usize {
-        self.held.values().map(|held| D::bytes_of(&held.partition)).sum()
-    }
-
     pub fn costs(&self) -> GraphCosts {
         let has_unsaved = self.held.values().any(|held| held.unsaved_since.is_some());
         GraphCosts {

@@ -1,10 +1,7 @@
 //! Stopping at a barrier so that partitions can move, and what a member that is leaving hands over first.
 //!
-//! A stop is a checkpoint on the peers, after which the members wait for the next attempt. Nothing else is special about
-//! it: that attempt finds the checkpoint and the partitions as it would after a loss.
-//!
-//! Invariant: when the members have stopped, those that stay hold every partition and its state between them, unless one
-//! of them lacked the room. Then the store has the state, in a job that saves anything.
+//! A stop is a checkpoint, after which the members wait for the next attempt. Nothing else is special about it: that attempt
+//! finds the checkpoint and the partitions as it would after a loss.
 
 use lockstep_protocol::{PartitionId, Rank, Stop};
 use serde::{Deserialize, Serialize};

@@ -1,22 +1,18 @@
 //! What the state machine asks of its driver, and what the driver answers.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, PartitionId, Position, Rank, SavedFile, SegmentName, Staged, Trouble};
+use lockstep_protocol::{PartitionId, Position, Rank, SavedFile, SegmentName, Staged, Trouble};
 
-use crate::agreement::Item;
 use crate::inventory::{Inventory, Numbering};
-use crate::replicas::Outcome;
-use crate::schedule::Changes;
+use crate::outcome::Outcome;
+use crate::transfers::Item;
 
 /// The driver's handles to what lasts between attempts. The state machine keeps them, and never looks inside.
 pub trait Data {
     /// One partition of the graph.
     type Partition: Clone;
-    /// The state of one member's partitions at the start of one superstep.
-    type Snapshot: Clone;
     /// An [`Item`] as it has come from another member. It may have been damaged since.
     type Copy: Clone;
 
@@ -29,17 +25,6 @@ pub trait Data {
     fn is_lost(_partition: &Self::Partition) -> bool {
         false
     }
-
-    /// Returns the partitions whose state is in `snapshot`, ascending.
-    fn partitions_in(snapshot: &Self::Snapshot) -> Vec<PartitionId>;
-
-    /// Whether part of `snapshot` has turned out to be unreadable. That cannot happen to one which is all in memory.
-    fn is_spoilt(_snapshot: &Self::Snapshot) -> bool {
-        false
-    }
-
-    /// Returns how much of `snapshot` differs from the one before it in its attempt.
-    fn changes_in(snapshot: &Self::Snapshot) -> Changes;
 }
 
 /// The answer to a thread that asks for work.
@@ -61,17 +46,7 @@ pub enum Task<D: Data> {
     /// Send these to their owners, and keep all that arrives. Collective; ends with [`Event::Received`].
     Transfer(Vec<Outgoing<D>>),
     /// Send these to their holders, and keep what arrives if there is room. Collective; ends with [`Event::Received`].
-    Copy {
-        outgoing: Vec<Outgoing<D>>,
-        /// All members have this, or none. With it they send only what has changed since their previous snapshot, and a
-        /// holder does not keep a copy whose base turns out to be missing or damaged.
-        base: Option<Base<D>>,
-        /// Whether members that are leaving hand these over. The computation then stands still, so they may take its
-        /// working memory.
-        is_hand_over: bool,
-    },
-    /// Move this member's own states to scratch, to make room. Ends with [`Event::Spilled`].
-    Spill(Vec<(Item, State<D>)>),
+    Copy(Vec<Outgoing<D>>),
     /// Merge this outcome with those of all members. Collective; ends with [`Event::Concluded`].
     Conclude(Outcome),
     /// Read those of the `missing` partitions that are sound in `files`, which are ordered newest first.
@@ -91,13 +66,11 @@ pub enum Task<D: Data> {
         /// member does, no message will be sent, and the plan may leave them out.
         resumes_at_end: bool,
     },
-    /// Bring the computation to a checkpoint, or to superstep 0 if there is none, and wait until all members have.
+    /// Bring the computation to the checkpoint that the plan names, or else to superstep 0, and wait until all members have.
     /// Collective; ends with [`Event::Restored`].
-    Restore(Option<Restore<D>>),
+    Restore,
     /// Run one superstep, and ask [`crate::Member::vote`] just before its barrier. Collective; ends with [`Event::Stepped`].
     Superstep,
-    /// Take a snapshot of the computation as it stands. Collective; ends with [`Event::SnapshotTaken`].
-    Snapshot,
     /// Take a snapshot, write it as this segment, and give that to the worker. Collective; ends with [`Event::CheckpointWritten`],
     /// even if the worker could not keep the segment.
     Checkpoint(SegmentName),
@@ -105,26 +78,6 @@ pub enum Task<D: Data> {
     DropSpools,
     /// Stage this member's parts of the output. Ends with [`Event::Staged`].
     Write,
-}
-
-/// The copies that a member holds of the checkpoint before the one that is being copied.
-pub type Base<D> = BTreeMap<PartitionId, <D as Data>::Copy>;
-
-/// Where the state of a member's partitions comes from, unless [`lockstep_protocol::AttemptPlan::resume_from`] says that.
-pub struct Restore<D: Data> {
-    pub id: CheckpointId,
-    /// This member already has the state of these partitions. They are in ascending order.
-    pub in_memory: Vec<(PartitionId, State<D>)>,
-    /// The state of these partitions must be read from the store. They are in ascending order.
-    pub from_store: Vec<PartitionId>,
-    /// These files of the store's checkpoint hold the state of the partitions in `from_store`.
-    pub files: Vec<SavedFile>,
-}
-
-/// Where one partition's state is.
-pub enum State<D: Data> {
-    Snapshot(D::Snapshot),
-    Copy(D::Copy),
 }
 
 pub struct Outgoing<D: Data> {
@@ -138,17 +91,14 @@ pub enum Source<D: Data> {
     /// The driver keeps the survey.
     Survey,
     Partition(D::Partition),
-    Snapshot(D::Snapshot),
     Copy(D::Copy),
 }
 
-/// Work for the uploading thread, which runs behind the computation.
-pub enum Upload<D: Data> {
-    /// Ends with [`Event::GraphSaved`]. The file has the first partition, and the others unless it
-    /// [ends early](crate::Member::ends_graph_file).
-    Graph { path: String, partitions: Vec<(PartitionId, D::Partition)> },
-    /// Ends with [`Event::SnapshotSaved`], unless it is dropped because it [is overtaken](crate::Member::is_overtaken).
-    Snapshot { path: String, id: CheckpointId, states: Vec<(PartitionId, State<D>)> },
+/// A file of the graph for the uploading thread, which runs behind the computation. It ends with [`Event::GraphSaved`]. The file
+/// has the first partition, and the others unless it [ends early](crate::Member::ends_graph_file).
+pub struct Upload<D: Data> {
+    pub path: String,
+    pub partitions: Vec<(PartitionId, D::Partition)>,
 }
 
 /// What came of a task or an upload.
@@ -158,8 +108,6 @@ pub enum Event<D: Data> {
         uses_prepared: bool,
         /// The member that keeps a copy of each of this one's partitions, in their order. A lone member has none.
         holders: Vec<Rank>,
-        /// The same for their states.
-        state_holders: Vec<Rank>,
         /// How many partitions fit this member's memory at once.
         capacity: usize,
     },
@@ -168,7 +116,6 @@ pub enum Event<D: Data> {
         /// That of the member's survey, if it has one by now.
         numbering: Option<Numbering>,
         partitions: Vec<(PartitionId, D::Partition)>,
-        states: Vec<(Item, D::Copy)>,
     },
     Received {
         /// The items that have arrived whole, and were kept.
@@ -177,10 +124,7 @@ pub enum Event<D: Data> {
         has_kept_all: bool,
         /// The copies that this member could not send, because they are damaged.
         damaged: Vec<Item>,
-        sent_bytes: u64,
     },
-    /// These are the states on scratch, in the order in which they were given, unless they did not all fit there.
-    Spilled(Option<Vec<(Item, D::Copy)>>),
     Concluded(Outcome),
     GraphRead {
         /// That of the member's survey, if it has one by now.
@@ -198,26 +142,17 @@ pub enum Event<D: Data> {
         /// The shuffle's part of that.
         shuffling: Duration,
     },
-    Planned {
-        /// Whether the member has the memory for more than two snapshots.
-        has_spare_memory: bool,
-    },
+    Planned,
     Restored(Position),
     Stepped {
         position: Position,
-        /// Whether all members voted for a snapshot.
+        /// Whether all members voted for a checkpoint.
         is_unanimous: bool,
     },
-    SnapshotTaken(D::Snapshot),
     CheckpointWritten,
     SpoolsDropped,
     /// The names of the staged parts.
     Staged(Staged),
     GraphSaved(SavedFile),
-    SnapshotSaved {
-        file: SavedFile,
-        /// The processor time that the upload took.
-        cost: Duration,
-    },
     GaveUp(Trouble),
 }

@@ -1,13 +1,12 @@
 //! Supersteps and snapshots, and what is measured of them.
 //!
-//! A superstep waits only for peers. Reports are picked up by another thread, snapshots are uploaded by a third, and
+//! A superstep waits only for peers. Reports are picked up by another thread, the graph is uploaded by a third, and
 //! the coordinator's orders are read as they stand, so neither it nor the store is on a superstep's path.
 
 mod meter;
 mod recorder;
 mod stopwatch;
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Computation, Error, Result};
@@ -74,14 +73,5 @@ impl<'a> Running<'a> {
         self.meter.record_snapshot(&*self.computation);
         self.resume();
         Ok(Event::CheckpointWritten)
-    }
-
-    pub fn snapshot(&mut self) -> Result<Event> {
-        if self.computation.position().finished {
-            self.assignment.begin(Activity::FinalCheckpoint);
-        }
-        let snapshot = self.computation.snapshot(&self.assignment.mesh)?;
-        self.meter.record_snapshot(&*self.computation);
-        Ok(Event::SnapshotTaken(Arc::new(snapshot)))
     }
 }

@@ -19,7 +19,6 @@ mod survey;
 pub mod tables;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -40,7 +39,7 @@ use self::share::{Share, TakeChunk};
 use self::survey::Surveyor;
 pub use self::survey::{Grouping, Survey};
 use crate::member::{Assignment, Event, Task};
-use crate::memory::{Budget, Stranded};
+use crate::memory::Budget;
 use crate::replicas::{self, Replica};
 use crate::save;
 use crate::scratch::SpoolEvictor;
@@ -51,7 +50,6 @@ pub struct Loader {
     job: Arc<JobSetup>,
     store: Store,
     pub segments: save::Segments,
-    scratch: PathBuf,
     budget: Budget,
     layout: Layout,
     /// How many the graph is known to be needed for.
@@ -75,14 +73,12 @@ impl Loader {
         let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
         let (scratch, segments) =
             (resources.scratch.clone(), save::Segments::new(&job, resources, store.clone()));
-        let spools =
-            Spools::new(job.clone(), store.clone(), scratch.clone(), weights, layout.both_ways, budget);
+        let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
         budget.pager.when_full(Arc::new(SpoolEvictor(spools.by_split(), budget)));
         Loader {
             job,
             store,
             segments,
-            scratch,
             budget,
             layout,
             supersteps,
@@ -96,10 +92,9 @@ impl Loader {
     pub fn linked(&self, assignment: &Assignment) -> Event {
         let mesh = &assignment.mesh;
         let (routes, owned) = (mesh.routes(), assignment.partitions().count());
-        let (holders, state_holders) =
-            (routes.holders(mesh.rank(), owned, |_| true), routes.state_holders(mesh.rank(), owned));
+        let holders = routes.holders(mesh.rank(), owned, |_| true);
         let capacity = assignment.footprint().map_or(usize::MAX, |footprint| self.budget.capacity(footprint));
-        Event::Linked { uses_prepared: self.uses_prepared, holders, state_holders, capacity }
+        Event::Linked { uses_prepared: self.uses_prepared, holders, capacity }
     }
 
     /// Performs one of the tasks between linking and planning.
@@ -107,17 +102,11 @@ impl Loader {
         if !matches!(task, Task::Exchange(_)) {
             self.budget.lend_free_memory_to_pages()?;
         }
-        let outcome = self.perform_task(assignment, task);
-        assignment.share_survey(self.survey.clone());
-        outcome
-    }
-
-    fn perform_task(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
         let read = match task {
             Task::Adopt(copies) => return self.adopt(copies),
             Task::Transfer(outgoing) => {
                 let survey = self.survey.as_deref();
-                return replicas::transfer(assignment, &self.budget, &self.scratch, survey, outgoing);
+                return replicas::transfer(&assignment.mesh, &self.budget, survey, outgoing);
             }
             Task::ReadGraph { missing, files } => {
                 save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?
@@ -140,29 +129,26 @@ impl Loader {
 
     /// The survey sorts first among the `copies`, and the partitions need it.
     fn adopt(&mut self, copies: Vec<(Item, Arc<Replica>)>) -> Result<Event> {
-        let (mut partitions, mut states) = (Vec::new(), Vec::new());
-        let mut room = replicas::Room::for_owner(&self.scratch);
+        let mut partitions = Vec::new();
         for (item, copy) in copies {
-            let adopted = Some(copy).filter(|copy| copy.is_sound()).and_then(|copy| match item {
+            let adopted = copy.read().and_then(|bytes| match item {
                 Item::Survey => {
-                    copy.decode(Survey::from_bytes).map(|it| _ = self.survey.get_or_insert(Arc::new(it)))
+                    Survey::from_bytes(&bytes).map(|it| _ = self.survey.get_or_insert(Arc::new(it)))
                 }
                 Item::Graph(id) => {
                     let renumbering = self.survey.as_ref()?.renumbering;
-                    let partition = copy.decode(|mut bytes| Partition::take(&mut bytes));
-                    partition.filter(|it| it.renumbering() == renumbering).map(|it| {
+                    Partition::take(&mut &bytes[..]).filter(|it| it.renumbering() == renumbering).map(|it| {
                         partitions
                             .push(PagedPartition::new(it, self.budget.pager).map(|it| (id, Arc::new(it))))
                     })
                 }
-                Item::State(..) => copy.adopt(&mut room).map(|it| states.push((item, Arc::new(it)))),
             });
             if adopted.is_none() {
                 replicas::warn_of_damage(item);
             }
         }
         let partitions = partitions.into_iter().collect::<Result<_>>()?;
-        Ok(Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions, states })
+        Ok(Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions })
     }
 
     pub fn survey(&self) -> &Arc<Survey> {
@@ -189,10 +175,6 @@ impl Loader {
 
     pub fn budget(&self) -> Budget {
         self.budget
-    }
-
-    pub fn count_stranded(&mut self, stranded: Stranded) {
-        self.budget.stranded = stranded;
     }
 
     pub fn layout(&self) -> Layout {
@@ -291,7 +273,7 @@ impl Loader {
                 let (survey, sample) = surveyor.of_input()?;
                 let saved = match &surveyor.assignment.plan.resume_from {
                     Some(from) => self.segments.read_grouping(surveyor.assignment, &self.budget, from)?,
-                    None => save::read_grouping(surveyor.assignment, &self.store, &self.budget)?,
+                    None => None,
                 };
                 match mesh.all_reduce(saved, Option::or)? {
                     Some(grouping) => (survey, grouping, true),
@@ -368,7 +350,7 @@ mod tests {
         let ring =
             Chunk { sources: (0..100).collect(), targets: (1..100).chain([0]).collect(), ..Chunk::default() };
         let cuts = Arc::new(Alone::cut(&ring, 1, 2, false));
-        let pager = lockstep_engine::Pager::new(PathBuf::new());
+        let pager = lockstep_engine::Pager::new(Default::default());
         let paged = |partition| Arc::new(PagedPartition::new(partition, &pager).unwrap());
         let partitions = Vec::from_iter(Alone::build(&ring, &cuts).into_iter().map(paged));
         let meshes = Mesh::on_loopback(2, Exchange::Direct, Duration::from_secs(60)).unwrap();
@@ -379,7 +361,7 @@ mod tests {
             threads: 1,
             memory_bytes: 1 << 40,
             scratch_bytes: 1 << 40,
-            scratch: PathBuf::new(),
+            scratch: Default::default(),
             build: Default::default(),
         };
         let member = |mesh: Mesh| {

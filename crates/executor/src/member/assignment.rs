@@ -14,8 +14,6 @@ use lockstep_store::Pace;
 
 use super::data::{Event, Member, Task, Upload};
 use super::line::Line;
-use super::whereabouts;
-use crate::load::Survey;
 
 pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
@@ -79,19 +77,14 @@ impl Assignment {
         tracing::debug!("{activity:?} begins");
     }
 
-    /// Whether the members have agreed to resume from a checkpoint.
+    /// Whether the attempt resumes from a checkpoint.
     pub fn resumes_midway(&self) -> bool {
-        self.line.state.lock().member.progress().resumed_superstep > Some(0)
+        self.plan.resume_from.is_some()
     }
 
     /// Returns what this member last worked out that it needs, in this attempt or an earlier one.
     pub fn footprint(&self) -> Option<Footprint> {
         self.line.state.lock().member.progress().own.footprint
-    }
-
-    /// Leaves the survey where a donor's thread finds it, since the states are of no use without it.
-    pub fn share_survey(&self, survey: Option<Arc<Survey>>) {
-        self.line.state.lock().survey = survey;
     }
 
     pub fn count_input(&self, bytes: u64) {
@@ -107,13 +100,7 @@ impl Assignment {
     pub fn tell(&self, event: Event) {
         // Supersteps can be very short, and the end of one gives no other thread anything to do.
         let may_bring_work = !matches!(event, Event::Stepped { .. });
-        let may_bring_agreement = matches!(event, Event::Inventories(_));
         self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
-        if may_bring_agreement {
-            self.report(|progress| {
-                progress.resumed_superstep.into_iter().for_each(whereabouts::enter_superstep)
-            });
-        }
         if may_bring_work {
             self.line.heard.notify_all();
         }
@@ -138,10 +125,6 @@ impl Assignment {
 
     pub fn ends_graph_file(&self) -> bool {
         self.line.state.lock().member.ends_graph_file(self.line.now(), self.plan.attempt)
-    }
-
-    pub fn is_overtaken(&self) -> bool {
-        self.line.state.lock().member.is_overtaken(self.plan.attempt)
     }
 
     fn wait_for<T>(&self, mut poll: impl FnMut(&mut Member, Duration, Attempt) -> Next<T>) -> Option<T> {

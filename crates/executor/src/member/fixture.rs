@@ -1,6 +1,5 @@
 //! A job for unit tests, which no worker serves.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,17 +25,11 @@ pub fn job_on(owners: [Rank; 2]) -> (Arc<Line>, Arc<AttemptPlan>) {
     let members = owners[1].0 + 1;
     let plan = AttemptPlan {
         attempt: Attempt(1),
-        author: Default::default(),
         members,
         machines: (0..members).collect(),
         rows: 1,
-        addresses: BTreeMap::new(),
         owners: owners.into(),
-        graph: Vec::new(),
-        restore: None,
-        may_ask_for_donors: false,
-        keeps_segments: false,
-        resume_from: None,
+        ..AttemptPlan::default()
     };
     (Arc::new(Line::new(Arc::new(job))), Arc::new(plan))
 }

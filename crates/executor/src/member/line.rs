@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use lockstep_engine::{Error, SCRATCH_CALLS, SCRATCH_USAGE};
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
-    Activity, Attempt, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources,
-    Salvage, Succession, ToExecutor, Trouble, channel,
+    Activity, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources, Succession,
+    ToExecutor, Trouble, channel,
 };
 use lockstep_security::Identity;
 use lockstep_store::calls::FOLDER_CALLS;
@@ -23,11 +23,10 @@ use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use super::data::Member;
-use super::{Assignment, Event, donor, whereabouts};
+use super::{Assignment, Event, whereabouts};
 use crate::code::succession;
-use crate::load::Survey;
+use crate::memory;
 use crate::storage::watch::Watch;
-use crate::{memory, save};
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 
@@ -54,7 +53,6 @@ pub struct State {
     pub member: Member,
     /// What the computation is doing, and up to when that is counted in the progress.
     pub activity: Option<(Activity, Instant)>,
-    pub survey: Option<Arc<Survey>>,
     /// Goes with the next report, whatever attempt that is of, and ends the process.
     last_words: Option<Trouble>,
     current: Option<Arc<Assignment>>,
@@ -101,7 +99,7 @@ impl Line {
             line.resume(succession);
         }
         whereabouts::enter_job(&job, &resources);
-        line.start_threads(worker, job.clone(), resources.clone())?;
+        line.start_threads(worker, job.clone())?;
         Ok((line, job, resources))
     }
 
@@ -109,7 +107,6 @@ impl Line {
         let state = State {
             member: Member::new(job),
             activity: None,
-            survey: None,
             last_words: None,
             current: None,
             taken: false,
@@ -172,15 +169,10 @@ impl Line {
         assignment.tell(Event::GaveUp(trouble));
     }
 
-    fn start_threads(
-        self: &Arc<Self>,
-        worker: UnixStream,
-        job: Arc<JobSetup>,
-        resources: Resources,
-    ) -> io::Result<()> {
+    fn start_threads(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
         let timeout = job.failure_timeout;
         let (listener, reporter, down) = (self.clone(), self.clone(), worker.try_clone()?);
-        start_thread("orders", move || exit_after(listener.listen(&down, &job, &resources)))?;
+        start_thread("orders", move || exit_after(listener.listen(&down, &job)))?;
         start_thread("progress", move || exit_after(reporter.report(&worker, timeout)))
     }
 
@@ -228,13 +220,7 @@ impl Line {
         state.current.clone().expect("just waited for")
     }
 
-    fn listen(
-        self: &Arc<Self>,
-        worker: &UnixStream,
-        job: &JobSetup,
-        resources: &Resources,
-    ) -> io::Result<()> {
-        let mut salvaged = Attempt(0);
+    fn listen(self: &Arc<Self>, worker: &UnixStream, job: &JobSetup) -> io::Result<()> {
         loop {
             rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(worker, PollFlags::IN)], None))?;
             let _reading = self.reading.lock();
@@ -250,15 +236,6 @@ impl Line {
                 (ToExecutor::Orders(orders), _) => state.member.handle_orders(orders),
                 (ToExecutor::Peer(call), Some(socket)) => state.early_calls.push((call, socket.into())),
                 _ => {}
-            }
-            if let Orders { attempt, salvage: Some(Salvage::Save(_)), .. } = state.member.orders()
-                && attempt > salvaged
-            {
-                let (line, resources) = (self.clone(), resources.clone());
-                match start_thread("salvage", move || save::salvage(&line, &resources, attempt)) {
-                    Ok(()) => salvaged = attempt,
-                    Err(error) => tracing::warn!("cannot save its part of the checkpoint: {error}"),
-                }
             }
             let State { current, member, early_calls, .. } = &mut *state;
             if let Some(current) = current {
@@ -283,7 +260,6 @@ impl Line {
             older.mesh.abandon();
         }
         state.activity = Some((Activity::Link, Instant::now()));
-        let is_donor = plan.is_donor(rank);
         let options = MeshOptions {
             job: job.key,
             attempt: plan.attempt,
@@ -295,24 +271,16 @@ impl Line {
             failure_timeout: job.failure_timeout,
             identity: state.identity().clone(),
             replaces_connections: job.spec.checkup.is_none(),
-            is_ready: is_donor || state.is_successor || succession::binary_of(job).is_none(),
+            is_ready: state.is_successor || succession::binary_of(job).is_none(),
         };
-        let started =
-            Mesh::start(options).map_err(|error| format!("cannot make links: {error}")).and_then(|mesh| {
-                let assignment = Arc::new(Assignment::new(plan.clone(), mesh, self.clone()));
-                state.current = Some(assignment.clone());
-                if is_donor {
-                    let (line, survey) = (self.clone(), state.survey.clone());
-                    let donate =
-                        move || line.run_attempt(&assignment, |it| donor::run(it, survey.as_deref()));
-                    start_thread("donor", donate).map_err(|error| error.to_string())?;
-                }
-                Ok(())
-            });
-        if let Err(why) = started {
-            state.member.handle(self.now(), plan.attempt, Event::GaveUp(Trouble::Unfit(why)));
+        match Mesh::start(options) {
+            Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),
+            Err(error) => {
+                let trouble = Trouble::Unfit(format!("cannot make links: {error}"));
+                state.member.handle(self.now(), plan.attempt, Event::GaveUp(trouble));
+            }
         }
-        state.taken = is_donor;
+        state.taken = false;
         self.to_tell.notify_one();
     }
 

@@ -6,7 +6,6 @@
 
 mod assignment;
 mod data;
-mod donor;
 #[cfg(test)]
 pub mod fixture;
 mod line;
@@ -15,5 +14,5 @@ pub mod whereabouts;
 pub use lockstep_recovery::Need;
 
 pub use self::assignment::Assignment;
-pub use self::data::{Base, Data, Event, Member, Outgoing, Restore, State, Task, Upload};
+pub use self::data::{Data, Event, Outgoing, Task, Upload};
 pub use self::line::Line;

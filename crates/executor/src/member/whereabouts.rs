@@ -33,7 +33,7 @@ pub fn enter_job(job: &JobSetup, resources: &Resources) {
 
 pub fn enter_attempt(plan: &AttemptPlan) {
     ATTEMPT.store(plan.attempt.0, Relaxed);
-    enter_superstep(plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep));
+    enter_superstep(plan.resume_from.as_ref().map_or(0, |from| from.checkpoint.superstep));
 }
 
 pub fn enter_superstep(superstep: u64) {

@@ -6,7 +6,7 @@ use lockstep_protocol::{Footprint, Trouble};
 use super::estimate::Estimate;
 use super::{Budget, lend_to_links};
 use crate::load::Survey;
-use crate::member::{Assignment, Member};
+use crate::member::Assignment;
 use crate::scratch;
 
 /// Pages get this much before anything else does, so that a small graph needs no scratch space.
@@ -84,7 +84,6 @@ impl Budget {
         let room_bytes = scratch::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
         let room_bytes = room_bytes.saturating_sub(self.kept_file_bytes(estimate.high));
         let spare_bytes = self.limit_bytes - stage.memory_bytes(owned);
-        let spare_bytes = self.stranded.leave_of(spare_bytes, || assignment.drive(Member::shed_copies))?;
         let page_bytes = stage.page_bytes * owned;
         self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);
         let pinned_bytes = page_bytes.saturating_sub(room_bytes).max(LEAST_PINNED_BYTES).min(spare_bytes);

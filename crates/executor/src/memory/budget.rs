@@ -10,7 +10,6 @@ use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
 use parking_lot::Mutex;
 
-use super::Stranded;
 use super::system::{
     ARENA_SLACK_BYTES, free_eagerly, never_keep_freed_memory, private_resident_bytes, resident_bytes,
     return_code_pages,
@@ -74,8 +73,6 @@ pub struct Budget {
     pub(super) uploads: bool,
     pub(super) value_bytes: u64,
     pub(super) message_bytes: u64,
-    /// As of the start of the stage.
-    pub stranded: Stranded,
 }
 
 impl Budget {
@@ -135,7 +132,6 @@ impl Budget {
             uploads: false,
             value_bytes: 0,
             message_bytes: 0,
-            stranded: Stranded::default(),
         }
     }
 
@@ -187,12 +183,6 @@ impl Budget {
     /// How many threads may each encode a partition of so many bytes at once, in half of the memory that is free just now.
     pub fn partition_encoders(&self, partition_bytes: usize) -> usize {
         (self.free_bytes() as usize / 2 / partition_bytes.max(1)).max(1)
-    }
-
-    /// What is free while the computation stands still, short of what its threads need to go on.
-    pub fn reserve_bytes(&self) -> u64 {
-        free_eagerly();
-        self.limit_bytes.saturating_sub(BASE_BYTES + self.threads * THREAD_BYTES + private_resident_bytes())
     }
 
     pub fn free_bytes(&self) -> u64 {

@@ -32,13 +32,10 @@ pub struct Room {
     pub replicas: ReplicaRoom,
 }
 
-/// What is left for checkpoints on the peers. They need none of it, since copies can go to scratch.
+/// What is left for copies of partitions. They need none of it, since copies can go to scratch.
 #[derive(Clone, Copy, Default)]
 pub struct ReplicaRoom {
     pub copy_bytes: u64,
-    /// Whether two more snapshots fit than the two that every member has room for.
-    pub has_spare_snapshots: bool,
-    bytes: u64,
 }
 
 impl Budget {
@@ -51,14 +48,9 @@ impl Budget {
     ) -> Result<PlanRoom> {
         let estimate = self.estimate_from_partitions(assignment, survey, partitions);
         let counts = estimate.low;
-        let computing = self.computing(assignment, counts);
-        let mut spare = self.admit(
-            assignment,
-            survey,
-            estimate,
-            self.planning(assignment, &survey.cuts, counts),
-            &[computing],
-        )?;
+        let computing = self.computing(counts);
+        let mut spare =
+            self.admit(assignment, survey, estimate, self.planning(&survey.cuts, counts), &[computing])?;
         spare.deduct(estimate.high.resident_bytes.saturating_sub(counts.resident_bytes));
 
         let bytes_in_supersteps = self.limit_bytes - computing.memory_bytes(counts.partitions);
@@ -86,7 +78,7 @@ impl Budget {
             plan.shards.iter().map(|shard| shard.partition.strings.heap_bytes() as u64).sum::<u64>();
         // The strings for the output are fetched while the runs are still held.
         let counts = Counts { resident_bytes: counts.resident_bytes + string_bytes, ..counts };
-        let (need, footprint) = (self.engine_need(counts), self.computing(assignment, counts));
+        let (need, footprint) = (self.engine_need(counts), self.computing(counts));
         let mut spare = self.admit(assignment, survey, Estimate::exact(counts), footprint, &[])?;
         let mut message_bytes = if self.sends_singly { spare.take(spare.free_bytes / 2) } else { 0 };
         let busy_bytes = need.busy_page_bytes - need.least_page_bytes;
@@ -122,14 +114,12 @@ impl Budget {
         };
 
         let all_bytes = spare.for_pages() - spare.free_bytes + spare.wanted_bytes;
-        let snapshot_bytes = counts.vertices * (self.value_bytes + self.message_bytes);
         let beyond_bytes = spare.beyond(all_bytes + all_bytes / 4 + PAGE_SLACK_BYTES);
-        let replicas =
-            self.room_for_replicas(self.limit_bytes - beyond_bytes - message_bytes, snapshot_bytes);
+        let replicas = self.room_for_replicas(self.limit_bytes - beyond_bytes - message_bytes);
         message_bytes += spare.take(beyond_bytes);
         self.pager.allow(need.least_page_bytes + without_holes(spare.for_pages()))?;
         // The quarter that is held back is for what the allocator cannot reuse.
-        let message_bytes = (message_bytes - replicas.bytes) / 4 * 3;
+        let message_bytes = (message_bytes - replicas.copy_bytes) / 4 * 3;
         Ok(Room {
             message_bytes: (LEAST_MESSAGE_BYTES + message_bytes) as usize,
             uploads: 1 + (message_bytes / BUCKET_WRITER_BYTES) as usize,
@@ -142,16 +132,12 @@ impl Budget {
     /// Before a member that has had this `footprint` takes up its partitions of a new attempt, which may be more.
     pub fn room_for_replicas_after(&self, assignment: &Assignment, footprint: Footprint) -> ReplicaRoom {
         let owned = assignment.partitions().count() as u64;
-        self.room_for_replicas(footprint.memory_bytes(owned) + footprint.page_bytes * owned, 0)
+        self.room_for_replicas(footprint.memory_bytes(owned) + footprint.page_bytes * owned)
     }
 
     /// Replicas get memory only where there is plenty: no more than the job needs, and half of what twice that leaves.
-    fn room_for_replicas(&self, need_bytes: u64, snapshot_bytes: u64) -> ReplicaRoom {
-        let bytes = need_bytes.min(self.limit_bytes.saturating_sub(2 * need_bytes) / 2);
-        match bytes.checked_sub(2 * snapshot_bytes) {
-            Some(copy_bytes) => ReplicaRoom { copy_bytes, has_spare_snapshots: bytes > 0, bytes },
-            None => ReplicaRoom { copy_bytes: bytes, has_spare_snapshots: false, bytes },
-        }
+    fn room_for_replicas(&self, need_bytes: u64) -> ReplicaRoom {
+        ReplicaRoom { copy_bytes: need_bytes.min(self.limit_bytes.saturating_sub(2 * need_bytes) / 2) }
     }
 }
 

@@ -36,15 +36,9 @@ impl Budget {
     ) -> Result<()> {
         let Estimate { low, high } = self.estimate_from_survey(assignment, survey, 0);
         let low = Counts { partition_bytes: unweighted_bytes + low.edges * self.weight_bytes, ..low };
-        let later = [self.computing(assignment, low)];
-        self.admit(
-            assignment,
-            survey,
-            Estimate { low, high },
-            self.planning(assignment, &survey.cuts, low),
-            &later,
-        )
-        .map(drop)
+        let later = [self.computing(low)];
+        self.admit(assignment, survey, Estimate { low, high }, self.planning(&survey.cuts, low), &later)
+            .map(drop)
     }
 
     /// As [`Self::room_for`], for a sample of so many edges.
@@ -71,10 +65,10 @@ impl Budget {
         string_bytes: u64,
     ) -> Result<LoadingRoom> {
         let (cuts, estimate) = (&survey.cuts, self.estimate_from_survey(assignment, survey, string_bytes));
-        let later = [self.planning(assignment, cuts, estimate.low), self.computing(assignment, estimate.low)];
+        let later = [self.planning(cuts, estimate.low), self.computing(estimate.low)];
         let loading = self.loading(assignment, survey, estimate.low);
         let mut spare = self.admit(assignment, survey, estimate, loading, &later)?;
-        // Such things as snapshots and the tables of a renumbering are still held.
+        // Such things as the tables of a renumbering are still held.
         spare.deduct(self.unpaged_bytes());
 
         let (builder_bytes, bins) = (self.builder_bytes(cuts), bins(assignment, cuts));

@@ -10,7 +10,6 @@ mod estimate;
 mod loading;
 mod need;
 mod records;
-mod stranded;
 mod system;
 
 pub use self::asker::Asker;
@@ -19,7 +18,6 @@ pub use self::computing::Room;
 pub use self::decoders::Decoders;
 pub use self::loading::LoadingRoom;
 pub use self::records::PagedRecords;
-pub use self::stranded::{Stranded, no_room_for_messages};
 pub use self::system::{
     allowing_huge_pages, decline_huge_pages, free_eagerly, keep_freed_memory, private_resident_bytes,
     resident_and_peak_bytes, return_code_pages,

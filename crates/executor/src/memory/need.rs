@@ -50,10 +50,10 @@ impl Budget {
         }
     }
 
-    /// The plan holds the vertices' ids, and a survivor's snapshots are still there.
-    pub(super) fn planning(&self, assignment: &Assignment, cuts: &Cuts, counts: Counts) -> Footprint {
+    /// The plan holds the vertices' ids.
+    pub(super) fn planning(&self, cuts: &Cuts, counts: Counts) -> Footprint {
         let need = self.engine_need(counts);
-        let bytes = counts.resident_bytes + self.snapshot_bytes(assignment, counts);
+        let bytes = counts.resident_bytes;
         Footprint {
             page_bytes: if self.computes { need.all_page_bytes } else { counts.partition_bytes }
                 / counts.partitions,
@@ -65,7 +65,7 @@ impl Budget {
     }
 
     /// Returns what the supersteps and the writing need.
-    pub(super) fn computing(&self, assignment: &Assignment, counts: Counts) -> Footprint {
+    pub(super) fn computing(&self, counts: Counts) -> Footprint {
         let need = self.engine_need(counts);
         // A partition is read back whole to be saved.
         let saving_bytes = 2 * counts.partition_bytes / counts.partitions;
@@ -73,9 +73,7 @@ impl Budget {
             true => (need.share_bytes, need.all_page_bytes - need.least_page_bytes),
             false => (counts.resident_bytes, counts.partition_bytes),
         };
-        // Initial values are gone before the first snapshot.
-        let bytes =
-            state_bytes + self.snapshot_bytes(assignment, counts).max(counts.vertices * self.initial_bytes);
+        let bytes = state_bytes + counts.vertices * self.initial_bytes;
         let upload_bytes = (bytes + page_bytes).min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
         let fixed_bytes = BASE_BYTES
             + self.threads * THREAD_BYTES.max(need.thread_bytes)
@@ -84,7 +82,7 @@ impl Budget {
             + LEAST_MESSAGE_BYTES
             + saving_bytes
             + upload_bytes
-            + self.segment_bytes(assignment, counts);
+            + self.segment_bytes(counts);
         Footprint {
             page_bytes: page_bytes / counts.partitions,
             ..Footprint::in_memory(fixed_bytes, bytes / counts.partitions)
@@ -96,9 +94,9 @@ impl Budget {
         let settling = Budget { settles: self.may_settle, ..*self };
         let stages = [
             self.loading(assignment, survey, counts),
-            self.planning(assignment, &survey.cuts, counts),
-            self.computing(assignment, counts),
-            settling.computing(assignment, counts),
+            self.planning(&survey.cuts, counts),
+            self.computing(counts),
+            settling.computing(counts),
         ];
         let all = stages.into_iter().fold(Footprint::default(), Footprint::max);
         let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
@@ -143,22 +141,12 @@ impl Budget {
         self.value_bytes + if self.combine { self.message_bytes } else { 0 }
     }
 
-    /// Returns what the snapshots take that stay in memory. There are none if checkpoints are segments.
-    fn snapshot_bytes(&self, assignment: &Assignment, counts: Counts) -> u64 {
-        // There are two, and the open inbox that one is made from or the values of a last one.
-        let bytes = 2 * self.state_bytes() + self.value_bytes.max(self.state_bytes() - self.value_bytes);
-        let response_bytes = if self.requests { 2 * (8 + self.value_bytes) } else { 0 };
-        counts.vertices
-            * (bytes + response_bytes)
-            * u64::from(self.snapshots && !assignment.plan.keeps_segments)
-    }
-
     /// Returns the working memory for writing and reading segments.
-    fn segment_bytes(&self, assignment: &Assignment, counts: Counts) -> u64 {
+    fn segment_bytes(&self, counts: Counts) -> u64 {
         let partition_bytes = counts.largest_partition_vertices * self.state_bytes();
         let decoding_bytes = DECODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes);
         (self.threads * SEGMENT_COPIES * partition_bytes + decoding_bytes)
-            * u64::from(self.snapshots && assignment.plan.keeps_segments)
+            * u64::from(self.snapshots)
     }
 
     /// Returns the scratch space that checkpoints should have. A job can run without it, but then has fewer of them.

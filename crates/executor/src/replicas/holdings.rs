@@ -1,37 +1,27 @@
 //! Where the items that this member has received from its peers are kept.
 //!
-//! They are in memory up to an allowance, and beyond it in scratch files without names, so none outlives the
-//! process. A copy that finds no room when it arrives is not kept, and its checkpoint does not count. A state that has been
-//! kept is never dropped here, because the job may depend on it.
+//! They are in memory up to an allowance, and beyond it in scratch files without names. A copy that finds no room is
+//! dropped, since a partition can be read or built again.
 
-use std::collections::{BTreeMap, HashMap};
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
-use lockstep_engine::{BlockHash, Error, Extent, Result, Scratch};
+use lockstep_engine::{Error, Extent, Result, Scratch};
 use lockstep_protocol::Trouble;
 use lockstep_recovery::Item;
 use parking_lot::Mutex;
 
-use super::frames::{self, Ends, Label, TakePiece};
-use crate::memory::Stranded;
+use super::frames::{self, Label};
 
 /// Copies take no more than one part in this many of the free scratch space, since the job needs it for messages.
 const SCRATCH_SHARE: u64 = 4;
 
-/// The same for a member's own states, which the job needs as much as it needs messages.
-const OWN_SCRATCH_SHARE: u64 = 2;
-
-/// This much memory is for the heads of a member's own states, so that only messages go to scratch.
-const OWN_HEAD_BYTES: u64 = 1 << 20;
-
 /// One item.
 #[derive(Default)]
 pub struct Replica {
-    /// It has none if it was a partition, and was dropped for lack of room.
+    /// It has none if it was dropped for lack of room.
     frames: Mutex<Vec<Frame>>,
-    /// Which of the frames has each block, for the next checkpoint to refer to.
-    blocks: HashMap<BlockHash, usize>,
 }
 
 #[derive(Clone)]
@@ -44,29 +34,21 @@ enum Frame {
 pub struct Holdings {
     folder: PathBuf,
     allowance_bytes: u64,
-    copies: Vec<(Item, Weak<Replica>)>,
-    /// The states that this member has last adopted as its own.
-    adopted: Vec<Weak<Replica>>,
+    copies: Vec<Weak<Replica>>,
 }
 
 /// The items of one round, as they arrive.
 pub struct Arrivals {
     room: Room,
-    /// Whether this member owns them.
-    are_own: bool,
     whole: Vec<(Item, Arc<Replica>)>,
     /// `None` stands for an item that has been given up.
     partial: BTreeMap<Item, Option<Replica>>,
 }
 
 /// What is left for the frames of one round. They share a file, which is freed with the last of them.
-pub struct Room {
+#[derive(Default)]
+struct Room {
     memory_bytes: u64,
-    /// This much more memory may be taken if scratch has no room.
-    reserve_bytes: u64,
-    /// How much of that reserve the blocks of own states take before they go to scratch, if no budget has room for them.
-    block_bytes: Option<u64>,
-    scratch_share: u64,
     /// The scratch folder and what copies already take there, until the file is first needed.
     unopened: Option<(PathBuf, u64)>,
     /// The file, and how many more bytes it may have.
@@ -80,53 +62,22 @@ impl Replica {
         !frames.is_empty() && frames.iter().all(|frame| frame.load().is_some_and(|it| frames::is_sound(&it)))
     }
 
-    /// Returns the same item for its owner, which no allowance for copies counts.
-    pub fn adopt(&self, room: &mut Room) -> Option<Replica> {
-        let place = |frame| match frame {
-            Frame::InMemory(bytes) => room.place_own(frames::split(&bytes)?.1, bytes),
-            on_scratch => Some(on_scratch),
-        };
-        let frames = self.frames().into_iter().map(place).collect::<Option<_>>()?;
-        Some(Replica { frames: Mutex::new(frames), blocks: self.blocks.clone() })
+    /// Returns the item's bytes, unless they are damaged.
+    pub fn read(&self) -> Option<Vec<u8>> {
+        let (frames, mut bytes) = (self.frames(), Vec::new());
+        for frame in &frames {
+            bytes.extend_from_slice(frames::split(&frame.load().filter(|it| frames::is_sound(it))?)?.0);
+        }
+        (!frames.is_empty()).then_some(bytes)
     }
 
-    /// Hands `take` the item's pieces. This and the next two are for an item that [is sound](Self::is_sound).
-    pub fn read(&self, take: TakePiece) -> Result<()> {
-        frames::decode(self.load(), take)
-    }
-
-    /// Decodes the item's first piece.
-    pub fn decode<T>(&self, decode: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
-        let (mut decode, mut decoded) = (Some(decode), None);
-        let _stopped_early = self.read(&mut |piece| {
-            decoded = decode.take().and_then(|decode| decode(piece));
-            Err(Error::Interrupted)
-        });
-        decoded
-    }
-
+    /// This is for an item that [is sound](Self::is_sound).
     pub fn pass_on(&self, send: &mut dyn FnMut(Vec<u8>) -> Result<()>) -> Result<()> {
         self.load().try_for_each(|frame| send(Arc::unwrap_or_clone(frame?)))
     }
 
-    /// Returns the frame of one of the item's blocks, which has not been verified.
-    pub(super) fn frame_of(&self, block: BlockHash) -> Option<Arc<Vec<u8>>> {
-        self.frames.lock().get(*self.blocks.get(&block)?)?.load()
-    }
-
     pub fn uses_scratch(&self) -> bool {
         self.bytes().1 > 0
-    }
-
-    /// Returns the bytes in memory of a state's frames that are no blocks. Beyond its head, those are its messages.
-    fn message_bytes_in_memory(&self) -> u64 {
-        let is_block =
-            |bytes: &[u8]| frames::split(bytes).is_some_and(|(_, label)| label.ends == Ends::Block);
-        let bytes = |frame: &Frame| match frame {
-            Frame::InMemory(bytes) if !is_block(bytes) => bytes.capacity() as u64,
-            _ => 0,
-        };
-        self.frames.lock().iter().map(bytes).sum()
     }
 
     /// Returns the bytes that it takes in memory, and on scratch.
@@ -142,8 +93,7 @@ impl Replica {
     }
 
     fn load(&self) -> impl Iterator<Item = Result<Arc<Vec<u8>>>> {
-        let damaged =
-            || Error::Trouble(Trouble::Broken("a checkpoint on its scratch disk is damaged".into()));
+        let damaged = || Error::Trouble(Trouble::Broken("a copy on its scratch disk is damaged".into()));
         self.frames().into_iter().map(move |frame| frame.load().ok_or_else(damaged))
     }
 }
@@ -160,16 +110,14 @@ impl Frame {
 
 impl Holdings {
     pub fn new(folder: PathBuf) -> Holdings {
-        Holdings { folder, allowance_bytes: 0, copies: Vec::new(), adopted: Vec::new() }
+        Holdings { folder, allowance_bytes: 0, copies: Vec::new() }
     }
 
-    /// Moves whatever exceeds the new allowance to scratch. What does not fit there stays in memory.
+    /// Moves whatever exceeds the new allowance to scratch. What does not fit there stays until [`Self::shed`].
     pub fn allow_memory(&mut self, allowance_bytes: u64) {
         self.allowance_bytes = allowance_bytes;
-        // States come first, since partitions can be dropped.
-        self.copies.sort_by_key(|(item, _)| item.checkpoint().is_none());
         let mut room = Room { memory_bytes: allowance_bytes, ..self.room() };
-        for (_, copy) in self.held() {
+        for copy in self.held() {
             for frame in &mut *copy.frames.lock() {
                 if let Frame::InMemory(bytes) = frame
                     && let Some(placed) = room.place(bytes.clone())
@@ -180,10 +128,10 @@ impl Holdings {
         }
     }
 
-    /// Drops copies of partitions until the allowance is kept to. A partition can be read or built again.
-    pub fn shed_partitions(&self) {
+    /// Drops copies until the allowance is kept to.
+    pub fn shed(&self) {
         let mut excess_bytes = self.bytes().0.saturating_sub(self.allowance_bytes);
-        for (_, copy) in self.held().filter(|(item, _)| item.checkpoint().is_none()) {
+        for copy in self.held() {
             let (in_memory, _) = copy.bytes();
             if excess_bytes > 0 && in_memory > 0 {
                 excess_bytes = excess_bytes.saturating_sub(in_memory);
@@ -192,95 +140,52 @@ impl Holdings {
         }
     }
 
-    pub fn count_adopted(&mut self, states: &[(Item, Arc<Replica>)]) {
-        self.adopted = states.iter().map(|(_, state)| Arc::downgrade(state)).collect();
+    pub(super) fn arrivals(&mut self) -> Arrivals {
+        self.copies.retain(|copy| copy.strong_count() > 0);
+        Arrivals::new(self.room())
     }
 
-    /// Returns what is in memory only because scratch has had no room for it.
-    pub fn stranded(&self) -> Stranded {
-        let messages = self.adopted.iter().filter_map(Weak::upgrade).map(|it| it.message_bytes_in_memory());
-        Stranded {
-            own_bytes: messages.sum::<u64>().saturating_sub(OWN_HEAD_BYTES),
-            copy_bytes: Some(self.bytes().0).filter(|&bytes| bytes > self.allowance_bytes).unwrap_or(0),
-        }
+    pub(super) fn count(&mut self, copy: &Arc<Replica>) {
+        self.copies.push(Arc::downgrade(copy));
     }
 
-    /// Copies may take `reserve_bytes` beyond the allowance, if scratch has no room for them.
-    pub(super) fn arrivals(&mut self, reserve_bytes: u64) -> Arrivals {
-        self.copies.retain(|(_, copy)| copy.strong_count() > 0);
-        Arrivals::new(Room { reserve_bytes, ..self.room() }, false)
-    }
-
-    /// Returns a place on scratch for this member's own states.
-    pub(super) fn spillway(&self) -> Arrivals {
-        Arrivals::new(Room { memory_bytes: 0, reserve_bytes: 0, ..Room::for_owner(&self.folder) }, false)
-    }
-
-    pub(super) fn count(&mut self, item: Item, copy: &Arc<Replica>) {
-        self.copies.push((item, Arc::downgrade(copy)));
-    }
-
-    fn held(&self) -> impl Iterator<Item = (Item, Arc<Replica>)> {
-        self.copies.iter().filter_map(|(item, copy)| Some((*item, copy.upgrade()?)))
+    fn held(&self) -> impl Iterator<Item = Arc<Replica>> {
+        self.copies.iter().filter_map(Weak::upgrade)
     }
 
     /// Returns the bytes that the copies take in memory, and on scratch.
     fn bytes(&self) -> (u64, u64) {
-        self.held().map(|(_, copy)| copy.bytes()).fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1))
+        self.held().map(|copy| copy.bytes()).fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1))
     }
 
     fn room(&self) -> Room {
         let (in_memory, on_scratch) = self.bytes();
-        Room {
-            memory_bytes: self.allowance_bytes.saturating_sub(in_memory),
-            reserve_bytes: 0,
-            block_bytes: None,
-            scratch_share: SCRATCH_SHARE,
-            unopened: Some((self.folder.clone(), on_scratch)),
-            scratch: None,
-        }
+        let memory_bytes = self.allowance_bytes.saturating_sub(in_memory);
+        Room { memory_bytes, unopened: Some((self.folder.clone(), on_scratch)), scratch: None }
     }
 }
 
 impl Arrivals {
-    /// Messages may take `reserve_bytes` of memory, if scratch has no room for them.
-    pub fn for_owner(scratch: &Path, reserve_bytes: u64) -> Arrivals {
-        Arrivals::new(Room { reserve_bytes, ..Room::for_owner(scratch) }, true)
+    /// An owner's budget has room for its partitions.
+    pub fn for_owner() -> Arrivals {
+        Arrivals::new(Room { memory_bytes: u64::MAX, ..Room::default() })
     }
 
-    /// For an owner that is sent states by donors. It may only be keeping them for a pause, and need not have the memory to compute.
-    pub fn for_heir(scratch: &Path, reserve_bytes: u64) -> Arrivals {
-        let block_bytes = Some(reserve_bytes / 2);
-        Arrivals::new(Room { reserve_bytes, block_bytes, ..Room::for_owner(scratch) }, true)
+    fn new(room: Room) -> Arrivals {
+        Arrivals { room, whole: Vec::new(), partial: BTreeMap::new() }
     }
 
-    fn new(room: Room, are_own: bool) -> Arrivals {
-        Arrivals { room, are_own, whole: Vec::new(), partial: BTreeMap::new() }
-    }
-
-    /// Takes the next frame of an item, which must stand alone. Without one, the item is given up.
-    /// Returns whether the item had been kept until now.
-    pub fn receive(&mut self, label @ Label { item, ends }: Label, frame: Option<Vec<u8>>) -> bool {
+    /// Takes the next frame of an item. An item that finds no room is given up.
+    pub fn receive(&mut self, Label { item, is_last }: Label, frame: Vec<u8>) {
         let so_far = self.partial.remove(&item).unwrap_or_else(|| Some(Replica::default()));
-        let was_kept = so_far.is_some();
-        let copy = so_far.zip(frame).and_then(|(mut copy, frame)| {
-            let frames = copy.frames.get_mut();
-            if matches!(ends, Ends::Block | Ends::UnchangedBlock | Ends::ChangedBlock) {
-                copy.blocks.insert(BlockHash::at_start_of(&frame)?, frames.len());
-            }
-            let frame = Arc::new(frame);
-            frames.push(if self.are_own {
-                self.room.place_own(label, frame)
-            } else {
-                self.room.place(frame)
-            }?);
+        let copy = so_far.and_then(|mut copy| {
+            copy.frames.get_mut().push(self.room.place(Arc::new(frame))?);
             Some(copy)
         });
         match copy {
-            Some(copy) if ends == Ends::Item => self.whole.push((item, Arc::new(copy))),
+            Some(copy) if is_last => self.whole.push((item, Arc::new(copy))),
             copy => drop(self.partial.insert(item, copy)),
         }
-        was_kept
     }
 
     /// Returns the items that have been kept, and whether those are all.
@@ -290,42 +195,11 @@ impl Arrivals {
 }
 
 impl Room {
-    /// An owner refuses nothing that is in its memory already.
-    pub fn for_owner(scratch: &Path) -> Room {
-        Room {
-            memory_bytes: OWN_HEAD_BYTES,
-            reserve_bytes: u64::MAX,
-            block_bytes: None,
-            scratch_share: OWN_SCRATCH_SHARE,
-            unopened: Some((scratch.to_owned(), 0)),
-            scratch: None,
-        }
-    }
-
-    /// An owner's budget has room for its partitions and for the blocks of their state, but not for the messages that wait.
-    fn place_own(&mut self, label: Label, frame: Arc<Vec<u8>>) -> Option<Frame> {
-        let (is_state, bytes) = (label.item.checkpoint().is_some(), frame.capacity() as u64);
-        if is_state && label.ends != Ends::Block {
-            return self.place(frame);
-        }
-        if is_state && let Some(block_bytes) = self.block_bytes {
-            if bytes > block_bytes.min(self.reserve_bytes) {
-                return self.place(frame);
-            }
-            (self.block_bytes, self.reserve_bytes) = (Some(block_bytes - bytes), self.reserve_bytes - bytes);
-        }
-        Some(Frame::InMemory(frame))
-    }
-
     fn place(&mut self, frame: Arc<Vec<u8>>) -> Option<Frame> {
-        let bytes = frame.capacity() as u64;
-        if let Some(left) = self.memory_bytes.checked_sub(bytes) {
-            self.memory_bytes = left;
-        } else if let Some(on_scratch) = self.write(&frame) {
-            return Some(on_scratch);
-        } else {
-            self.reserve_bytes = self.reserve_bytes.checked_sub(bytes)?;
-        }
+        let Some(left) = self.memory_bytes.checked_sub(frame.capacity() as u64) else {
+            return self.write(&frame);
+        };
+        self.memory_bytes = left;
         Some(Frame::InMemory(frame))
     }
 
@@ -333,7 +207,7 @@ impl Room {
         if let Some((folder, taken_bytes)) = self.unopened.take() {
             let (scratch, (free_bytes, _)) =
                 (Scratch::create(&folder).ok()?, Scratch::disk_bytes(&folder).ok()?);
-            let share_bytes = (free_bytes + taken_bytes) / self.scratch_share;
+            let share_bytes = (free_bytes + taken_bytes) / SCRATCH_SHARE;
             self.scratch = Some((scratch, share_bytes.saturating_sub(taken_bytes)));
         }
         let ((scratch, left), bytes) = (self.scratch.as_mut()?, frame.len() as u64);
@@ -344,44 +218,25 @@ impl Room {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_engine::Change;
-    use lockstep_protocol::{Attempt, CheckpointId, PartitionId};
+    use lockstep_protocol::PartitionId;
 
-    use super::frames::TakeChange;
     use super::*;
 
-    const STATE: Item = Item::State(CheckpointId { attempt: Attempt(1), superstep: 1 }, PartitionId(3));
-
-    fn pieces() -> Vec<Vec<u8>> {
-        vec![vec![1; 10], Vec::new(), (0..1_500_000u32).map(|it| (it % 251) as u8).collect()]
+    fn content() -> Vec<u8> {
+        (0..1_500_000u32).map(|it| (it % 251) as u8).collect()
     }
 
     /// Returns the copy, if it was kept.
     fn deliver(holdings: &mut Holdings) -> Option<Arc<Replica>> {
-        let item = Item::Graph(PartitionId(3));
-        arrive(holdings.arrivals(0), item).inspect(|copy| holdings.count(item, copy))
-    }
-
-    fn arrive(mut arrivals: Arrivals, item: Item) -> Option<Arc<Replica>> {
+        let mut arrivals = holdings.arrivals();
         let mut receive = |frame: Vec<u8>| {
-            arrivals.receive(frames::split(&frame).unwrap().1, Some(frame));
+            arrivals.receive(frames::split(&frame).unwrap().1, frame);
             Ok(())
         };
-        let give = |take: TakeChange| pieces().iter().try_for_each(|piece| take(Change::Piece(piece)));
-        frames::encode(item, give, &mut receive).unwrap();
+        frames::encode(Item::Graph(PartitionId(3)), &content(), &mut receive).unwrap();
         let (mut copies, has_kept_all) = arrivals.finish();
         assert_eq!(has_kept_all, copies.len() == 1);
-        copies.pop().map(|(_, copy)| copy)
-    }
-
-    fn read_back(copy: &Replica) -> Option<Vec<Vec<u8>>> {
-        let mut pieces = Vec::new();
-        let mut take = |piece: &[u8]| {
-            pieces.push(piece.to_vec());
-            Ok(())
-        };
-        copy.is_sound().then(|| copy.read(&mut take).unwrap())?;
-        Some(pieces)
+        copies.pop().map(|(_, copy)| copy).inspect(|copy| holdings.count(copy))
     }
 
     #[test]
@@ -391,7 +246,7 @@ mod tests {
         let copy = deliver(&mut holdings).unwrap();
         assert!((1..=1 << 20).contains(&holdings.bytes().0));
         holdings.allow_memory(0);
-        assert_eq!((holdings.bytes().0, read_back(&copy)), (0, Some(pieces())));
+        assert_eq!((holdings.bytes().0, copy.read()), (0, Some(content())));
         drop(copy);
         assert_eq!(holdings.bytes(), (0, 0));
     }
@@ -404,77 +259,8 @@ mod tests {
         holdings.allow_memory(2 << 20);
         let copy = deliver(&mut holdings).unwrap();
         holdings.allow_memory(1 << 20);
-        holdings.shed_partitions();
-        assert_eq!((holdings.bytes(), read_back(&copy)), ((0, 0), None));
-    }
-
-    #[test]
-    fn a_state_that_has_been_kept_stays_although_memory_is_taken_away_and_scratch_has_no_room() {
-        let mut holdings = Holdings::new("/dev/null/scratch".into());
-        holdings.allow_memory(2 << 20);
-        let copy = arrive(holdings.arrivals(0), STATE).unwrap();
-        holdings.count(STATE, &copy);
-        holdings.allow_memory(0);
-        holdings.shed_partitions();
-        assert_eq!(read_back(&copy), Some(pieces()));
-    }
-
-    #[test]
-    fn what_is_handed_over_takes_the_reserve_only_if_scratch_has_no_room() {
-        let in_memory = |folder: PathBuf, reserve_bytes| {
-            arrive(Holdings::new(folder).arrivals(reserve_bytes), STATE).map(|copy| copy.bytes().0 > 0)
-        };
-        assert_eq!(in_memory(std::env::temp_dir(), 2 << 20), Some(false));
-        assert_eq!(
-            [2 << 20, 1 << 20].map(|it| in_memory("/dev/null/scratch".into(), it)),
-            [Some(true), None]
-        );
-    }
-
-    #[test]
-    fn an_owner_keeps_the_messages_of_a_state_on_scratch_whether_it_is_sent_them_or_holds_them() {
-        let folder = std::env::temp_dir();
-        let sent = arrive(Arrivals::for_owner(&folder, 0), STATE).unwrap();
-        let mut holdings = Holdings::new(folder.clone());
-        holdings.allow_memory(u64::MAX);
-        let held = arrive(holdings.arrivals(0), STATE).unwrap().adopt(&mut Room::for_owner(&folder)).unwrap();
-        for copy in [&*sent, &held] {
-            assert_eq!(read_back(copy), Some(pieces()));
-            assert!(copy.bytes().0 <= OWN_HEAD_BYTES);
-        }
-    }
-
-    #[test]
-    fn what_scratch_has_no_room_for_is_counted_and_an_owner_takes_no_more_of_it_than_it_has_memory_for() {
-        let folder = PathBuf::from("/dev/null/scratch");
-        assert!(arrive(Arrivals::for_owner(&folder, 0), STATE).is_none());
-        let own = [(STATE, arrive(Arrivals::for_owner(&folder, 1 << 20), STATE).unwrap())];
-        let mut holdings = Holdings::new(folder);
-        holdings.allow_memory(2 << 20);
-        let copy = arrive(holdings.arrivals(0), STATE).unwrap();
-        holdings.count(STATE, &copy);
-        assert_eq!(holdings.stranded(), Stranded::default());
-
-        holdings.count_adopted(&own);
-        holdings.allow_memory(0);
-        let Stranded { own_bytes, copy_bytes } = holdings.stranded();
-        assert!(own_bytes + OWN_HEAD_BYTES >= 1_500_000 && copy_bytes >= 1_500_000);
-        drop((own, copy));
-        assert_eq!(holdings.stranded(), Stranded::default());
-    }
-
-    #[test]
-    fn an_heir_keeps_no_more_blocks_of_state_in_memory_than_it_has_room_for() {
-        let inherit = |folder: &Path, reserve_bytes| {
-            let mut arrivals = Arrivals::for_heir(folder, reserve_bytes);
-            for ends in [Ends::Block; 8].into_iter().chain([Ends::Item]) {
-                arrivals.receive(Label { item: STATE, ends }, Some(vec![0; 1 << 20]));
-            }
-            arrivals.finish().0.pop().map(|(_, copy)| copy.bytes().0 >> 20)
-        };
-        let (scratch, none) = (std::env::temp_dir(), Path::new("/dev/null/scratch"));
-        assert_eq!([4 << 20, 64 << 20].map(|it| inherit(&scratch, it)), [Some(3), Some(9)]);
-        assert_eq!([4 << 20, 8 << 20].map(|it| inherit(none, it)), [None, Some(9)]);
+        holdings.shed();
+        assert_eq!((holdings.bytes(), copy.read()), ((0, 0), None));
     }
 
     #[test]
@@ -486,6 +272,6 @@ mod tests {
             Frame::InMemory(frame) => Arc::make_mut(frame)[1000] ^= 1,
             Frame::OnScratch(..) => unreachable!("there is memory for all"),
         }
-        assert_eq!(read_back(&copy), None);
+        assert!(copy.read().is_none() && !copy.is_sound());
     }
 }

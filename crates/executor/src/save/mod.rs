@@ -1,16 +1,14 @@
-//! The graph and checkpoints in the store.
+//! The saved graph, and the segments of checkpoints.
 //!
 //! Both are bundles, with a key for each partition and one for a header that all files share: the
 //! survey in the graph's files, and the snapshot's header in a checkpoint's. So any one file is enough
 //! to take up the partitions in it.
 
 mod read;
-mod salvage;
 mod segment;
 mod write;
 
-pub use read::{read_graph, read_grouping, restore};
-pub use salvage::salvage;
+pub use read::read_graph;
 pub use segment::Segments;
 pub use write::start_uploads;
 

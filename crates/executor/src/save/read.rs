@@ -1,19 +1,18 @@
-//! Reads back only what this member does not have in memory.
+//! Reads back the partitions that this member lacks.
 
 use std::sync::Arc;
 
 use lockstep_engine::PagedPartition;
-use lockstep_engine::{Computation, Error, Result, parallel_map};
+use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_graph::Partition;
 use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 
-use super::{GROUPING_KEY, HEADER_KEY};
-use crate::load::{Grouping, Survey};
-use crate::member::{Assignment, Need, Restore, State};
+use super::HEADER_KEY;
+use crate::load::Survey;
+use crate::member::{Assignment, Need};
 use crate::memory::Budget;
-use crate::replicas;
 use crate::storage::{failure, overlap};
 
 type Found = Vec<(PartitionId, PagedPartition)>;
@@ -56,65 +55,6 @@ pub fn read_graph(
             partition.map(|partition| Ok((id, PagedPartition::new(partition, budget.pager)?))).transpose()
         })?;
         Ok(found.into_iter().flatten().collect())
-    })
-}
-
-/// Reads how the vertices of the store's checkpoint are grouped, if there is one and any of this member's files says.
-pub fn read_grouping(
-    assignment: &Assignment,
-    store: &Store,
-    budget: &Budget,
-) -> Result<Option<Option<Grouping>>> {
-    let Some(checkpoint) = &assignment.plan.restore else { return Ok(None) };
-    transfer(assignment, store, budget, |pace| {
-        let open = |file| Opened::new(store, file, pace).map_err(failure::of_saved);
-        let read = |file| open(file)?.decode(GROUPING_KEY, |it| postcard::from_bytes(it).ok());
-        // Damage is for the restore to report.
-        let is_sound = |read: &Result<_>| !matches!(read, Err(Error::Trouble(Trouble::CheckpointDamaged(_))));
-        checkpoint.files.iter().map(read).find(is_sound).transpose()
-    })
-}
-
-/// Brings a fresh computation to a checkpoint.
-pub fn restore(
-    assignment: &Assignment,
-    store: &Store,
-    budget: &Budget,
-    Restore { in_memory, from_store, files, .. }: &Restore,
-    computation: &mut dyn Computation,
-) -> Result<()> {
-    let incomplete = || failure::damaged("the checkpoint lacks a partition");
-    let mut restore_with = |opened: &[Opened]| {
-        let header = match in_memory.first() {
-            Some((_, state)) => replicas::header(state)?,
-            None => opened.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?,
-        };
-        computation.restore(&header, &|partition, take| {
-            match in_memory.iter().find(|(id, _)| *id == partition) {
-                Some((_, State::Snapshot(snapshot))) => return snapshot.read_vertices(partition, take),
-                Some((_, state)) => return replicas::read_state(state, partition, take),
-                None => {}
-            }
-            let holder =
-                opened.iter().find(|it| it.file.partitions.contains(&partition)).ok_or_else(incomplete)?;
-            holder.bundle.pieces(partition.0.into()).try_for_each(|piece| {
-                assignment.check()?;
-                take(&piece.map_err(failure::of_saved)?)
-            })
-        })?;
-        for (partition, state) in in_memory {
-            if let State::Snapshot(snapshot) = state {
-                computation.share_messages(snapshot, *partition);
-            }
-        }
-        Ok(())
-    };
-    if from_store.is_empty() {
-        return restore_with(&[]);
-    }
-    transfer(assignment, store, budget, |pace| {
-        let open = |file| Opened::new(store, file, pace).map_err(failure::of_checkpoint);
-        restore_with(&parallel_map(files, |(), file| open(file))?)
     })
 }
 

@@ -4,12 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lockstep_control::io::{Operation, StoreCall};
-use lockstep_protocol::{Activity, CheckpointId, Part, PartitionId, Position, Seal, Staged, Totals, Trouble};
+use lockstep_protocol::{Activity, Part, PartitionId, Position, Seal, Staged, Totals, Trouble};
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
-use lockstep_recovery::{Item, Member, Need, Outcome, Restore, Task};
+use lockstep_recovery::{Item, Member, Need, Outcome, Task};
 use lockstep_store::Error as StoreError;
 
-use super::holdings::{Content, Replica};
 use super::{Assignment, Data, Error, Event, Line, Result, replicas, save};
 use crate::checks;
 use crate::coverage::Seen;
@@ -73,15 +72,13 @@ impl Executor {
                 assignment.wait_until_linked().await?;
                 let (routes, rank, owned) =
                     (&assignment.routes, assignment.rank, assignment.partitions().count());
-                let (holders, state_holders) =
-                    (routes.holders(rank, owned, |_| true), routes.state_holders(rank, owned));
+                let holders = routes.holders(rank, owned, |_| true);
                 let uses_prepared = self.plan().uses_prepared(self.graph.vertices);
-                Event::Linked { uses_prepared, holders, state_holders, capacity: usize::MAX }
+                Event::Linked { uses_prepared, holders, capacity: usize::MAX }
             }
-            Task::Adopt(copies) => self.adopt(assignment, copies),
+            Task::Adopt(copies) => self.adopt(copies),
             Task::Transfer(outgoing) => replicas::transfer(assignment, outgoing).await?,
-            Task::Copy { outgoing, base, .. } => replicas::copy(assignment, outgoing, base).await?,
-            Task::Spill(states) => replicas::spill(assignment, states),
+            Task::Copy(outgoing) => replicas::copy(assignment, outgoing).await?,
             Task::Conclude(outcome) => {
                 Event::Concluded(assignment.all_reduce(outcome, Outcome::merge).await?)
             }
@@ -105,10 +102,10 @@ impl Executor {
                 );
                 self.admit(assignment)?;
                 assignment.report(|progress| progress.last_superstep = Some(self.graph.last_superstep));
-                Event::Planned { has_spare_memory: self.plan().has_spare_memory }
+                Event::Planned
             }
-            Task::Restore(restore) => {
-                *state = self.restore(assignment, restore).await?;
+            Task::Restore => {
+                *state = self.restore(assignment).await?;
                 self.world.see(Seen::MemberRunning);
                 assignment.line.process.spawn(save::run_uploads(assignment.clone(), self.graph));
                 Event::Restored(self.position(assignment, state))
@@ -117,14 +114,12 @@ impl Executor {
                 assert!(!self.only_writes, "a plan that was made for writing runs no superstep");
                 self.step(assignment, state).await?
             }
-            Task::Snapshot => {
-                let id = CheckpointId { attempt: assignment.plan.attempt, superstep: state.superstep };
-                Event::SnapshotTaken(assignment.line.holdings.new_snapshot(id, state.clone()))
-            }
             Task::Checkpoint(segment) => {
                 assignment.is_saving_checkpoint.set(true);
                 let disk = &assignment.line.disk;
+                assignment.is_saving_checkpoint.set(true);
                 assignment.work_for(self.world.scenario.copy_time).await?;
+                assignment.is_saving_checkpoint.set(false);
                 assignment.wait_for(|| (!disk.worker.is_paused()).then_some(())).await?;
                 if disk.worker.is_alive() {
                     disk.put(segment.into(), Rc::new(state.clone()));
@@ -146,20 +141,19 @@ impl Executor {
         &self.world.scenario.jobs[self.job]
     }
 
-    fn adopt(&mut self, assignment: &Assignment, copies: Vec<(Item, Rc<Replica>)>) -> Event {
-        let (mut partitions, mut states) = (Vec::new(), Vec::new());
-        for (item, copy) in copies {
-            match replicas::verified(assignment, &copy) {
-                Some(Content::Survey) => self.numbering = Some(NUMBERING),
-                Some(Content::Graph(id)) if self.numbering.is_some() => {
+    fn adopt(&mut self, copies: Vec<(Item, Item)>) -> Event {
+        let mut partitions = Vec::new();
+        for copy in copies {
+            match copy {
+                (_, Item::Survey) => self.numbering = Some(NUMBERING),
+                (Item::Graph(named), Item::Graph(id)) if self.numbering.is_some() => {
                     self.world.see(Seen::PartitionAdopted);
-                    partitions.extend(item.partition().map(|named| (named, id)));
+                    partitions.push((named, id));
                 }
-                Some(Content::State(..)) => states.push((item, copy)),
-                Some(Content::Graph(_)) | None => {}
+                _ => {}
             }
         }
-        Event::Adopted { numbering: self.numbering, partitions, states }
+        Event::Adopted { numbering: self.numbering, partitions }
     }
 
     fn have_read(&mut self, partitions: Vec<PartitionId>) -> Event {
@@ -221,12 +215,11 @@ impl Executor {
         Ok(())
     }
 
-    async fn restore(&self, assignment: &Assignment, restore: Option<Restore<Data>>) -> Result<File> {
-        let resumed_from = restore.as_ref().map(|restore| restore.id);
+    async fn restore(&self, assignment: &Assignment) -> Result<File> {
+        let resumed_from = assignment.plan.resume_from.as_ref().map(|from| from.checkpoint.id());
         checks::restoring(&assignment.line.process, self.graph.job, assignment.plan.attempt, resumed_from);
-        let state = match restore {
-            Some(_) if let Some(from) = &assignment.plan.resume_from => save::fetch(assignment, from).await?,
-            Some(restore) => save::restore(assignment, restore).await?,
+        let state = match &assignment.plan.resume_from {
+            Some(from) => save::fetch(assignment, from).await?,
             None => File {
                 superstep: 0,
                 vertices: assignment.partitions().map(|id| self.graph.initial(id)).collect(),

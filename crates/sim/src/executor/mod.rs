@@ -25,7 +25,6 @@ use lockstep_recovery::Member;
 use self::assignment::Assignment;
 use self::attempt::Executor;
 use self::holdings::Data;
-use self::holdings::Holdings;
 use self::mesh::{End, Neighbour};
 pub use self::mesh::{PeerMessage, PeerSocket};
 pub use self::round::Exchanges;
@@ -59,7 +58,6 @@ struct Line {
     job: Arc<JobSetup>,
     resources: Resources,
     member: RefCell<Member<Data>>,
-    holdings: Rc<Holdings>,
     /// When the next report goes out, at the latest.
     report_by: Cell<Duration>,
     /// From earlier attempts, each with the frame that is held back. See [`round`].
@@ -105,7 +103,6 @@ async fn serve(node: Rc<Node>, disk: Rc<Disk>, process: Rc<Process>, worker: Soc
         member: RefCell::new(Member::new(job.clone())),
         job,
         resources,
-        holdings: Rc::default(),
         report_by: Cell::default(),
         stale_links: RefCell::default(),
     });
@@ -185,12 +182,7 @@ impl Listener {
         }
         let assignment = Rc::new(Assignment::new(line.clone(), plan, rank));
         assignment.connect();
-        if assignment.plan.is_donor(rank) {
-            let (mut executor, assignment) = (Executor::new(line), assignment.clone());
-            line.process.spawn(async move { run_attempt(&mut executor, &assignment).await });
-        } else {
-            self.next.set(Some(assignment.clone()));
-        }
+        self.next.set(Some(assignment.clone()));
         self.current = Some(assignment);
     }
 }

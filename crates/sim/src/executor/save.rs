@@ -3,35 +3,21 @@
 use std::rc::Rc;
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{CheckpointId, PartitionId, ResumeFrom, SavedFile, SegmentToRead, Trouble};
-use lockstep_recovery::{Member, Need, Restore, State, Upload};
+use lockstep_protocol::{PartitionId, ResumeFrom, SavedFile, SegmentToRead, Trouble};
+use lockstep_recovery::{Member, Need, Upload};
 use lockstep_store::Error as StoreError;
 
 use super::attempt::of_store;
-use super::holdings::Content;
-use super::{Assignment, Data, Error, Event, Line, Result};
+use super::{Assignment, Error, Event, Line, Result};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph, Vertex};
-use crate::world::{World, millis, storage};
+use crate::world::storage;
 
 /// The uploading thread, which ends with the attempt.
 pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
-    let world = &assignment.line.process.world;
-    while let Some(next) = assignment.next(Member::poll_upload).await {
-        let event = match next {
-            Upload::Graph { path, partitions } => {
-                let vertices = partitions.iter().map(|&(_, id)| graph.initial(id)).collect();
-                upload(&assignment, path, &File { superstep: 0, vertices }).await.map(Event::GraphSaved)
-            }
-            Upload::Snapshot { path, id, states } => {
-                let state = File { superstep: id.superstep, vertices: vertices_of(world, id, states) };
-                assignment.is_saving_checkpoint.set(true);
-                let file =
-                    upload(&assignment, path, &state).await.inspect(|_| world.see(Seen::CheckpointFileSaved));
-                assignment.is_saving_checkpoint.set(false);
-                file.map(|file| Event::SnapshotSaved { file, cost: millis(5) })
-            }
-        };
+    while let Some(Upload { path, partitions }) = assignment.next(Member::poll_upload).await {
+        let vertices = partitions.iter().map(|&(_, id)| graph.initial(id)).collect();
+        let event = upload(&assignment, path, &File { superstep: 0, vertices }).await.map(Event::GraphSaved);
         match event {
             Ok(event) => assignment.tell(event),
             Err(Error::Trouble(trouble)) => return assignment.tell(Event::GaveUp(trouble)),
@@ -43,10 +29,6 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
 async fn upload(assignment: &Assignment, path: String, file: &File) -> Result<SavedFile> {
     let Line { process, resources, .. } = &*assignment.line;
     let put = async || {
-        if assignment.line.member.borrow().is_overtaken(assignment.plan.attempt) {
-            process.world.see(Seen::UploadOvertaken);
-            return Err(Error::Interrupted);
-        }
         let call = StoreCall::Put(file.encode().into());
         storage::call(process, &resources.store_url, &path, call).await.map_err(of_store)
     };
@@ -70,36 +52,6 @@ pub async fn read_graph(
         }
     }
     Ok(found)
-}
-
-fn vertices_of(world: &World, id: CheckpointId, states: Vec<(PartitionId, State<Data>)>) -> Vec<Vertex> {
-    let mut vertices = Vec::new();
-    for (partition, state) in states {
-        let content = match state {
-            State::Snapshot(snapshot) => snapshot.content(partition),
-            State::Copy(copy) => copy.content,
-        };
-        match content {
-            Content::State(taken_at, vertex) if taken_at == id => vertices.push(vertex),
-            _ => world.conclude(Err(format!("the state of partition {partition} is not that of {id:?}"))),
-        }
-    }
-    vertices
-}
-
-pub async fn restore(
-    assignment: &Assignment,
-    Restore { id, in_memory, from_store, files }: Restore<Data>,
-) -> Result<File> {
-    let world = &assignment.line.process.world;
-    let mut known = vertices_of(world, id, in_memory);
-    world.see(if from_store.is_empty() { Seen::RestoredFromMemory } else { Seen::RestoredFromStore });
-    let damaged = || Error::Trouble(Trouble::CheckpointDamaged("a file is missing or truncated".to_owned()));
-    for file in read(assignment, &files).await? {
-        known.extend(file.ok_or_else(damaged)?.vertices);
-    }
-    let find = |id| known.iter().find(|vertex| vertex.id == id).copied().ok_or_else(damaged);
-    Ok(File { superstep: id.superstep, vertices: assignment.partitions().map(find).collect::<Result<_>>()? })
 }
 
 /// Reads this member's part of a checkpoint from the workers, and from the store what they cannot give.

@@ -1,0 +1,59 @@
+//! The rounds in which members copy their partitions to the holders.
+
+use std::time::Duration;
+
+use lockstep_protocol::{PartitionId, Rank};
+
+use super::{Course, Stage};
+use crate::kept::Kept;
+use crate::task::{Data, Outgoing};
+use crate::transfers::Item;
+
+pub(super) struct Copying {
+    pub purpose: Purpose,
+    /// Each partition to send, and the member that is to keep it.
+    pub sends: Vec<(PartitionId, Rank)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    /// The members have just found that copies pay.
+    First,
+    /// A new attempt replaces the copies that were lost.
+    Repair,
+    /// Members that are leaving copy whatever would leave with them.
+    HandOver,
+}
+
+impl Copying {
+    pub fn outgoing<D: Data>(&self, kept: &Kept<D>) -> Vec<Outgoing<D>> {
+        self.sends.iter().map(|&(partition, to)| kept.outgoing(Item::Graph(partition), to)).collect()
+    }
+}
+
+impl<D: Data> Course<D> {
+    /// Copies those of this member's partitions that have no copy.
+    pub(super) fn copy_graph(&self, purpose: Purpose, kept: &Kept<D>) -> Stage {
+        let sends = self.own.iter().copied().zip(self.holders.iter().copied());
+        let sends = sends.filter(|(partition, _)| !kept.replicas.replicated.contains(partition));
+        Stage::Copy(Copying { purpose, sends: sends.collect() })
+    }
+
+    /// Returns the stage after a round. `is_copied` says whether all members have kept all that they were sent.
+    pub(super) fn follow_copies(
+        &self,
+        now: Duration,
+        copying: Copying,
+        is_copied: bool,
+        kept: &mut Kept<D>,
+    ) -> Stage {
+        if is_copied && copying.purpose != Purpose::HandOver {
+            kept.replicas.replicated.extend(copying.sends.iter().map(|&(partition, _)| partition));
+        }
+        match copying.purpose {
+            Purpose::First => Stage::Superstep,
+            Purpose::Repair => Stage::Plan,
+            Purpose::HandOver => self.await_move(now, kept),
+        }
+    }
+}
