@@ -69,6 +69,7 @@ Earlier runs are kept, of [one machine](runs-on-one-machine.md) and of [separate
 - [confined-recovery](confined-recovery.md): Replaying only the lost partitions from local logs was faster on PageRank, but replicas serve every program, so we keep those.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [checkpoints-outlive-processes](checkpoints-outlive-processes.md): Checkpoints are files that workers keep, which replaces donors, reserves and salvage. It lists the steps that are left.
+- [kept-files](kept-files.md): A worker keeps checksummed pages, and sends Reed-Solomon fragments to other machines in fixed buffers.
 - [store-writers](store-writers.md): The bound on writers climbs towards the number that fills the store.
 - [stragglers](stragglers.md): How a slow worker is told from a busy one, and why it was at first only evicted.
 - [moving-partitions](moving-partitions.md): A move is an attempt that begins at a checkpoint on the peers, and is made when it pays.

@@ -147,10 +147,8 @@ impl Work {
     pub fn calls_for_a_decision(&self, before: &Work) -> bool {
         let (old, new) = (&before.progress, &self.progress);
         (before.halted, old.phase, old.graph.last()) != (self.halted, new.phase, new.graph.last())
-            || old.checkpoint != new.checkpoint
-            || old.holdings != new.holdings
             || old.stopped != new.stopped
-            || (old.resumed_superstep, old.wants_donors) != (new.resumed_superstep, new.wants_donors)
+            || old.resumed_superstep != new.resumed_superstep
             || old.graph_missed_by != new.graph_missed_by
             || old.trouble != new.trouble
             || before.input_view != self.input_view
@@ -213,9 +211,6 @@ pub struct Assignment {
     /// The worker has been a member of every attempt from this one on. An executor that is older has
     /// missed an attempt, so what it holds is not trusted.
     pub member_since: Attempt,
-    /// Whether the leader has left others out because it counted on what this worker's executor holds. If that has been lost
-    /// since, the attempt must end before the members agree to go further back.
-    pub needs_its_executor: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -96,7 +96,7 @@ pub struct AttemptPlan {
     pub rows: u32,
     /// Of the workers that this member has links to.
     pub addresses: BTreeMap<Rank, String>,
-    /// Indexed by [`PartitionId`]. The members that own none are donors, and have the last ranks.
+    /// Indexed by [`PartitionId`].
     #[serde(with = "crate::runs")]
     pub owners: Arc<[Rank]>,
     /// The files that hold any of this member's partitions, oldest first. A partition that is in none of
@@ -104,13 +104,7 @@ pub struct AttemptPlan {
     pub graph: Vec<SavedFile>,
     /// With only the files that hold any of this member's partitions. `None` starts from superstep 0.
     pub restore: Option<Checkpoint>,
-    /// Whether former members are in reserve, and may have computed further than the leader knew when it left them out. If the
-    /// members lack part of their newest checkpoint, they then [ask for those as donors](crate::Progress::wants_donors) rather than
-    /// agree on an older one.
-    pub may_ask_for_donors: bool,
-    /// Whether checkpoints are segments that the workers keep, rather than copies in the executors.
-    pub keeps_segments: bool,
-    /// The checkpoint that the leader has chosen and logged, in a job that keeps segments. `None` starts from superstep 0.
+    /// The checkpoint that the leader has chosen and logged. `None` starts from superstep 0.
     pub resume_from: Option<ResumeFrom>,
 }
 
@@ -128,23 +122,6 @@ pub struct SegmentToRead {
     /// Those of the segment's partitions that this member now owns, ascending.
     pub partitions: Vec<PartitionId>,
     pub sources: Sources,
-}
-
-impl AttemptPlan {
-    /// A donor is a worker that the job goes on without, but that may have the only copies of some states. An attempt that has
-    /// donors does nothing but bring the states to their owners.
-    pub fn first_donor(&self) -> Option<Rank> {
-        Some(Rank(count_owners(&self.owners) as u32)).filter(|rank| rank.0 < self.members)
-    }
-
-    pub fn is_donor(&self, rank: Rank) -> bool {
-        rank.index() >= count_owners(&self.owners)
-    }
-}
-
-/// Gives the number of members that own any partition, from the owner of each.
-pub fn count_owners(owners: &[Rank]) -> usize {
-    owners.iter().max().map_or(0, |last| last.index() + 1)
 }
 
 /// A durable object in the store. Its path has the writer's attempt, that attempt's author and the writer's rank or first
@@ -189,20 +166,11 @@ pub struct Orders {
     pub attempt: Attempt,
     /// The newest checkpoint in the log. No snapshot is taken until the one before it shows here.
     pub complete: Option<CheckpointId>,
-    /// A checkpoint that all members have saved, but that the store no longer has whole. The next need not wait for it.
-    pub lost_checkpoint: Option<CheckpointId>,
     /// The [hash](SavedFile::path_hash) of a graph file that this member reports and the store no longer has. The member saves
     /// those partitions again.
     pub lost_graph_file: Option<u64>,
     /// Whether the store has the whole graph, or the job saves none.
     pub is_graph_saved: bool,
-    /// A snapshot is taken at the first barrier where this holds for every member. That is besides
-    /// those at the job's own interval and after the last superstep, which need no order. For a job with
-    /// its own interval it is set only while failures come faster than checkpoints, or a member is leaving
-    /// that the job cannot go on without.
-    pub checkpoint_due: bool,
-    /// Members with notice may have the only copies of the last checkpoint, so its upload does not wait for the output.
-    pub hurries_upload: bool,
     /// The newest checkpoint that is protected or stored, so that the loss of a machine would not take it.
     pub safe: Option<CheckpointId>,
     /// Checkpoints are to be no further apart than this. It is set while failures come faster than checkpoints.
@@ -213,30 +181,19 @@ pub struct Orders {
     pub rollbacks: u32,
     /// Partitions are to move. Taking this back lets members that have stopped compute on.
     pub stop: Option<Stop>,
-    /// The job is paused: give this attempt up, keep partitions and snapshots, and wait for the next.
+    /// The job is paused: give this attempt up, keep the partitions, and wait for the next.
     /// It is never taken back.
     pub halt: bool,
-    /// The job is paused, and is about to give its workers up.
-    pub salvage: Option<Salvage>,
     /// The worker has heard no leader for a failure timeout, so the job may show as paused: begin no further superstep.
     pub hold: bool,
     /// Leave to move saved state to or from the store. Held until `wants_permit` is false.
     pub permit: Option<Permit>,
 }
 
-/// What a member of a halted attempt does so that the checkpoint on the peers outlasts its executor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Salvage {
-    /// Report [`crate::Holdings`].
-    Report,
-    /// Also save every state of this checkpoint that the member has, be it its own or a copy.
-    Save(CheckpointId),
-}
-
 /// Members that have stopped compute on if the next attempt has not begun within this time.
 pub const STOP_PATIENCE: Duration = Duration::from_secs(3);
 
-/// At the first barrier where all members have this order, they take a checkpoint on their peers, report
+/// At the first barrier where all members have this order, they take a checkpoint, report
 /// [`crate::Stopped`], and wait for the next attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stop {

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Attempt, CheckpointId, Findings, InputFault, PartitionId, Rank, SavedFile, Series, Summary, Timing,
-};
+use crate::{Attempt, Findings, InputFault, PartitionId, Rank, SavedFile, Series, Summary, Timing};
 
 /// All that an executor knows of its current attempt. It is sent at once when anything changes that
 /// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
@@ -31,20 +29,8 @@ pub struct Progress {
     pub graph: Vec<SavedFile>,
     /// The job's partitions are those of its prepared input, so all are durable and none will be saved.
     pub uses_prepared_partitions: bool,
-    /// Set while this member has a snapshot to upload, to the part of its partitions that it has written, from 0 to 1.
-    pub uploaded_fraction: Option<f64>,
-    /// This member's part of the newest checkpoint for the store, once it is durable.
-    pub checkpoint: Option<CheckpointPart>,
-    /// The superstep from which the members have agreed to resume in this attempt.
+    /// The superstep from which this attempt has resumed.
     pub resumed_superstep: Option<u64>,
-    /// Set in place of that if the members need those that this attempt has left out. They keep all that they have, and wait.
-    pub wants_donors: bool,
-    /// The superstep of the newest checkpoint of which every partition has a copy at its holder.
-    pub peer_checkpoint: Option<u64>,
-    /// The superstep of the last such checkpoint of which this member has since let go of anything, to make room.
-    pub shed_checkpoint: Option<u64>,
-    /// Set while this member is ordered to [salvage](crate::Salvage), and once it has saved anything for that.
-    pub holdings: Option<Box<Holdings>>,
     /// Set while this member waits at a barrier for a move.
     pub stopped: Option<Stopped>,
     /// This member's share of the output; set with [`Phase::Finished`].
@@ -315,37 +301,6 @@ impl Footprint {
     pub fn threads_used(memory_bytes: u64, threads: u32) -> u64 {
         (memory_bytes / (8 * Self::THREAD_BYTES)).clamp(1, threads.into())
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CheckpointPart {
-    /// It is of an earlier attempt if this one has carried its upload on.
-    pub id: CheckpointId,
-    /// Between them they have all of the member's partitions.
-    #[serde(with = "crate::saved_files")]
-    pub files: Vec<SavedFile>,
-    /// The time that copying and encoding took from the computation.
-    pub cost: Duration,
-    /// The part of that which the upload took. Members pay this in turns, and the rest all at once.
-    pub upload_cost: Duration,
-}
-
-/// The checkpoints of which a member of a halted attempt has any states.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Holdings {
-    /// The last attempt in which it agreed with the others on where to resume.
-    pub agreed_in: Option<Attempt>,
-    /// The last checkpoint on the peers that it could not restore.
-    pub misfit: Option<CheckpointId>,
-    pub parts: Vec<HeldPart>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct HeldPart {
-    pub id: CheckpointId,
-    pub partitions: Vec<PartitionId>,
-    /// Set once those states are durable.
-    pub file: Option<SavedFile>,
 }
 
 /// Why a member gave an attempt up, sorted by what the coordinator does next.

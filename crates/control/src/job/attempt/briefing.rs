@@ -75,8 +75,6 @@ impl Briefing {
             owners: self.plan.owners.clone(),
             graph: self.graph.files_for(rank, &self.plan.graph),
             restore: self.plan.restore.as_ref().map(own_part),
-            may_ask_for_donors: false,
-            keeps_segments: true,
             resume_from: self.resume_from(rank),
         }
     }

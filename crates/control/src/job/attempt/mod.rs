@@ -183,7 +183,7 @@ impl LiveAttempt {
         }
         let member_since = self.seats[rank.index()].since;
         let plan = Arc::new(self.briefing.plan_for(rank, &self.seats));
-        Some(Assignment { setup: self.setup.clone(), plan, rank, member_since, needs_its_executor: false })
+        Some(Assignment { setup: self.setup.clone(), plan, rank, member_since })
     }
 
     pub fn duty(&self, worker: Incarnation, permit_for: impl Fn(Transfer) -> Option<Permit>) -> Option<Duty> {

@@ -1,0 +1,49 @@
+# The files that a worker keeps
+
+**Question.** [Checkpoints outlive processes](checkpoints-outlive-processes.md) as files on the workers' disks. How are those written, spread and read back, so that a damaged, stale or
+foreign file is never used, a bad disk costs only time, and no buffer grows with a segment?
+
+The code is in `crates/checkpoint`, and the messages are in `crates/protocol/src/kept.rs`.
+
+## Choices
+
+| Subject | Choice | Why |
+|---|---|---|
+| The way to the disk | An executor puts and gets its segments through its worker's port, like any peer. | One process owns the directory, its lock and its quota, and an executor that is killed leaves nothing half done. |
+| Checks | A file is pages of 32 KiB, each with a checksum, and a trailer that names it. The content is a bundle whose label is the segment's name. | A range can be verified alone, and a file under the wrong name is refused. |
+| Stripes | Data fragments interleave the segment's pages. | A range of a lost segment needs only the same range of the fragments, so a survivor fetches just its new partitions. |
+| Parity | It is written to temporary files before it is sent. | Each target is served at its own speed, and a slow one holds up no other. |
+| Deletion | An order names what to release. | A name has the job's key, so no order of another store or of a deposed leader can match by silence. |
+| Directories | They are keyed by the store's URL and the worker's name, and a worker adopts one that nobody has locked. | Launchers restart workers under new names. |
+| Reports | A file is synced before it is reported. | What the leader counts on survives a loss of power. |
+| A failed disk | The file stays in memory, within half of what the executors leave, and at least 1 MiB. | A full disk should not cost a small job its checkpoints. |
+| Placement | One fragment goes to each machine of a group of up to 128, and none to the writer's. On one machine, workers count as machines, in groups of 16. | Only wide codes survive a wave of reclaimed machines cheaply. |
+| `--ephemeral` | A local cluster with a temporary store keeps no directory beyond its life. | Nobody could resume from it. |
+
+## What is known of the cost
+
+These are counts from the placement's tests, not times.
+
+| Cluster | Bytes sent for each byte of state | Survives |
+|---|--:|---|
+| 4 machines | At most 2 | Any two |
+| 100 machines | 1.30 to 1.34 | Any quarter |
+
+Plain copies would send 2 bytes to survive any two machines, and 25 to survive any quarter of 100.
+
+## What failed
+
+- The fast engine of `reed-solomon-simd` builds 8 MiB of tables, which took a worker at a tight `--memory` over its limit. Segments under 1 MiB use its plain engine.
+- A write to a hung mount held its upload for good. Writes now run on a thread of their own, and the upload fails after 15 s and 1 s for each MB.
+- A store that fails the first write of each path never got a checkpoint, since the leader drops one whose uploads have all failed. An upload that fails quickly is now repeated at once.
+
+## What is left
+
+1. **Measure** coding against plain copies and against the store alone. `bench/losses` has the namespaces and the limited links. A code with one data fragment is plain copies, so `Placement` alone need change.
+2. **Pace protection.** `Protect::bytes_per_second` works, but the leader sets none. The bytes are not yet left out of the evidence on slow links either.
+3. **Write in the background, and by block.** Members wait while a segment is written, and each thread holds one partition's state twice.
+4. **Charge the fallback.** Files in memory count in the worker's peak, but an executor that grows later does not know of them.
+5. **Test a hung state directory** with real processes. Only the crate's tests and the simulator cover it.
+6. **Delete** the engine's differences between snapshots, which nothing reads any more.
+7. **Keep partitions as files too.** Copies of the graph are still held by executors, in `executor/src/replicas`.
+8. The Slurm launcher passes no `--scratch` or `--zone`, and the Kubernetes volume has not been tried on a cluster.
