@@ -137,9 +137,11 @@ impl Transfer {
         let (bytes, pace) = (segment.trailer.content_bytes, Pace::new(order.permit.bytes_per_second));
         let mut writer = WatchedWriter::create(&self.store, &order.path).map_err(TransferFailure::Store)?;
         let mut reader = self.files.open(segment);
-        for start in (0..bytes).step_by(PIECE_BYTES as usize) {
+        // A slow upload must still notice within a second that it has been cancelled.
+        let piece_bytes = pace.bytes_per_second().map_or(PIECE_BYTES, |it| it.clamp(1, PIECE_BYTES));
+        for start in (0..bytes).step_by(piece_bytes as usize) {
             let mut piece = Vec::new();
-            let read = reader.read(start..start + PIECE_BYTES, |it| io::Write::write_all(&mut piece, it));
+            let read = reader.read(start..start + piece_bytes, |it| io::Write::write_all(&mut piece, it));
             read.and_then(|()| self.client.check()).map_err(unavailable)?;
             pace.transfer(piece.len() as u64, || writer.write(piece)).map_err(TransferFailure::Store)?;
         }

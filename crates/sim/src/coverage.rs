@@ -29,7 +29,7 @@ sightings! {
     LinkReset, LinkStalledForGood, CreditGranted,
     ReplacedInMidFrame, ReplacedTwiceInAFrame, ReplacedDuringCheckpoint, OldConnectionDeliveredLate,
     // A job's usual course.
-    Submitted, Started, InputRead, MemberRunning, Superstep, AllPermitsInUse, CheckpointFileSaved, UploadOvertaken, UploadCarriedOn,
+    Submitted, Started, InputRead, MemberRunning, Superstep, AllPermitsInUse, CheckpointFileSaved, UploadCarriedOn,
     CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
     CheckpointOfPreparedGraph, RelayedOnUnevenMachines, Done, OutputEmptied, UserLeft,
     // Recovery.
@@ -37,8 +37,7 @@ sightings! {
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
     // Copies on peers.
-    CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, StateSpilled, DamagedCopyFound, PartitionAdopted,
-    DifferenceApplied, DamagedBaseFound,
+    CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, DamagedCopyFound, PartitionAdopted,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers,
     PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
     // Moves.

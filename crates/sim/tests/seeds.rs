@@ -68,10 +68,6 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
     let usual = Seen::ALL.iter().filter(|event| {
         ![
-            Seen::DamagedBaseFound,
-            Seen::StateSpilled,
-            Seen::DifferenceApplied,
-            Seen::UploadOvertaken,
             Seen::DiskLost,
             Seen::ZoneLost,
             Seen::SegmentDecoded,

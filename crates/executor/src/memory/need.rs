@@ -145,8 +145,7 @@ impl Budget {
     fn segment_bytes(&self, counts: Counts) -> u64 {
         let partition_bytes = counts.largest_partition_vertices * self.state_bytes();
         let decoding_bytes = DECODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes);
-        (self.threads * SEGMENT_COPIES * partition_bytes + decoding_bytes)
-            * u64::from(self.snapshots)
+        (self.threads * SEGMENT_COPIES * partition_bytes + decoding_bytes) * u64::from(self.snapshots)
     }
 
     /// Returns the scratch space that checkpoints should have. A job can run without it, but then has fewer of them.

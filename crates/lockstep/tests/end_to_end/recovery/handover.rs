@@ -139,6 +139,9 @@ fn a_worker_finishes_its_part() {
 fn a_handover_that_is_cut_short_is_a_plain_loss(signal: Signal) {
     let mut rig = patient_rig(Bucket, 3);
     rig.hold_writes("w1", "/checkpoints/");
+    // Otherwise a peer would upload the worker's segment for it.
+    ["w0", "w2"].into_iter().for_each(|peer| rig.network().block_files("w1", peer));
+    ["w0", "w2"].into_iter().for_each(|peer| rig.network().block_files(peer, "w1"));
     // The job cannot do without the worker, so it saves to the store instead of making a move.
     let mut job = rig.submit("job", CHECKSUM, [3, 3], SELDOM);
     hold_with_much_at_stake(&job);

@@ -1,6 +1,7 @@
 //! What each kind of loss costs, with a store that is too slow to help.
 
 use std::fs;
+use std::io::Write;
 
 use lockstep_protocol::{JobState, JobStatus};
 
@@ -178,6 +179,18 @@ fn damaged_and_foreign_files_on_a_returning_worker_are_not_used() {
         [0, 1].into_iter().for_each(|number| fleet.launch(number));
         finish_from(&mut job, before.peer_checkpoint_superstep);
     });
+}
+
+#[test]
+fn a_member_whose_own_files_are_damaged_takes_its_state_from_the_fragments() {
+    let mut fleet = Fleet::start(4, false);
+    let (mut job, before) = fleet.run(CHECKSUM, [4, 4], "");
+    for path in fleet.rig.kept_files("w0") {
+        // The file may have been released since it was listed.
+        fs::File::options().write(true).open(path).and_then(|mut file| file.write_all(b"damage")).ok();
+    }
+    fleet.rig.kill("w1", Target::Executor);
+    finish_from(&mut job, before.peer_checkpoint_superstep);
 }
 
 #[test]
