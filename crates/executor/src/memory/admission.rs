@@ -91,7 +91,7 @@ impl Budget {
             pinned_bytes,
             free_bytes: lend_to_links(
                 assignment,
-                (spare_bytes - pinned_bytes).saturating_sub(self.slack_bytes(assignment)),
+                (spare_bytes - pinned_bytes).saturating_sub(self.slack_bytes()),
             ),
             wanted_bytes: page_bytes.saturating_sub(pinned_bytes),
         })

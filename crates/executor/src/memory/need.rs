@@ -101,15 +101,15 @@ impl Budget {
         let all = stages.into_iter().fold(Footprint::default(), Footprint::max);
         let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
         Footprint {
-            fixed_bytes: all.fixed_bytes + self.slack_bytes(assignment) + LEAST_PINNED_BYTES,
+            fixed_bytes: all.fixed_bytes + self.slack_bytes() + LEAST_PINNED_BYTES,
             page_bytes: all.page_bytes + kept_bytes,
             ..all
         }
     }
 
     /// Returns the memory that no stage puts to use where the limit allows, since the worker and the binary may take it.
-    pub(super) fn slack_bytes(&self, assignment: &Assignment) -> u64 {
-        CODE_SLACK_BYTES + CODING_BYTES * u64::from(self.snapshots && assignment.plan.keeps_segments)
+    pub(super) fn slack_bytes(&self) -> u64 {
+        CODE_SLACK_BYTES + CODING_BYTES * u64::from(self.snapshots)
     }
 
     pub(super) fn engine_need(&self, counts: Counts) -> Need {

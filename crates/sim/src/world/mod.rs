@@ -114,6 +114,10 @@ impl World {
         })
     }
 
+    pub fn is_alive(&self, process: u32) -> bool {
+        self.processes.borrow()[process as usize].as_ref().is_some_and(|process| process.is_alive())
+    }
+
     pub fn wake_all(&self) {
         self.processes.borrow().iter().flatten().for_each(|process| process.wake());
     }
