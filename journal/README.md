@@ -40,6 +40,7 @@ Earlier runs are kept, of [one machine](runs-on-one-machine.md) and of [separate
 - [settling](settling.md): A second engine lets each thread settle its own vertices within a superstep, up to a limit that all share.
 - [regions](regions.md): Ids without locality are renumbered by regions while loading, so partitions remain ranges.
 - [larger-than-memory](larger-than-memory.md): Loading needs memory for one partition at a time, and a job is admitted by memory and scratch space together.
+- [tape](tape.md): Supersteps read tiles of edges from pages, which lie in memory or on scratch, so there is one edge loop.
 - [communities](communities.md): A crawl whose ids hide its sites is renumbered by label propagation, for long jobs and in `prepare`.
 - [components](components.md): `wcc` floods from a pivot and then follows parents' labels, for which programs gained requests.
 - [predecessors](predecessors.md): Ties are broken so that no order of delivery shows, and large answers are checked by conditions.
