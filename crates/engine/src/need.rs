@@ -178,8 +178,12 @@ impl Need {
         let tape_bytes = edges * (2 + weight_bytes)
             + (rows + counts.hub_rows) * 3
             + counts.inflow_slots * (8 + message_bytes);
+        // The least allowance is the same for all shares that have one. What a small share needs in its place grows with it, and the
+        // coordinator must know that, or it would give a member more partitions than fit.
+        let is_small = 2 * bin_bytes < LEAST_PAGE_BYTES;
+        share_bytes += if by_slot && is_small { 2 * bin_bytes } else { 0 };
         let (least_page_bytes, busy_page_bytes) = match (by_slot, mode.settle) {
-            (true, _) => (LEAST_PAGE_BYTES.min(2 * bin_bytes), outlet_bytes + tape_bytes + bin_bytes),
+            (true, _) => (if is_small { 0 } else { LEAST_PAGE_BYTES }, outlet_bytes + tape_bytes + bin_bytes),
             (false, false) => (0, outlet_bytes + counts.hub_rows * 3),
             (false, true) => (0, 0),
         };
