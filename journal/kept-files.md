@@ -43,7 +43,7 @@ Plain copies would send 2 bytes to survive any two machines, and 25 to survive a
 2. **Pace protection.** `Protect::bytes_per_second` works, but the leader sets none. The bytes are not yet left out of the evidence on slow links either.
 3. **Write in the background, and by block.** Members wait while a segment is written, and each thread holds one partition's state twice.
 4. **Charge the fallback.** Files in memory count in the worker's peak, but an executor that grows later does not know of them.
-5. **Test a hung state directory** with real processes. Only the crate's tests and the simulator cover it.
+5. **Test a hung state directory** with real processes. Only missing and full ones are tested so.
 6. **Delete** the engine's differences between snapshots, which nothing reads any more.
 7. **Keep partitions as files too.** Copies of the graph are still held by executors, in `executor/src/replicas`.
 8. The Slurm launcher passes no `--scratch` or `--zone`, and the Kubernetes volume has not been tried on a cluster.

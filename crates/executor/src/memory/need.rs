@@ -73,7 +73,7 @@ impl Budget {
             true => (need.share_bytes, need.all_page_bytes - need.least_page_bytes),
             false => (counts.resident_bytes, counts.partition_bytes),
         };
-        let bytes = state_bytes + counts.vertices * self.initial_bytes;
+        let bytes = state_bytes + counts.vertices * self.initial_bytes + self.decoding_bytes(counts);
         let upload_bytes = (bytes + page_bytes).min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
         let fixed_bytes = BASE_BYTES
             + self.threads * THREAD_BYTES.max(need.thread_bytes)
@@ -144,8 +144,12 @@ impl Budget {
     /// Returns the working memory for writing and reading segments.
     fn segment_bytes(&self, counts: Counts) -> u64 {
         let partition_bytes = counts.largest_partition_vertices * self.state_bytes();
-        let decoding_bytes = DECODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes);
-        (self.threads * SEGMENT_COPIES * partition_bytes + decoding_bytes) * u64::from(self.snapshots)
+        self.threads * SEGMENT_COPIES * partition_bytes * u64::from(self.snapshots)
+    }
+
+    /// Returns the memory for decoding fragments. It grows with the share, so it is no part of a footprint's fixed bytes.
+    fn decoding_bytes(&self, counts: Counts) -> u64 {
+        DECODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes) * u64::from(self.snapshots)
     }
 
     /// Returns the scratch space that checkpoints should have. A job can run without it, but then has fewer of them.
