@@ -38,21 +38,27 @@ The simulator checks the four invariants in `crates/sim/src/checks/segments.rs`,
 - A leaver now stays for its files, so it reported the failures that its shutdown caused, and failed the job.
 - The stake of the wait grew while the job waited, so a job with nothing to lose waited for the full cap.
 - If the store lost every worker's upload of a segment, no later checkpoint was ever stored.
+- A member that could not read the workers' files was seated again until the checkpoint was given up. It now goes after two attempts.
+- The end of an upload waited for the next report on files, so 2,000 workers stored nothing in 17 simulated seconds. It is now reported at once.
 - Damage to the store's copy made the job pass over a sound copy on a worker.
 
 ## What got worse
 
-- A code survives a number of losses in the whole cluster. Three of six machines at once cost every job its checkpoint, where pairs of copies sometimes survived.
+- A code survives a number of losses in the whole cluster. So a small job can lose its checkpoint to one member and two machines of other jobs, which pairs of copies survived.
+  It gets it back if one of those disks returns.
 - A checkpoint that members take while the next attempt's entry is on its way to a slow log is abandoned. The status never shows it as protected.
 - Segments are whole, and are written while the members wait. [Increments](incremental-checkpoints.md) are gone.
 
 ## What is left
 
 1. Measure coding against plain copies and against the store alone, and run the design's gate on 16 machines. Neither has been done.
-2. The simulator no longer bounds how far the store lags. Add that to `checks/segments.rs`.
+2. The simulator has lost three checks. Add them to `checks/segments.rs`: the store lags by two uploads at most; a checkpoint that is called safe is readable without any one machine;
+   and a leaver is let go only if the safe checkpoint is stored or readable without it. Outside `--exodus` and `--disks`, `check_choice` excuses what a leaver took with it.
+   Also plant a sweeper that deletes an upload in progress, which the repeated upload now masks.
 3. `health/handover.rs` waits 15 s at most for a barrier, whatever `--notice` says. Send the notice in the worker's report. A leaver also goes if it has no coordinator.
 4. Workers of one machine are lost in one attempt only if their losses fall within the diagnosis's short wait. Treat them as suspects together in `health/diagnosis.rs`.
 5. Scheduling is still spread over `admission.rs`, `succession.rs` and the flags of `Context` (`ahead`, `older_needs_workers`, `several_wait`). Make it one function from the jobs'
    wants and the workers to their shares. No job needs its workers for its checkpoint any more, which was the obstacle.
 6. Blame is still judged by `health/culprits.rs`, `links.rs`, `newcomers.rs`, `stranded.rs` and `misreads.rs` apart. An eviction no longer risks a checkpoint, so one rule can replace them.
-7. `take_newcomers` prefers one machine, so a small job does not spread over idle ones.
+7. After a restart of everything, `supersteps_redone` lacks what was computed since the history was last written, since nothing else records that.
+8. `take_newcomers` prefers one machine, so a small job does not spread over idle ones.

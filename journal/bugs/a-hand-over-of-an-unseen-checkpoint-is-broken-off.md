@@ -12,3 +12,6 @@ Some of its owners had notice too. The leader ended the attempt with the donors 
 **Test.** `a_checkpoint_that_members_take_after_the_log_has_replaced_their_attempt_is_abandoned` (simulator).
 
 **Cost.** Such owners stay for the hand-over, and are donors in one more attempt.
+
+**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undo this fix. What members compute after their successor has been chosen is abandoned,
+and the test now checks that no status shows it as protected.

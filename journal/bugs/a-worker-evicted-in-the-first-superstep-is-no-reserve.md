@@ -12,3 +12,6 @@ checkpoint of superstep 4 on their peers by then. The evicted worker ended its e
 **Test.** `what_is_computed_while_an_eviction_is_being_logged_never_shows_as_protected`.
 
 **Cost.** A worker that a job loses in its first superstep keeps its executor, and is kept from other jobs, until the members compute again.
+
+**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undo this fix. What members compute after their successor has been chosen is abandoned,
+and the test now checks that no status shows it as protected.

@@ -14,3 +14,6 @@ One that has notice goes at once, unless some member has reported that it comput
 **Test.** `what_is_computed_while_an_eviction_is_being_logged_never_shows_as_protected`, and `a_worker_that_is_evicted_during_the_first_load_is_let_go_before_that_ends`.
 
 **Cost.** A worker that a job loses while it loads keeps its executor, and is kept from other jobs, until the members have agreed on where to begin. A further loss in that time may cost an attempt with donors, or the wait for a silent holder.
+
+**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undo this fix. What members compute after their successor has been chosen is abandoned,
+and the test now checks that no status shows it as protected.

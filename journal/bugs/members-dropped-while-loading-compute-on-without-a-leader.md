@@ -14,3 +14,6 @@ In other cases the leader seats donors by itself. If the members of every attemp
 The simulator has a test of the first name too. The seed above no longer deals the fault, so that test deals it on purpose (`--unled`).
 
 **Cost.** If several members fall silent during an attempt's first checkpoint, the job may take one more attempt, and wait for them as it does for any silent holders.
+
+**Since then.** [The new checkpoints](../checkpoints-outlive-processes.md#what-got-worse) undo this fix. What members compute after their successor has been chosen is abandoned,
+and the test now checks that no status shows it as protected.

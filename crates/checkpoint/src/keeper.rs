@@ -196,6 +196,10 @@ impl Keeper {
         self.orders.is_needed
     }
 
+    pub fn is_uploading(&self) -> bool {
+        self.upload.is_some()
+    }
+
     pub fn report(&self) -> KeptFiles {
         let segments = self.files.keys().map(|name| &name.segment).chain(self.uploaded.keys());
         let names = BTreeSet::from_iter(segments.map(|segment| segment.checkpoint));

@@ -336,6 +336,9 @@ impl Job {
         {
             self.meter.obstruct(self.log_obstacle(context));
         }
+        if events.is_empty() && record.stage == Stage::Active && self.meter.has_unlogged_rollback(record) {
+            events.push(JobEvent::Recounted);
+        }
         let (state, reason) = self.meter.state();
         self.meter.span().in_scope(|| self.narrator.tell_state(state, reason));
         self.historian.step(record, self.attempt.as_ref(), &self.meter, context.membership);

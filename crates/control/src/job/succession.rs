@@ -98,18 +98,11 @@ impl Job {
             return Next::Pause("the job lets younger ones go first, and will then be tried again".into());
         }
         let stored = stored_after(record, news).and_then(|id| record.name_of(id));
-        let is_damaged = self.monitor.is_checkpoint_damaged(attempt);
         let stake = |superstep| staffing::stake(&prospects, &self.meter, &self.pace, Some(superstep));
         let durability = self.durability.as_mut().expect("an active job has that");
         let resume_from = match starts_over {
             true => stored,
-            false => match durability.choose(
-                (record, attempt),
-                (&roster, bars),
-                (stored, is_damaged),
-                stake,
-                context,
-            ) {
+            false => match durability.choose((record, attempt), (&roster, bars), stored, stake, context) {
                 Resumption::From(checkpoint) => checkpoint,
                 Resumption::Wait(need) => return Next::Wait(need),
             },

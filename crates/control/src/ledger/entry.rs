@@ -111,6 +111,8 @@ pub enum JobEvent {
         reason: Option<String>,
     },
     Ended,
+    /// Only the tally is new. The members had come further than the entry of their rollback says.
+    Recounted,
     /// While the job was queued, the cluster has come to have this many workers, which is more than the log had.
     ClusterGrew(u32),
 }

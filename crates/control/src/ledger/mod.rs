@@ -394,6 +394,7 @@ impl JobRecord {
             }
             JobEvent::Published(files) => (self.stage, self.published) = (Stage::Published, Some(files)),
             JobEvent::Stopping { state, reason } => self.stage = Stage::Stopping { state, reason },
+            JobEvent::Recounted => {}
             JobEvent::Ended => {
                 self.stage = Stage::Ended;
                 (self.attempt, self.commit) = (None, None);

@@ -334,7 +334,14 @@ impl Machine for Worker {
                 self.leaves_at.get_or_insert(now + self.notice.saturating_sub(TIME_TO_EXIT));
                 self.coordinators.announce_leaving();
             }
-            (Event::Files(event), _) => self.keeper.handle(self.io.now().0, event),
+            (Event::Files(event), _) => {
+                let was_uploading = self.keeper.is_uploading();
+                self.keeper.handle(self.io.now().0, event);
+                // The next worker waits for this upload's permit.
+                if was_uploading && !self.keeper.is_uploading() {
+                    self.coordinators.report_soon();
+                }
+            }
             (Event::Closed(connection), _) => self.coordinators.closed(connection),
             (Event::Answered(id, outcome), _) => self.io.answer(id, outcome),
             (Event::Progress(executor, progress), Some(post)) => {

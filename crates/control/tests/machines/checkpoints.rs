@@ -152,6 +152,41 @@ fn a_worker_that_misreads_every_checkpoint_does_not_make_a_job_with_a_spare_star
     assert_eq!(world.member_names(), ["w0", "w2"]);
 }
 
+const READ_FAILURES: [fn(String) -> Trouble; 2] = [Trouble::SegmentUnreadable, Trouble::CheckpointDamaged];
+
+#[test]
+fn one_members_word_does_not_cost_a_job_with_a_spare_the_checkpoint_that_only_workers_have() {
+    for trouble in READ_FAILURES {
+        let mut world = World::running(3, spec("out", 2));
+        world.checkpoint_on_peers(50);
+        world.kill_executor(0);
+        for _ in 0..4 {
+            world.run(SECOND);
+            assert_eq!(world.resumed_superstep(), Some(50));
+            if world.member_names().contains(&"w1".into()) {
+                world.complain(1, trouble("bad checksum".into()));
+            }
+        }
+        assert_eq!(world.member_names(), ["w0", "w2"]);
+    }
+}
+
+#[test]
+fn a_checkpoint_on_the_workers_that_no_member_can_read_gives_way_to_the_stores() {
+    for trouble in READ_FAILURES {
+        let mut world = World::running(3, spec("out", 2));
+        world.checkpoint(4);
+        world.checkpoint_on_peers(50);
+        world.kill_executor(0);
+        for expected in [50, 50, 50, 4] {
+            world.run(SECOND);
+            assert_eq!(world.resumed_superstep(), Some(expected));
+            assert_eq!(world.member_names(), ["w0", "w1"]);
+            (0..2).for_each(|worker| world.complain(worker, trouble("bad checksum".into())));
+        }
+    }
+}
+
 fn lone_worker_that_restores() -> World {
     let mut world = World::running(1, spec("out", 1));
     [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
@@ -581,4 +616,24 @@ fn a_job_goes_on_from_the_store_after_all_of_its_workers_are_lost_with_their_dis
     (0..4).for_each(|_| world.add_worker());
     world.run(12 * TIMEOUT + SECOND);
     assert!(world.resumed_superstep() == Some(3) && world.resumes_from_store());
+}
+
+#[test]
+fn what_was_computed_while_a_rollback_was_being_logged_stays_counted_after_every_process_has_restarted() {
+    let mut world = World::running(3, spec("out", 2));
+    world.checkpoint(4);
+    world.advance_to(10);
+    world.hanging_prefix = Some("log/");
+    world.complain(0, Trouble::Broken("it is tired".into()));
+    world.run(SECOND);
+    world.advance_to(30);
+    world.answer_late();
+    world.run(SECOND);
+    assert_eq!(world.status().supersteps_redone, 26);
+    world.kill_coordinator(0);
+    (0..3).for_each(|worker| world.kill_worker(worker));
+    world.storage.delete_under("/store/history");
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    assert_eq!(world.status().supersteps_redone, 26);
 }

@@ -177,3 +177,22 @@ fn a_worker_that_has_missed_two_attempts_gives_the_checkpoint_although_their_mem
     [0, 2].into_iter().for_each(|worker| world.kill_worker(worker));
     world.assert_resumes_from(50);
 }
+
+#[test]
+fn a_job_that_loses_more_workers_at_once_than_its_code_survives_keeps_its_checkpoint_only_if_a_disk_returns()
+{
+    for does_return in [false, true] {
+        let mut world = younger_job_after_an_eviction();
+        [1, 2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
+        world.open_store();
+        world.run(6 * TIMEOUT);
+        if does_return {
+            world.restart_worker(2);
+        }
+        world.begins_by_loading = false;
+        (0..4).for_each(|_| world.add_worker());
+        world.run(13 * TIMEOUT);
+        let younger = world.status_of("younger");
+        assert_eq!((younger.state, younger.superstep), (Running, if does_return { 50 } else { 0 }));
+    }
+}

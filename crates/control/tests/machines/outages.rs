@@ -190,35 +190,49 @@ fn a_newcomer_is_not_blamed_for_a_member_that_is_cut_off_from_others_too() {
 }
 
 /// The job's four workers split into two halves for good, and its third attempt ends in evictions.
-fn split_in_halves(prepare: fn(&mut World)) -> World {
+fn split_in_halves() -> World {
     let mut world = with_copies(4, 4);
     world.begins_by_loading = true;
-    prepare(&mut world);
     (0..3).for_each(|_| break_links(&mut world, |a, b| a / 2 != b / 2));
     world
 }
 
+/// Only the two halves together have the checkpoint, which has taken 50 seconds to reach. The job is waiting for it.
+fn split_with_work_at_stake() -> World {
+    let mut world = World::running(4, spec("out", 4));
+    world.files.isolated.extend(0..4);
+    for timing in world.executors.values_mut().map(|it| &mut it.progress.own.timing) {
+        (timing.supersteps, timing.superstep_micros) = (50, 50_000_000);
+    }
+    world.run(50 * SECOND);
+    world.checkpoint_on_peers(50);
+    world.begins_by_loading = true;
+    (0..3).for_each(|_| break_links(&mut world, |a, b| a / 2 != b / 2));
+    world.assert_job(Recovering, 3, "the workers that are cut off");
+    world
+}
+
 #[test]
-fn members_that_are_cut_off_from_each_other_go_on_from_what_the_store_has_got() {
-    let mut world = split_in_halves(|world| {
-        world.files.isolated.extend(0..4);
-        world.open_store();
-    });
+fn members_that_are_cut_off_from_each_other_save_the_checkpoint_before_evictions_would_lose_it() {
+    let mut world = split_with_work_at_stake();
+    world.open_store();
+    world.run(TIMEOUT);
     assert!(world.plan().members < 4);
     assert_eq!((world.resumed_superstep(), world.status().checkpoint_superstep), (Some(50), Some(50)));
 }
 
 #[test]
 fn evictions_that_leave_the_job_all_of_its_checkpoint_do_not_wait_for_the_store() {
-    let mut world = split_in_halves(|_| {});
+    let mut world = split_in_halves();
     assert!(world.plan().members < 4);
     assert_eq!((world.resumed_superstep(), world.status().checkpoint_superstep), (Some(50), None));
 }
 
 #[test]
 fn members_that_are_cut_off_and_cannot_save_hold_the_job_up_only_for_a_while() {
-    let mut world = split_in_halves(|world| world.files.refused.extend(0..4));
-    world.run(24 * TIMEOUT);
+    let mut world = split_with_work_at_stake();
+    world.files.refused.extend(0..4);
+    world.run(12 * TIMEOUT);
     assert!(world.plan().attempt.0 == 4 && world.plan().members < 4);
 }
 

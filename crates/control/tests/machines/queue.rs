@@ -402,3 +402,22 @@ fn a_job_that_has_paused_in_a_recovery_yields_and_keeps_its_checkpoint() {
     assert_younger_has_yielded(&mut world, None);
     assert_younger_resumes_from(&mut world, 50);
 }
+
+#[test]
+fn small_jobs_that_lose_half_of_the_cluster_at_once_keep_their_checkpoints_only_if_the_disks_return() {
+    for do_return in [false, true] {
+        let mut world = World::running(6, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
+        ["second", "younger"].into_iter().for_each(|name| _ = world.submit(name, all_of(name, 2)));
+        (2..6).for_each(|worker| _ = world.write_segment(worker, 7));
+        world.advance_to(7);
+        [0, 2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
+        world.run(5 * TIMEOUT);
+        for worker in [0, 2, 4] {
+            if do_return { _ = world.restart_worker(worker) } else { world.add_worker() }
+        }
+        world.run(13 * TIMEOUT);
+        let shown =
+            ["second", "younger"].map(|name| world.status_of(name)).map(|it| (it.state, it.superstep));
+        assert_eq!(shown, [(Running, if do_return { 7 } else { 0 }); 2]);
+    }
+}

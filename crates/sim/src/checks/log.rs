@@ -143,6 +143,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             moves::check_move(world, job, &attempt)?;
             job.attempts.push(attempt);
         }
+        JobEvent::Recounted => {}
         JobEvent::MoveFailed { resumed_superstep } => moves::check_failure(world, job, resumed_superstep)?,
         JobEvent::GraphSaved(files) => {
             ensure!(!uses_prepared(world, job), "a prepared graph is saved again");

@@ -107,9 +107,7 @@ impl Witness {
             && (last.state, last.attempt, &last.reason) == (status.state, status.attempt, &status.reason);
         if stays_paused {
             let is_halted = world.now() > *self.paused_since.get_or_insert(world.now()) + HALTING_TIME;
-            // The leader may learn only now of a checkpoint that was taken before the pause.
-            let learnt = status.checkpoint_superstep.max(status.peer_checkpoint_superstep).unwrap_or(0);
-            let advances = is_halted && status.superstep > last.superstep.max(learnt);
+            let advances = is_halted && status.superstep > last.superstep;
             ensure!(!advances || ran_unattended(world, job, last), "a paused job advances");
         } else {
             self.paused_since = None;

@@ -469,6 +469,17 @@ impl LiveAttempt {
         self.reports().any(|(_, work)| work.progress.uses_prepared_partitions)
     }
 
+    /// Returns the members that could not get the checkpoint from the workers, or that call it damaged although no copy in
+    /// the store can be to blame.
+    pub(super) fn failed_readers(&self) -> impl Iterator<Item = Rank> {
+        let has_failed = |trouble: &Trouble| match trouble {
+            Trouble::SegmentUnreadable(_) => true,
+            Trouble::CheckpointDamaged(_) => self.plan.resume_from.is_some() && self.plan.restore.is_none(),
+            _ => false,
+        };
+        self.troubles().filter(move |(_, trouble)| has_failed(trouble)).map(|(rank, _)| rank)
+    }
+
     /// The superstep at which this attempt begins.
     pub(super) fn first_superstep(&self) -> u64 {
         self.plan().resumed_name().map_or(0, |name| name.superstep)

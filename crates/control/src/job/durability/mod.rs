@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use lockstep_checkpoint::Census;
 use lockstep_protocol::{
-    Checkpoint, CheckpointName, FileOrders, Incarnation, KeptFiles, Phase, Sources, Trouble, WorkerInfo,
+    Checkpoint, CheckpointName, FileOrders, Incarnation, KeptFiles, Phase, Sources, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -360,7 +360,7 @@ impl Durability {
         &mut self,
         (record, attempt): (&JobRecord, &LiveAttempt),
         (roster, bars): (&Roster, &Bars),
-        (stored, is_damaged): (Option<CheckpointName>, bool),
+        stored: Option<CheckpointName>,
         stake: impl Fn(u64) -> Duration,
         context: &Context,
     ) -> Resumption {
@@ -370,9 +370,7 @@ impl Durability {
         let catalogue = Catalogue::new(record, context.membership, role_of);
         let is_passed_over = |name| {
             let failed_reads = self.failed_reads.get(&name).unwrap_or(&0);
-            // If the store has the checkpoint, the damage may be to that copy alone.
-            (is_damaged && attempt.plan().restore.is_none() && attempt.plan().resumed_name() == Some(name))
-                || (unreadable_checkpoint(attempt) == Some(name) && failed_reads + 1 >= MOST_FAILED_READS)
+            unreadable_checkpoint(attempt) == Some(name) && failed_reads + 1 >= MOST_FAILED_READS
         };
         let mut candidates = self.unreleased(&catalogue).into_iter().filter(|&name| !is_passed_over(name));
         let on_workers = candidates.rfind(|&name| catalogue.is_readable(name));
@@ -424,6 +422,5 @@ impl Durability {
 
 /// Returns the checkpoint that the attempt was to resume from, if a member could not get it from the workers.
 fn unreadable_checkpoint(attempt: &LiveAttempt) -> Option<CheckpointName> {
-    let has_failed = attempt.troubles().any(|(_, trouble)| matches!(trouble, Trouble::SegmentUnreadable(_)));
-    attempt.plan().resumed_name().filter(|_| has_failed)
+    attempt.failed_readers().next().and(attempt.plan().resumed_name())
 }

@@ -2,11 +2,13 @@
 //!
 //! The leader reads the file itself, and evicts the member if it is sound. In any doubt the member is believed, so that
 //! real damage cannot hold a job up for long.
+//!
+//! The leader cannot read what the workers keep. So a member goes if it fails on that in two attempts, unless all do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, Rank, Trouble};
+use lockstep_protocol::{Attempt, CheckpointId, Incarnation, Rank, Trouble};
 use lockstep_store::bundle;
 
 use super::Eviction;
@@ -27,6 +29,8 @@ pub(super) struct Misreads {
     checkpoint: Option<CheckpointId>,
     /// The earlier attempts, since the job last advanced, in which a file of it was found sound.
     doubted_attempts: u32,
+    /// The first attempt in which each worker could not read it from the workers.
+    failed_readers: BTreeMap<Incarnation, Attempt>,
 }
 
 impl Misreads {
@@ -36,14 +40,18 @@ impl Misreads {
     }
 
     pub fn note_progress(&mut self) {
-        self.doubted_attempts = 0;
+        (self.doubted_attempts, self.failed_readers) = Default::default();
     }
 
     /// Gives the members that have misread a file, or `None` while the leader reads. It reads one file at a time.
     pub fn examine(&mut self, io: &Io, store_url: &str, attempt: &LiveAttempt) -> Option<Vec<Eviction>> {
-        let checkpoint = attempt.plan().restore.as_ref().map(|it| it.id);
+        let checkpoint = attempt.plan().resumed_name().map(|name| name.id());
         if std::mem::replace(&mut self.checkpoint, checkpoint) != checkpoint {
-            self.doubted_attempts = 0;
+            self.note_progress();
+        }
+        let repeaters = self.repeaters(attempt);
+        if !repeaters.is_empty() {
+            return Some(repeaters);
         }
         self.findings.extend(Task::take_result(&mut self.reading));
         if self.believes_a_complaint(attempt) {
@@ -62,6 +70,16 @@ impl Misreads {
         }
         let what = |path| format!("is unfit: it has misread {path}, which is sound in the store");
         Some(complaints().map(|(rank, path)| (rank, what(path))).collect())
+    }
+
+    fn repeaters(&mut self, attempt: &LiveAttempt) -> Vec<Eviction> {
+        let (readers, now) = (Vec::from_iter(attempt.failed_readers()), attempt.plan().attempt);
+        let are_all = readers.len() > 1 && readers.len() == attempt.seats().len();
+        let repeats = |&rank: &Rank| {
+            *self.failed_readers.entry(attempt.worker(rank).incarnation).or_insert(now) < now && !are_all
+        };
+        let eviction = |rank| (rank, "is unfit: it has twice failed to read the checkpoint".to_owned());
+        readers.into_iter().filter(repeats).map(eviction).collect()
     }
 
     pub fn believes_a_complaint(&self, attempt: &LiveAttempt) -> bool {

@@ -127,11 +127,21 @@ impl Meter {
         let is_rollback = status.attempt < shown;
         if is_rollback {
             status.attempt = shown;
-            let reached = std::mem::replace(&mut status.superstep, logged.first_superstep());
-            status.supersteps_redone += reached.saturating_sub(status.superstep);
+            let reached =
+                std::mem::replace(&mut status.superstep, logged.first_superstep()).max(status.superstep);
+            status.supersteps_redone += reached - status.superstep;
             self.superstep_at_rollback = Some(reached);
         }
         is_rollback
+    }
+
+    /// Whether the last rollback has cost more supersteps than another leader would work out from the log.
+    pub fn has_unlogged_rollback(&self, record: &JobRecord) -> bool {
+        let logged = &record.tally.status;
+        let first_superstep = record.attempt.as_ref().map_or(0, |attempt| attempt.first_superstep());
+        logged.attempt < self.tally.status.attempt
+            && logged.supersteps_redone + logged.superstep.saturating_sub(first_superstep)
+                < self.tally.status.supersteps_redone
     }
 
     /// Detects a move that has turned into a rollback which is not logged yet, and returns the superstep that it resumed from.
@@ -177,10 +187,9 @@ impl Meter {
             (status.network_bytes, status.spilled_bytes) = (totals.network_bytes, totals.spilled_bytes);
             status.network_bytes_between_machines = totals.network_bytes_between_machines;
         }
-        // The members may have taken a checkpoint beyond the superstep that they last reported.
-        if let Some(superstep) = attempt.local_superstep().map(|superstep| shown(superstep, status)) {
-            status.superstep = status.superstep.max(superstep);
-            self.halted_superstep = self.halted_superstep.map(|halted| halted.max(superstep));
+        // The members may have taken a checkpoint beyond the superstep that they last reported. A paused job stands still.
+        if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted) {
+            status.superstep = status.superstep.max(shown(superstep, status));
         }
         (status.exchange, status.exchange_rows) =
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);

@@ -159,7 +159,7 @@ impl World {
         !self.workers[worker].is_dead && !self.workers[worker].is_frozen
     }
 
-    fn keep(&mut self, worker: usize, name: FileName) {
+    pub fn keep(&mut self, worker: usize, name: FileName) {
         self.files.disks.entry(worker).or_default().insert(name);
         self.tell(worker, Event::Kept(name, SEGMENT_BYTES));
     }
