@@ -13,6 +13,9 @@ use super::permits::{Permits, Requester, Transfer, Wish};
 use crate::Tick;
 use crate::job::Job;
 
+/// An amended order that crosses the report of a failure starts the upload again, until its withdrawal arrives.
+const RESTART_TIME: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
 pub(super) struct Uploads {
     /// What each worker is to upload once it has a permit.
@@ -44,8 +47,10 @@ impl Uploads {
             };
             let wanted =
                 jobs.iter().find_map(|job| job.file_orders(worker)?.upload.as_ref().filter(may_begin));
-            if let Some(&(segment, _)) = self.ordered.get(&worker).filter(|_| files.upload.is_none()) {
-                let has_failed = wanted.is_none() && files.failures.iter().any(|(it, _)| *it == segment);
+            if let Some(&(segment, at)) = self.ordered.get(&worker).filter(|_| files.upload.is_none()) {
+                let has_failed = wanted.is_none()
+                    && now >= at + RESTART_TIME
+                    && files.failures.iter().any(|(it, _)| *it == segment);
                 if let Some(bytes) = uploaded_bytes(files, segment).or(has_failed.then_some(0)) {
                     permits.hear(now, Requester::Worker(worker), None, bytes);
                     self.ordered.remove(&worker);
