@@ -58,6 +58,7 @@ Each output had the same bytes as that with ample memory.
 - **A program that reads its edges** needed an index of them all, so weighted PageRank could not run from disk. Without room for that, a thread now indexes one block at a time, when the program first asks for an edge of it.
 - **A job that settles** holds its edges once, since its partitions are pages that nothing reads. Its queue is bounded at 15 bytes a vertex, where it was 24. Its weights take four bytes where that is exact. The first
   version (6afb177b) tried only `f32`, which missed `road24`, whose weights are tenths. Decimals are now held as scaled integers.
+  `road24` on four workers is still refused at 80 bytes a vertex, which is 320 MiB. By the formula its share takes 61 bytes a vertex, and the rest is what any worker needs to save partitions and checkpoints. The least limit was not measured.
 
 ## Next steps
 
