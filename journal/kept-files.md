@@ -36,6 +36,8 @@ Plain copies would send 2 bytes to survive any two machines, and 25 to survive a
 - The fast engine of `reed-solomon-simd` builds 8 MiB of tables, which took a worker at a tight `--memory` over its limit. Segments under 1 MiB use its plain engine.
 - A write to a hung mount held its upload for good. Writes now run on a thread of their own, and the upload fails after 15 s and 1 s for each MB.
 - A store that fails the first write of each path never got a checkpoint, since the leader drops one whose uploads have all failed. An upload that fails quickly is now repeated at once.
+- Checkpoints that hold many messages filled a tight disk, and failed a job that fitted without them. When a spill finds no room, the executor now has its worker give up the job's idle files.
+  This is the one deletion that the leader does not order. Spares keep their fragments, nothing is given up during a restore, and a segment that waits for a permit is not spared.
 
 ## What is left
 

@@ -107,9 +107,11 @@ impl Executor {
                 let (plan, room) = planned.as_ref().expect(IN_ORDER);
                 let (folder, spools) = (self.spill.folder().into(), self.loader.spools().by_split());
                 let spills_as_a_rule = !self.combine || self.traits.sends_by_id;
-                self.spill.when_full(Arc::new(Warden::start(assignment, folder, spools, spills_as_a_rule)?));
+                let warden = Warden::start(assignment, folder, spools, spills_as_a_rule)?;
+                self.spill.when_full(Arc::new(warden.clone()));
                 let computation = self.restore(assignment, plan, room)?;
                 let (started, restored) = self.start(assignment, computation)?;
+                warden.include(self.loader.segments.clone());
                 running = Some(started);
                 Ok(restored)
             }

@@ -1,6 +1,6 @@
 //! Gives a full scratch disk to the pages and the messages, which the job cannot do without.
 //!
-//! Spools and copies of partitions only make a recovery cheaper. A member lets go of
+//! Spools, copies of partitions and checkpoints only make a recovery cheaper. A member lets go of
 //! them when its disk is full. It also watches the disk for that, since the member that needs the room may be another.
 //! A spill waits meanwhile, so no attempt ends while there is room to be made.
 //!
@@ -8,7 +8,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use lockstep_protocol::{Progress, Trouble};
 use crate::load::{SpoolMap, evict_spool};
 use crate::member::Assignment;
 use crate::memory::Budget;
+use crate::save::Segments;
 
 const POLL_GAP: Duration = Duration::from_millis(50);
 /// A spill waits this many polls for the other members on its disk to let go.
@@ -95,6 +96,8 @@ pub struct Warden {
     folder: PathBuf,
     spools: SpoolMap,
     spills_as_a_rule: bool,
+    /// Set once the attempt no longer reads the checkpoint that it resumes from.
+    segments: Arc<OnceLock<Segments>>,
 }
 
 impl Warden {
@@ -106,7 +109,13 @@ impl Warden {
         spools: SpoolMap,
         spills_as_a_rule: bool,
     ) -> Result<Warden> {
-        let warden = Warden { assignment: Arc::downgrade(assignment), folder, spools, spills_as_a_rule };
+        let warden = Warden {
+            assignment: Arc::downgrade(assignment),
+            folder,
+            spools,
+            spills_as_a_rule,
+            segments: Arc::default(),
+        };
         let (watcher, assignment) = (warden.clone(), assignment.clone());
         let watch = move || {
             while !assignment.mesh.interrupt().wait(2 * POLL_GAP)
@@ -125,7 +134,13 @@ impl Warden {
         thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(crate::unstarted)
     }
 
+    /// From now on the job's checkpoints give way too.
+    pub fn include(&self, segments: Segments) {
+        self.segments.get_or_init(|| segments);
+    }
+
     fn shed(&self, assignment: &Assignment) {
+        self.segments.get().inspect(|segments| segments.shed(assignment));
         // No task reads the spools while the state machine lets its member shed.
         let _spools = assignment.drive(|member, attempt| {
             member

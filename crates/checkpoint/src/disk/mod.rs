@@ -17,7 +17,7 @@ use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::FileName;
+use lockstep_protocol::{FileName, JobKey};
 use lockstep_store::start_thread;
 use parking_lot::Mutex;
 
@@ -155,6 +155,17 @@ impl Files {
     pub fn delete(&self, name: FileName) {
         let file = self.index.lock().remove(&name);
         self.chores.send(Box::new(move || drop(file))).ok();
+    }
+
+    /// Frees the disk of the job's files that nobody is using. To the leader this is a loss like any other.
+    pub fn shed(&self, job: JobKey) {
+        let is_idle = |name: &FileName, file: &mut Arc<KeptFile>| {
+            name.segment.checkpoint.job == job && file.blob.is_on_disk() && Arc::strong_count(file) == 1
+        };
+        for (name, file) in self.index.lock().extract_if(.., is_idle) {
+            (self.tell)(Event::Lost(name));
+            self.chores.send(Box::new(move || drop(file))).ok();
+        }
     }
 
     /// Opens a file for reading. A file that turns out to be damaged or gone is discarded.

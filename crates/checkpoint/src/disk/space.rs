@@ -113,6 +113,10 @@ impl Blob {
         }
     }
 
+    pub fn is_on_disk(&self) -> bool {
+        !matches!(self.place, Place::Memory(_))
+    }
+
     pub fn outlives_process(&self) -> bool {
         matches!(self.place, Place::Disk(..))
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{FileName, channel};
+use lockstep_protocol::{FileName, JobKey, channel};
 use lockstep_security::{Handshake, Identity, Stream};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -50,6 +50,11 @@ impl Client {
                 done => return done,
             }
         }
+    }
+
+    /// Asks the worker at `address` to give up the job's files on its disk, except those that are being sent or read.
+    pub fn shed(&self, address: &str, job: JobKey) -> io::Result<()> {
+        channel::send(self.connect(address)?, &Request::Shed(job))
     }
 
     pub(crate) fn connect(&self, address: &str) -> io::Result<Link> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_checkpoint::Client;
 use lockstep_engine::{Computation, Error, Result, Snapshot};
-use lockstep_protocol::{JobSetup, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble};
+use lockstep_protocol::{JobKey, JobSetup, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 use parking_lot::Mutex;
@@ -27,6 +27,7 @@ const LEAST_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Segments {
     store: Store,
+    job: JobKey,
     worker_name: String,
     worker_address: String,
     timeout: Duration,
@@ -35,7 +36,13 @@ pub struct Segments {
 impl Segments {
     pub fn new(job: &JobSetup, resources: &Resources, store: Store) -> Segments {
         let (worker_name, worker_address) = (resources.worker.clone(), resources.local_address.clone());
-        Segments { store, worker_name, worker_address, timeout: job.failure_timeout.max(LEAST_TIMEOUT) }
+        Segments {
+            store,
+            job: job.key,
+            worker_name,
+            worker_address,
+            timeout: job.failure_timeout.max(LEAST_TIMEOUT),
+        }
     }
 
     fn client(&self, assignment: &Assignment) -> Client {
@@ -46,6 +53,11 @@ impl Segments {
             timeout: self.timeout,
             is_cancelled: Arc::new(move || interrupt.check().is_err()),
         }
+    }
+
+    /// Asks this member's worker to free its disk of the job's checkpoints.
+    pub fn shed(&self, assignment: &Assignment) {
+        self.client(assignment).shed(&self.worker_address, self.job).ok();
     }
 
     /// Takes a snapshot, which is collective. If the worker cannot keep it, the job goes on without this checkpoint.
