@@ -25,7 +25,7 @@ The simulator checks the four invariants in `crates/sim/src/checks/segments.rs`,
 ## Choices
 
 - The log holds no hashes. A checkpoint's name has the job's key, the attempt and the leader that began it, and each segment is sealed with its name.
-- A worker deletes only what an order names. So a deposed leader's silence deletes nothing.
+- A worker deletes only what an order names. So a deposed leader's silence deletes nothing. The one exception is [a disk that messages need](kept-files.md#what-failed).
 - Protection rests for three times as long as it took. Uploads come at Young's interval, and half a second apart at least.
 - A dead holder is waited for as long as redoing the work would take, a silent one for two failure timeouts at least, and none for more than twelve.
 - The last checkpoint waits a second at least for protection before the output is written.

@@ -28,8 +28,8 @@ const MOST_SHUFFLED_BYTES: u64 = 16;
 const SEGMENT_COPIES: u64 = 2;
 /// An executor that restores from fragments holds up to this much of them.
 const DECODING_BYTES: u64 = 24 * MIB;
-/// The worker's tables and one stripe take this much while it codes fragments.
-const CODING_BYTES: u64 = 16 * MIB;
+/// The worker's tables and stripes take this much while it decodes a lost segment and codes it again.
+const CODING_BYTES: u64 = 28 * MIB;
 /// The segments and fragments that a worker keeps are as large as this many of its snapshots, at most.
 const KEPT_SNAPSHOTS: u64 = 10;
 
