@@ -49,5 +49,5 @@ Plain copies would send 2 bytes to survive any two machines, and 25 to survive a
 6. **Delete** the engine's differences between snapshots, which nothing reads any more.
 7. **Keep partitions as files too.** Copies of the graph are still held by executors, in `executor/src/replicas`.
 8. **Let the leader decide what gives way to messages,** or at least spare the checkpoint that waits for an upload. Disks fill together, so all workers may give up the protected checkpoint. The simulator does not model this.
-9. **Shrink the worker.** It grows from 19 MiB to about 38 MiB once it has repaired a segment, and `CODING_BYTES` sets that aside. Its allocator probably keeps the stripes.
+9. **Shrink the worker.** A development build grows from 19 MiB to 35-39 MiB once it has repaired a segment (35-46 MiB before its allocator freed eagerly). `CODING_BYTES` sets that aside.
 10. The Slurm launcher passes no `--scratch` or `--zone`, and the Kubernetes volume has not been tried on a cluster.

@@ -36,6 +36,7 @@ use lockstep_engine::{Chore, Error, SCRATCH_USAGE, Watched, erase};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{CodeKind, Ids, JobSetup, ProgramSpec, Resources, Trouble};
 pub use member::whereabouts::Whereabouts;
+pub use memory::never_keep_freed_memory;
 
 use crate::attempt::Executor;
 use crate::code::{CodeFile, guard, succession};

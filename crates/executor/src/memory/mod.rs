@@ -19,6 +19,6 @@ pub use self::decoders::Decoders;
 pub use self::loading::LoadingRoom;
 pub use self::records::PagedRecords;
 pub use self::system::{
-    allowing_huge_pages, decline_huge_pages, free_eagerly, keep_freed_memory, private_resident_bytes,
-    resident_and_peak_bytes, return_code_pages,
+    allowing_huge_pages, decline_huge_pages, free_eagerly, keep_freed_memory, never_keep_freed_memory,
+    private_resident_bytes, resident_and_peak_bytes, return_code_pages,
 };

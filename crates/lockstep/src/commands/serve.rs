@@ -33,6 +33,8 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
     if let Some(scratch) = &args.resources.scratch {
         check_outside("the scratch folder", &scratch.to_string_lossy())?;
     }
+    // Each transfer has a thread of its own, whose arena would keep its stripes.
+    lockstep_executor::never_keep_freed_memory();
     Ok(lockstep_node::serve_worker(WorkerOptions {
         build,
         store_url: args.store.url,
