@@ -34,7 +34,7 @@ Two wrong guesses:
 - The finer sample that finds lesser hubs was refused by itself, before the cuts were known, with a figure that covered no later stage. A member
   that lacks the room now goes on with an empty sample, and refuses once the cuts tell all that the job needs.
 - The base of 32 MiB looked enough, but a worker and its executor hold 36 to 42 MiB with an empty graph, nearly all of it pages of the binary. The old budget's slack hid
-  that. Pages fill whatever is spare, so 12 MiB are now left unused where the limit allows, and 16 more for coding fragments.
+  that. Pages fill whatever is spare, so 12 MiB are now left unused where the limit allows, and 28 more for coding fragments. With 16, a survivor that had decoded some passed its limit while it rebuilt.
 
 ## Communities within the budget, or none
 
@@ -51,11 +51,26 @@ Finding them takes about 170 bytes a vertex, five times the target of 32. Giving
 On 4 workers they save only a third of the traffic, because each worker has a slot for most vertices either way. That understates them. One share of 64 has 552M
 remote slots with scrambled ids, against 82M in the order of URLs, and on 16 workers they halved the traffic (0.65 against 1.33 bytes).
 
-Finding them costs as much processor time as about 100 supersteps in memory. So they cannot pay for 50 iterations where the cores or the disk set the pace,
-and can where the network does: 2.8 GB a superstep is 28 s at 100 MB/s, against about 15 s of computing. For now a job that is short of memory goes without.
+Finding them in memory takes [about 40 supersteps](communities.md) to earn back, and would take longer from disk. So they gain little in 50 iterations where the cores or the disk set the pace,
+and much where the network does: 2.8 GB a superstep is 28 s at 100 MB/s, against about 15 s of computing. For now a job that is short of memory goes without.
 That is not settled for slow networks. All steps already work one home at a time, so paging them means keeping `Parcels`, each home's links and index, and `NewIds`
-in `PagedRecords`, with only the labels in memory. They would write about 25 bytes an edge to scratch while the spools are still needed, which 24 GB
+in `PagedRecords`, with only the labels in memory. By estimate they would write about 25 bytes an edge to scratch while the spools are still needed, which 24 GB
 for 1.07B edges cannot hold. Build it only if separate machines show the network to be the bottleneck.
+
+## Measured
+
+`bench/capacity --iterations 10` at 1bb029e2, with checkpoints as segments, on an otherwise idle machine of 32 cores whose four workers share one virtual disk.
+Each cell has three runs, and every answer was verified.
+
+| | Peak at 320 MiB | Scratch, MiB | At 320 MiB, s | Ample memory, s | `8565f6d`, s |
+|---|---|--:|---|---|---|
+| `web24` | 289, 284, 279 | 715 | 12.8, 13.2, 14.6 | 6.3, 5.2, 6.4 | 5.1, 5.3, 7.3 |
+| `kron24` | 306, 306, 315 | 939 | 22.9, 23.1, 31.2 | 8.7, 8.6, 10.3 | 8.3, 7.9, 11.2 |
+| Hashed, shuffled `web24` | 329, 327, 330 | | | | |
+
+The aim was twice the time with ample memory. It is 2.0 to 2.5 for `web24`, and 2.6 to 3.0 for `kron24`, where the status blames the cores and not the disk.
+The hashed runs passed their limit, which ends the benchmark. The peak came as the plan made its shards: small pages of slot lists are freed then, and stay
+resident as holes in the heap. Holding a quarter of the plan's spare memory back lowered it only to 320, so near the limit a thread also returns those holes. One run then peaked at 311 MiB.
 
 ## Not done
 

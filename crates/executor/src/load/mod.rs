@@ -320,10 +320,10 @@ pub fn agree_on_plan(
     // A member that has missed an attempt may have its graph from an earlier reading of the input than the others.
     mesh.all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
         .ok_or_else(Error::input_changed)?;
-    let mut plan = match purpose {
-        Purpose::Supersteps { by_slot } => Plan::agree(mesh, cuts, owners, partitions, by_slot, &room)?,
-        Purpose::Writing(known) => Plan::agree_on_vertices(mesh, cuts, owners, partitions, known, &room)?,
-    };
+    let mut plan = budget.returning_holes(|| match purpose {
+        Purpose::Supersteps { by_slot } => Plan::agree(mesh, cuts, owners, partitions, by_slot, &room),
+        Purpose::Writing(known) => Plan::agree_on_vertices(mesh, cuts, owners, partitions, known, &room),
+    })?;
     plan.signedness = survey.ids.signedness();
     plan.input_digest = survey.input_digest;
     Ok(plan)

@@ -17,6 +17,8 @@ use crate::member::Assignment;
 
 /// Pages come and go in all sizes. This share of their memory is held back for the holes that they leave in the heap.
 const HOLES_SHARE: u64 = 16;
+/// The plan holds this share back besides.
+const PLANNING_HOLES_SHARE: u64 = 4;
 /// Where memory is plentiful, pages are allowed this much more than they are thought to take, and a quarter.
 const PAGE_SLACK_BYTES: u64 = 16 * MIB;
 
@@ -60,6 +62,8 @@ impl Budget {
         spare.deduct(wave_rows.min(counts.rows) * size_of::<u64>() as u64);
         let least_bytes = self.builder_bytes(&survey.cuts);
         let more_bytes = spare.take(spare.for_working().min(self.threads * 2 * least_bytes));
+        // The lists of slots are many small pages, and the holes that they leave are too small for what replaces them.
+        spare.take(spare.free_bytes / PLANNING_HOLES_SHARE);
         self.pager.allow(without_holes(spare.for_pages()))?;
         let working_bytes = least_bytes + more_bytes + self.threads * THREAD_BYTES;
         Ok(PlanRoom { pager: self.pager.clone(), working_bytes, wave_rows })
