@@ -199,6 +199,12 @@ def _finish(process: "subprocess.Popen[bytes]") -> bytes:
     return output
 
 
+def _raise_unless_gone(error: BaseException) -> None:
+    """A job is done before its coordinator has removed its claim and staging, so entries can vanish."""
+    if not isinstance(error, FileNotFoundError):
+        raise error
+
+
 def _remove_folder(url: str, owner_pid: int) -> None:
     # A forked process has a copy of the object, but the folder is still its parent's.
     if os.getpid() != owner_pid:
@@ -207,7 +213,6 @@ def _remove_folder(url: str, owner_pid: int) -> None:
         if (path := local_path(url)) is None:
             _ask("remove", url)
         else:
-            with suppress(FileNotFoundError):
-                shutil.rmtree(path)
+            shutil.rmtree(path, onerror=lambda _call, _path, failure: _raise_unless_gone(failure[1]))
     except (OSError, Error) as error:
         warnings.warn(f"the temporary folder {url} is left behind: {error}", stacklevel=1)

@@ -71,3 +71,19 @@ def test_a_table_goes_to_the_commands_server_with_settings_that_only_the_command
         "requester",
         "AES256",
     )
+
+
+def test_a_temporary_folder_is_removed_although_its_entries_vanish_meanwhile(tmp_path, monkeypatch):
+    (folder := tmp_path / "scratch").mkdir()
+    for name in "claim", "token", "part":
+        (folder / name).touch()
+    unlink = os.unlink
+
+    def lose_the_race(*arguments, **options):
+        unlink(*arguments, **options)
+        raise FileNotFoundError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "unlink", lose_the_race)
+        storage.Scratch(str(folder)).remove()
+    assert not folder.exists()
