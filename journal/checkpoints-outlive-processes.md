@@ -62,3 +62,18 @@ The simulator checks the four invariants in `crates/sim/src/checks/segments.rs`,
 6. Blame is still judged by `health/culprits.rs`, `links.rs`, `newcomers.rs`, `stranded.rs` and `misreads.rs` apart. An eviction no longer risks a checkpoint, so one rule can replace them.
 7. After a restart of everything, `supersteps_redone` lacks what was computed since the history was last written, since nothing else records that.
 8. `take_newcomers` prefers one machine, so a small job does not spread over idle ones.
+
+## The main job on one machine
+
+`bench/main-job --pin`, with and without `--faults`, on `web` of scale 24 and seed 70108: 16 workers and 50 iterations. The two commits took turns on a machine
+that ran nothing else, and every rank was verified. The later one also has the tape and the pinned input, so no difference here belongs to the checkpoints alone.
+
+| Seconds | `8565f6d` | `efba81e7` |
+|---|--:|--:|
+| No faults | 7.82, 6.84, 6.76 | 7.37, 7.23, 6.71 |
+| Three losses | 9.55, 9.42, 9.16 | 10.30, 10.41, 10.41 |
+| Of which recovery | 1.59, 1.51, 1.39 | 1.95, 2.10, 1.89 |
+| Supersteps redone | 3, 3, 2 | 2, 2, 7 |
+| Memory of all workers without faults, GiB | 3.51 | 3.73 |
+
+With the losses the job is 10% slower, and half of that is recovery. The cause has not been traced.

@@ -82,3 +82,10 @@ reckoned 56, which left out the merging and what the allocator keeps: a chain wi
 and peaked at 302. It now needs 318, and at 324 peaked at 285.
 With `--no-combiner`, the root of a large component that lacks the pivot gets up to one message from each of its vertices;
 they spill like any others.
+
+## Before contraction
+
+`generated:duplicates` has labels that follow from its recipe, so `verify --share` can check a run of any size. The yardstick's kind of graph could not serve for that,
+because its random far links join clusters in a way that only a search can tell. Here a record links only within its cluster, and a block of 64 records draws its cuts as one word.
+
+Contraction by union-find is not built. Nor are `--sizes`, `--initial` and binary ids, whose form depends on it.

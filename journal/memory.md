@@ -34,3 +34,9 @@ blocks that have a sender, which took 25 s.
 
 **What is left.** The first refusal's figure is a lower bound, since rows are not known before the shuffle;
 the need was up to 1.54 times as much, and the message says so. Heap data inside values is not reckoned.
+
+## The margin of long string ids
+
+`wcc` on ids of 16,000 bytes peaks at 67 to 68 MiB under `--memory 72MiB` with a debug build, and at 74 to 80 with a fresh copy of the same file. The heap is the same.
+The difference is code pages, which count for both the worker and its executor; probably the kernel maps more of them at a fault when the file lies in large folios.
+Halving the text of a row group gained 1 MiB, and returning freed memory before the write gained nothing, so neither was kept.
