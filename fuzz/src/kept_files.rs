@@ -1,5 +1,6 @@
 //! What an authenticated caller can send to a worker's file service. Each piece of an input is one connection.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::mpsc;
 
@@ -44,7 +45,7 @@ pub fn seeds() -> Seeds {
     vec![seed(None), seed(Some(fragment))]
 }
 
-/// Each file that the worker tells of must then be served whole.
+/// Each file that the worker tells of must then be served whole, unless the caller has had it shed.
 pub fn connections(input: &[u8]) -> Option<()> {
     let (folder, (sender, events)) = (Folder::new(), mpsc::channel());
     let (location, store) =
@@ -56,15 +57,26 @@ pub fn connections(input: &[u8]) -> Option<()> {
         connection.received
     };
     split(input).into_iter().for_each(|sent| drop(exchange(sent)));
-    let mut has_kept = false;
+    let mut kept = BTreeMap::new();
     for event in events.try_iter() {
-        assert!(matches!(event, Event::Kept(..) | Event::Scanned), "{event:?}");
-        let Event::Kept(name, bytes) = event else { continue };
+        match event {
+            Event::Kept(name, bytes) => drop(kept.insert(name, bytes)),
+            Event::Lost(name) => assert!(asks_to_shed(input, name) && kept.remove(&name).is_some()),
+            other => assert!(matches!(other, Event::Scanned), "{other:?}"),
+        }
+    }
+    for (&name, &bytes) in &kept {
         let received = exchange(&channel::encode(&Request::Get(name, 0..u64::MAX)));
         let reply = channel::receive(&received[..]).unwrap();
         assert!(matches!(reply, Reply::Found { segment_bytes } if segment_bytes == bytes));
         assert!(received.ends_with(&[0; 4]));
-        has_kept = true;
     }
-    has_kept.then_some(())
+    (!kept.is_empty()).then_some(())
+}
+
+fn asks_to_shed(input: &[u8], name: FileName) -> bool {
+    split(input).into_iter().any(|mut sent| {
+        let mut requests = std::iter::from_fn(|| channel::receive(&mut sent).ok());
+        requests.any(|it| matches!(it, Request::Shed(job) if job == name.segment.checkpoint.job))
+    })
 }
