@@ -39,7 +39,7 @@ sightings! {
     // Copies on peers.
     CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, DamagedCopyFound, PartitionAdopted,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers,
-    PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
+    PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned, SafeAcrossMachines, LeaverLetGo, StoreLagged,
     // Moves.
     MemberStopped, Moved, MovedToJoiner, MovedFromLeaver, MovedForSpeed, ResumedAfterMove, MoveFailed,
     // Other answers and ends.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::{Done, Queued, Recovering, Running};
-use lockstep_protocol::{Footprint, JobSpec, Phase, Rank, Trouble};
+use lockstep_protocol::{ErasureCode, FileName, Footprint, Fragment, JobSpec, Phase, Rank, Trouble};
 
 use crate::world::*;
 
@@ -354,19 +354,75 @@ fn a_checkpoint_outlasts_two_notices_and_a_broken_link() {
     world.assert_resumes_from(50);
 }
 
-#[test]
-fn a_first_checkpoint_outlasts_a_notice_and_three_losses() {
-    let mut world = World::running(8, spec("out", 5));
-    world.checkpoint_on_peers(1);
+/// Worker 4 has just been killed.
+fn give_notice_and_lose_two_more(world: &mut World) {
     world.begins_by_loading = true;
-    world.kill_worker(4);
     world.run(SECOND);
     world.give_notice(1);
     for lost in [3, 0] {
         world.kill_worker(lost);
         world.run(SECOND);
     }
+}
+
+#[test]
+fn a_first_checkpoint_outlasts_a_notice_and_three_losses() {
+    let mut world = World::running(8, spec("out", 5));
+    world.checkpoint_on_peers(1);
+    world.kill_worker(4);
+    give_notice_and_lose_two_more(&mut world);
     world.assert_resumes_from(1);
+}
+
+#[test]
+fn a_first_checkpoint_outlasts_a_notice_and_three_losses_although_nobody_has_reported_it() {
+    let mut world = World::running(8, spec("out", 5));
+    world.advance_to(1);
+    let code = ErasureCode { data: 6, parity: 2 };
+    for member in 0..5 {
+        let segment = world.write_segment(member, 1).segment(world.executor(member).rank);
+        for keeper in (0..8).filter(|&keeper| keeper != member) {
+            world.keep(keeper, FileName { segment, fragment: Some(Fragment { code, index: keeper as u8 }) });
+        }
+    }
+    world.kill_worker(4);
+    give_notice_and_lose_two_more(&mut world);
+    world.assert_resumes_from(1);
+}
+
+#[test]
+fn a_first_checkpoint_without_fragments_outlasts_a_notice_and_three_losses_only_if_the_first_disk_returns() {
+    for does_return in [false, true] {
+        let mut world = World::running(8, spec("out", 5));
+        world.advance_to(1);
+        (0..5).for_each(|member| _ = world.write_segment(member, 1));
+        world.kill_worker(4);
+        if does_return {
+            world.restart_worker(4);
+        }
+        give_notice_and_lose_two_more(&mut world);
+        world.assert_resumes_from(u64::from(does_return));
+    }
+}
+
+#[test]
+fn a_second_loss_during_a_rebuild_resumes_from_the_same_checkpoint() {
+    for (workers, members) in [(3, 3), (4, 3), (4, 4), (5, 3), (8, 8)] {
+        for can_repair in [true, false] {
+            let mut world = World::running(workers, JobSpec { min_workers: Some(1), ..spec("out", members) });
+            world.checkpoint_on_peers(3);
+            if !can_repair {
+                world.files.isolated.extend(0..workers);
+            }
+            world.begins_by_loading = true;
+            world.kill_worker(1);
+            world.run(SECOND);
+            assert_eq!((world.plan().attempt.0, world.executor(0).progress.phase), (2, Phase::Loading));
+            world.kill_worker(0);
+            world.files.isolated.clear();
+            world.assert_resumes_from(3);
+        }
+    }
 }
 
 #[test]

@@ -379,19 +379,55 @@ fn a_job_that_keeps_trying_a_bad_worker_gives_way_to_a_younger_paused_job() {
     assert_eq!(states(&mut world, ["job", "younger"]), [Paused, Running]);
 }
 
-#[test]
-fn a_job_that_has_paused_in_a_recovery_yields_and_keeps_its_checkpoint() {
+fn younger_job_in_a_recovery(one_member_has_all_segments: bool) -> World {
     let mut world = World::running(7, all_of("out", 2));
     world.checkpoint(3);
     world.submit("younger", all_of("younger", 4));
     for worker in 2..6 {
         world.executor(worker).progress.superstep = 50;
-        world.write_segment(worker, 50);
+        let segment = world.write_segment(worker, 50).segment(world.executor(worker).rank);
+        if one_member_has_all_segments {
+            world.keep(2, segment.into());
+        }
     }
     world.run(MOMENT);
     world.begins_by_loading = true;
     world.kill_worker(3);
     world.run(SECOND);
+    world
+}
+
+#[test]
+fn a_job_that_has_paused_in_a_recovery_yields_and_keeps_a_checkpoint_that_one_survivor_has_whole() {
+    let mut world = younger_job_in_a_recovery(true);
+    lose_three_at_once_and_yield(&mut world);
+    assert_younger_resumes_from(&mut world, 50);
+}
+
+/// Six workers are left, and their code makes up for two.
+#[test]
+fn a_job_that_has_paused_in_a_recovery_after_three_losses_at_once_keeps_its_checkpoint_only_if_a_disk_returns()
+ {
+    for does_return in [false, true] {
+        let mut world = younger_job_in_a_recovery(false);
+        lose_three_at_once_and_yield(&mut world);
+        if does_return {
+            world.restart_worker(4);
+        }
+        assert_younger_resumes_from(&mut world, if does_return { 50 } else { 0 });
+    }
+}
+
+fn lose_three_at_once_and_yield(world: &mut World) {
+    [1, 4, 6].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.begins_by_loading = false;
+    world.run(6 * TIMEOUT);
+    assert_younger_has_yielded(world, None);
+}
+
+#[test]
+fn a_job_that_has_paused_in_a_recovery_yields_and_keeps_its_checkpoint() {
+    let mut world = younger_job_in_a_recovery(false);
     // The older job's last worker would not be enough for the younger.
     for worker in [1, 4, 6] {
         world.kill_worker(worker);

@@ -152,6 +152,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
         }
         JobEvent::CheckpointComplete(checkpoint) => {
             check_checkpoint(world, job, &checkpoint)?;
+            segments::check_recency(world, job, checkpoint.id)?;
             world.see(Seen::CheckpointLogged);
             job.stored_supersteps.insert(checkpoint.id.superstep);
             job.newest_ever_stored = job.newest_ever_stored.max(Some(checkpoint.id));

@@ -8,7 +8,7 @@
 //! | `log` | At each entry: leadership, attempts, checkpoints, the commit. At each superstep: the attempt's team |
 //! | `moves` | When a move is logged, and while its attempt begins |
 //! | `output` | At each change to an output folder |
-//! | `segments` | When a checkpoint is released, deleted, chosen or restored |
+//! | `segments` | When a checkpoint is called safe, stored, released, deleted, chosen or restored, and when a worker leaves |
 //! | `permits` | At the start of each transfer |
 //! | `replies` | At each answer that a client accepts |
 //! | `restore` | Only a restore takes a saved file before it is logged. The account then goes back with the store |
@@ -294,6 +294,7 @@ fn needed_files_stay(world: &World, path: &str, bytes: Option<&[u8]>) -> Verdict
         let is_spoilt = || world.checks.damaged.borrow().contains(path);
         ensure!(!is_needed || !is_changed() || is_spoilt(), "{path} is changed while the log needs it");
         if bytes.is_none() {
+            segments::check_sweep(world, job, path)?;
             world.see(Seen::OldCheckpointDeleted);
         }
     }

@@ -5,6 +5,9 @@
 //!    chooses one that it has released.
 //! 3. An attempt restores what its entry names, and that belongs to the job's history.
 //! 4. An attempt resumes at or after the newest checkpoint that has been called safe, unless too many of its files are out of reach.
+//! 5. A checkpoint that is called safe is stored, or can be read without any one machine.
+//! 6. A worker that has notice is let go only if the safe checkpoint is stored, or can be read without it.
+//! 7. The store lags by two uploads at most.
 //!
 //! These checks go by the log, and by the files that are really on the workers' disks.
 
@@ -13,16 +16,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use lockstep_control::GRACE;
 use lockstep_protocol::{
-    Attempt, CheckpointId, CheckpointName, Directive, FileName, FromCoordinator, Incarnation, JobKey,
-    JobStatus, Rank, Term,
+    Attempt, CheckpointId, CheckpointName, Directive, FileName, Fragment, FromCoordinator, Incarnation,
+    JobKey, JobStatus, Rank, Term, WorkerInfo,
 };
 
 use super::{Checks, JobFacts, Verdict, judge, moves};
 use crate::coverage::Seen;
 use crate::node::Disk;
 use crate::scenario::Theme;
-use crate::world::{Dice, Host, Process, World};
+use crate::world::{Dice, Host, Process, World, millis};
+
+/// A leader has heard of a file by this time, if nothing has happened to its worker.
+const REPORT_TIME: Duration = millis(500);
+
+/// A leaver that has heard no leader for this long may have given its search for one up.
+const LONELY_TIME: Duration = millis(1500);
 
 /// What has become of one job's checkpoints.
 #[derive(Default)]
@@ -34,6 +44,8 @@ pub(super) struct SegmentFacts {
     released: BTreeSet<(Term, CheckpointId)>,
     /// A fault that the job must survive has struck, so no later attempt may resume before this superstep.
     floor: u64,
+    /// When the log last got a checkpoint.
+    stored_at: Option<Duration>,
 }
 
 /// By rank, the hosts that have ever had a file of each segment of one checkpoint.
@@ -41,6 +53,9 @@ struct Written {
     hosts: Vec<BTreeSet<Host>>,
     /// How many segments have been on one host at least, and how many on two.
     counts: [usize; 2],
+    /// By rank, each file that has been written, and where. `None` is the whole segment.
+    files: Vec<Vec<(Option<Fragment>, Host)>>,
+    whole_at: Option<Duration>,
 }
 
 impl Written {
@@ -53,17 +68,36 @@ impl Written {
     }
 }
 
+/// Whether the hosts that are left have been given one segment whole, or enough fragments of one code.
+fn is_enough(files: &[(Option<Fragment>, Host)], is_left: impl Fn(Host) -> bool) -> bool {
+    let mut by_code = BTreeMap::<_, BTreeSet<_>>::new();
+    files.iter().filter(|(_, host)| is_left(*host)).any(|(fragment, _)| {
+        fragment.is_none_or(|Fragment { code, index }| {
+            let indices = by_code.entry(code).or_default();
+            indices.insert(index);
+            indices.len() >= code.data.into()
+        })
+    })
+}
+
 /// The disk of each worker process that has greeted a coordinator.
 #[derive(Default)]
-pub struct Disks(RefCell<BTreeMap<Incarnation, Weak<Disk>>>);
+pub struct Disks {
+    by_worker: RefCell<BTreeMap<Incarnation, Weak<Disk>>>,
+    machines: RefCell<BTreeMap<Host, String>>,
+    /// The hosts whose workers a leader has let go, and which have not come back.
+    dismissed: RefCell<BTreeSet<Host>>,
+}
 
 impl Disks {
-    pub fn add(&self, worker: Incarnation, disk: &Rc<Disk>) {
-        self.0.borrow_mut().insert(worker, Rc::downgrade(disk));
+    pub fn add(&self, worker: &WorkerInfo, disk: &Rc<Disk>) {
+        self.by_worker.borrow_mut().insert(worker.incarnation, Rc::downgrade(disk));
+        self.machines.borrow_mut().insert(disk.worker.host, worker.machine.clone());
+        self.dismissed.borrow_mut().remove(&disk.worker.host);
     }
 
     fn live(&self) -> Vec<(Incarnation, Rc<Disk>)> {
-        let disks = self.0.borrow();
+        let disks = self.by_worker.borrow();
         let open = disks.iter().filter_map(|(&worker, disk)| Some((worker, disk.upgrade()?)));
         open.filter(|(_, disk)| disk.worker.is_alive() && !disk.worker.is_paused()).collect()
     }
@@ -85,16 +119,25 @@ impl JobFacts {
     }
 }
 
-pub fn file_written(worker: &Process, FileName { segment, .. }: FileName) {
+pub fn file_written(worker: &Process, FileName { segment, fragment }: FileName) {
     let (world, id) = (&worker.world, segment.checkpoint.id());
     let mut jobs = world.checks.jobs.borrow_mut();
     let Some(job) = jobs.values_mut().find(|job| job.has_taken(segment.checkpoint)) else { return };
     let members = job.attempts[id.attempt.0 as usize - 1].roster.seats.len();
-    let new = || Written { hosts: vec![BTreeSet::new(); members], counts: [0; 2] };
+    let new = || Written {
+        hosts: vec![BTreeSet::new(); members],
+        counts: [0; 2],
+        files: vec![Vec::new(); members],
+        whole_at: None,
+    };
     let written = job.segments.written.entry(id).or_insert_with(new);
+    written.files[segment.rank.index()].push((fragment, worker.host));
     let hosts = &mut written.hosts[segment.rank.index()];
     if hosts.insert(worker.host) && hosts.len() <= 2 {
         written.counts[hosts.len() - 1] += 1;
+        if written.is_whole() {
+            written.whole_at.get_or_insert(world.now());
+        }
         if written.is_spread() {
             job.attempts[id.attempt.0 as usize - 1].has_spread = true;
             world.see(Seen::PeerCheckpointComplete);
@@ -102,11 +145,13 @@ pub fn file_written(worker: &Process, FileName { segment, .. }: FileName) {
     }
 }
 
-/// What one worker process has been ordered to delete.
+/// What one worker process has been ordered to delete, and when it last heard its leader.
 #[derive(Default)]
 pub struct Releases {
     highest_term: Term,
     ordered: BTreeSet<CheckpointName>,
+    /// When the leader of that term was last heard.
+    heard_at: Duration,
 }
 
 impl Releases {
@@ -114,7 +159,7 @@ impl Releases {
         let FromCoordinator::Directive(Directive { term, files, .. }) = message else { return };
         // A store that is put back has its old terms again.
         if *term >= self.highest_term || world.times_seen(Seen::StoreRestored) > 0 {
-            self.highest_term = *term;
+            (self.highest_term, self.heard_at) = (*term, world.now());
             self.ordered.extend(&files.release);
         }
     }
@@ -127,6 +172,120 @@ impl Releases {
             );
         }
     }
+
+    /// The worker is about to leave. It is let go, unless its notice is up or it has no leader.
+    pub fn check_departure(&self, worker: &Process, notice_at: Duration) {
+        let world = &worker.world;
+        // Its clock may run fast, and it allows itself some time to exit.
+        if world.now() >= notice_at + GRACE * 4 / 5 || world.now() >= self.heard_at + LONELY_TIME {
+            return;
+        }
+        for job in world.checks.jobs.borrow().values().filter(|job| job.is_active()) {
+            let verdict = check_dismissal(world, job, worker.host);
+            judge(world, verdict.map_err(|it| format!("{} is let go, but {it}", worker.name)));
+        }
+        world.checks.disks.dismissed.borrow_mut().insert(worker.host);
+    }
+}
+
+/// A leader may not know yet of a loss, so only the workers that it has let go count as gone.
+fn check_dismissal(world: &World, job: &JobFacts, leaver: Host) -> Verdict {
+    let Some((safe, _)) = job.segments.safe.filter(|(id, _)| Some(*id) > job.newest_ever_stored) else {
+        return Ok(());
+    };
+    let disks = Vec::from_iter(world.checks.disks.live().into_iter().map(|(_, disk)| disk));
+    if !job.descends_from(safe) || !is_readable(job, safe, &disks) {
+        return Ok(());
+    }
+    world.see(Seen::LeaverLetGo);
+    let dismissed = world.checks.disks.dismissed.borrow();
+    let is_left = |host| host != leaver && !dismissed.contains(&host);
+    let mut candidates = job.segments.written.range(safe..).filter(|(id, _)| job.descends_from(**id));
+    ensure!(
+        candidates.any(|(_, written)| written.files.iter().all(|files| is_enough(files, is_left))),
+        "{safe:?} is safe, and neither it nor a later one can be read without that worker"
+    );
+    Ok(())
+}
+
+/// A leader may not know yet of a loss, so this goes by where the files have been written. Workers stand for machines if only
+/// one machine can take files.
+fn check_safety(world: &World, job: &JobFacts, safe: CheckpointId) -> Verdict {
+    if Some(safe) <= job.newest_ever_stored {
+        return Ok(());
+    }
+    let written = job.segments.written.get(&safe).ok_or("it has no files")?;
+    let (Checks { disks, reach, .. }, since) = (&world.checks, written.whole_at.ok_or("it is not whole")?);
+    let (machines, dismissed) = (disks.machines.borrow(), disks.dismissed.borrow());
+    let takes_files = |(worker, disk): &(Incarnation, Rc<Disk>)| {
+        let (host, plan) = (disk.worker.host, &world.scenario.jobs[job.index]);
+        plan.cluster == 0
+            && reach.is_led(world, *worker)
+            && reach.has_followed_since(world, *worker, since.saturating_sub(REPORT_TIME))
+            && reach.is_spared_since(world, host, Duration::ZERO)
+            && world.times_seen(Seen::ScratchFull) == 0
+            && world.scenario.only_job_on(&machines[&host]).is_none_or(|id| *id == plan.id)
+    };
+    let keepers = disks.live().into_iter().filter(takes_files);
+    let has_machines = BTreeSet::from_iter(keepers.map(|(_, disk)| &machines[&disk.worker.host])).len() > 1;
+    if has_machines {
+        world.see(Seen::SafeAcrossMachines);
+    }
+    for (rank, files) in written.files.iter().enumerate() {
+        // The segment outlasts any machine but that of a worker which has it whole.
+        let holder = files.iter().find(|(fragment, host)| fragment.is_none() && !dismissed.contains(host));
+        let suspects = holder.map_or(&files[..], std::slice::from_ref);
+        for (_, lost) in suspects {
+            let is_lost = |host| host == *lost || (has_machines && machines[&host] == machines[lost]);
+            ensure!(
+                is_enough(files, |host| !is_lost(host) && !dismissed.contains(&host)),
+                "segment {rank} would be lost with {}",
+                machines[lost]
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The log is about to get this checkpoint. Its upload began after the last one had ended, so it must be the newest that the
+/// members had then. The store thus lags by two uploads at most, unless a fault has intervened.
+pub(super) fn check_recency(world: &World, job: &mut JobFacts, id: CheckpointId) -> Verdict {
+    let Some(ready_at) = job.segments.stored_at.replace(world.now()) else { return Ok(()) };
+    let is_known = |written: &Written| written.whole_at.is_some_and(|at| at + REPORT_TIME <= ready_at);
+    let Some((&newest, written)) = job.segments.written.iter().rfind(|(_, it)| is_known(it)) else {
+        return Ok(());
+    };
+    let (reach, since) = (&world.checks.reach, written.whole_at.expect("it is whole"));
+    let attempt = job.attempts.last().expect("a checkpoint comes after an attempt");
+    let is_undisturbed = newest.attempt.0 as usize == job.attempts.len()
+        && !job.has_damaged_state
+        && world.checks.logs.borrow()[0].term_began < since
+        && attempt
+            .roster
+            .seats
+            .iter()
+            .all(|it| reach.has_followed_since(world, it.worker.incarnation, since))
+        && attempt.participants.values().all(|it| reach.is_spared_since(world, it.host, since));
+    if is_undisturbed {
+        if Some(newest) > job.newest_ever_stored {
+            world.see(Seen::StoreLagged);
+        }
+        ensure!(id >= newest, "the store gets {id:?}, but {newest:?} was whole before it got the last one");
+    }
+    Ok(())
+}
+
+/// A file is about to be deleted from the store. Uploading it again would hide a mistake here.
+pub(super) fn check_sweep(world: &World, job: &JobFacts, path: &str) -> Verdict {
+    let may_be_logged = |id: &&CheckpointId| Some(**id) > job.newest_ever_stored && job.descends_from(**id);
+    let mut uploads = job.segments.written.keys().filter(may_be_logged);
+    let is_of_upload = uploads.any(|id| path.starts_with(&format!("{}/", id.folder(&job.folder))));
+    // The leader of a log that has been put back may be left over from the history that is lost.
+    ensure!(
+        !is_of_upload || world.times_seen(Seen::StoreRestored) > 0,
+        "{path} is deleted while its checkpoint may yet be logged"
+    );
+    Ok(())
 }
 
 /// A coordinator is about to send this.
@@ -141,6 +300,10 @@ pub fn directing(world: &World, coordinator: &Process, message: &FromCoordinator
             && job.segments.safe.is_none_or(|(before, _)| safe > before)
         {
             job.segments.safe = Some((safe, world.now()));
+            judge(
+                world,
+                check_safety(world, job, safe).map_err(|it| format!("{safe:?} is called safe, but {it}")),
+            );
         }
         for &name in &files.release {
             if job.has_taken(name) && job.segments.released.insert((*term, name.id())) {
@@ -250,7 +413,7 @@ impl SegmentFacts {
     /// For a log that has been put back to when it had so many attempts.
     pub fn forget_after(&mut self, attempts: usize) {
         self.written.retain(|id, _| id.attempt.0 as usize <= attempts);
-        (self.safe, self.released) = Default::default();
+        (self.safe, self.released, self.stored_at) = Default::default();
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use lockstep_checkpoint::keeper::{self, TransferId};
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
@@ -31,6 +32,8 @@ struct Driver {
     clock: Clock,
     answers: Answers,
     notice: Rc<Notice>,
+    /// When the first notice came, in the world's time.
+    notice_at: Option<Duration>,
     /// This is known once the worker has greeted a coordinator.
     incarnation: Option<Incarnation>,
     listener: Rc<Listener<PeerMessage, PeerMessage>>,
@@ -79,6 +82,7 @@ pub fn start(node: &Rc<Node>, disk: Rc<Disk>, address: String, memory_bytes: u64
         clock,
         answers: Answers::default(),
         notice: node.notice.borrow().clone(),
+        notice_at: None,
         incarnation: None,
         listener,
         callers: Vec::new(),
@@ -98,6 +102,7 @@ impl Driver {
         let now = self.clock.now();
         let mut handle = |event| self.machine.handle(now, event);
         if self.notice.take(&self.process) {
+            self.notice_at.get_or_insert(self.process.world.now());
             handle(Event::Notice);
         }
         while let Some((id, outcome)) = self.answers.next() {
@@ -139,7 +144,7 @@ impl Driver {
                 Action::Send(id, message) => {
                     if let ToCoordinator::Hello(_, worker) = &message {
                         self.incarnation = Some(worker.incarnation);
-                        process.world.checks.disks.add(worker.incarnation, &self.disk);
+                        process.world.checks.disks.add(worker, &self.disk);
                     }
                     if let Some(socket) = self.coordinators.get(&id) {
                         socket.send(message);
@@ -153,6 +158,8 @@ impl Driver {
                 Action::StartExecutor(id) => self.start_executor(id),
                 Action::Files(action) => self.act_on_files(action),
                 Action::Leave => {
+                    self.releases
+                        .check_departure(&process, self.notice_at.expect("only a notice ends a worker"));
                     process.world.checks.reach.strike(&process);
                     return process.kill();
                 }
