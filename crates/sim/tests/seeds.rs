@@ -185,23 +185,28 @@ fn a_job_keeps_its_checkpoint_when_machines_or_a_zone_go_with_their_disks_or_eve
 
 #[test]
 fn a_worker_that_is_stuck_in_a_write_as_its_holder_dies_still_hands_its_copies_on() {
-    check_that_no_holder_is_left_out(Scale::HungWrite, Seen::ResumedFromPeers);
+    check_that_no_holder_is_left_out(Scale::HungWrite);
 }
 
 #[test]
 fn an_unfit_worker_whose_holder_has_no_room_for_its_states_still_hands_them_on() {
-    check_that_no_holder_is_left_out(Scale::FullDisks, Seen::ResumedFromPeers);
+    check_that_no_holder_is_left_out(Scale::FullDisks);
 }
 
 #[test]
-fn workers_that_compute_after_their_leader_has_dropped_them_hand_their_copies_on() {
-    check_that_no_holder_is_left_out(Scale::Unled, Seen::Takeover);
+fn workers_that_compute_after_their_leader_has_dropped_them_cost_no_safe_checkpoint() {
+    let summary = run_all(0..100, Scale::Unled);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let [takeovers, resumed, lost] = [Seen::Takeover, Seen::ResumedFromPeers, Seen::PeerCheckpointLost]
+        .map(|it| summary.coverage.count(it));
+    assert!(takeovers > 50 && resumed > 10 && lost == 0, "{}", summary.coverage);
 }
 
-fn check_that_no_holder_is_left_out(scale: Scale, expected: Seen) {
+fn check_that_no_holder_is_left_out(scale: Scale) {
     let summary = run_all(0..100, scale);
     let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
-    assert!(summary.coverage.count(expected) > 50, "{}", summary.coverage);
+    assert!(summary.coverage.count(Seen::ResumedFromPeers) > 50, "{}", summary.coverage);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 

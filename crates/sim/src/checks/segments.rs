@@ -96,6 +96,15 @@ impl Disks {
         self.dismissed.borrow_mut().remove(&disk.worker.host);
     }
 
+    /// A frozen worker may share its host with the process that has replaced it, and outlast that.
+    fn dismiss(&self, leaver: &Process) {
+        let disks = self.by_worker.borrow();
+        let mut others = disks.values().filter_map(Weak::upgrade).filter(|it| it.worker.id != leaver.id);
+        if !others.any(|it| it.worker.host == leaver.host && it.worker.is_alive()) {
+            self.dismissed.borrow_mut().insert(leaver.host);
+        }
+    }
+
     fn live(&self) -> Vec<(Incarnation, Rc<Disk>)> {
         let disks = self.by_worker.borrow();
         let open = disks.iter().filter_map(|(&worker, disk)| Some((worker, disk.upgrade()?)));
@@ -180,16 +189,16 @@ impl Releases {
         if world.now() >= notice_at + GRACE * 4 / 5 || world.now() >= self.heard_at + LONELY_TIME {
             return;
         }
+        world.checks.disks.dismiss(worker);
         for job in world.checks.jobs.borrow().values().filter(|job| job.is_active()) {
-            let verdict = check_dismissal(world, job, worker.host);
+            let verdict = check_dismissal(world, job);
             judge(world, verdict.map_err(|it| format!("{} is let go, but {it}", worker.name)));
         }
-        world.checks.disks.dismissed.borrow_mut().insert(worker.host);
     }
 }
 
 /// A leader may not know yet of a loss, so only the workers that it has let go count as gone.
-fn check_dismissal(world: &World, job: &JobFacts, leaver: Host) -> Verdict {
+fn check_dismissal(world: &World, job: &JobFacts) -> Verdict {
     let Some((safe, _)) = job.segments.safe.filter(|(id, _)| Some(*id) > job.newest_ever_stored) else {
         return Ok(());
     };
@@ -199,7 +208,7 @@ fn check_dismissal(world: &World, job: &JobFacts, leaver: Host) -> Verdict {
     }
     world.see(Seen::LeaverLetGo);
     let dismissed = world.checks.disks.dismissed.borrow();
-    let is_left = |host| host != leaver && !dismissed.contains(&host);
+    let is_left = |host| !dismissed.contains(&host);
     let mut candidates = job.segments.written.range(safe..).filter(|(id, _)| job.descends_from(**id));
     ensure!(
         candidates.any(|(_, written)| written.files.iter().all(|files| is_enough(files, is_left))),
