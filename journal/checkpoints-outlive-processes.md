@@ -20,7 +20,7 @@ All paths are in `crates/control/src/job/`.
 | `durability/hurry.rs` | A shorter interval when failures outrun the checkpoints |
 | `succession.rs` | What follows an attempt that is over |
 
-The simulator checks the four invariants in `crates/sim/src/checks/segments.rs`, and `--disks` aims at them. The state-machine tests get disks from `world/files.rs`.
+The simulator checks the invariants in `crates/sim/src/checks/segments.rs`, and `--disks` aims at them. The state-machine tests get disks from `world/files.rs`.
 
 ## Choices
 
@@ -42,6 +42,25 @@ The simulator checks the four invariants in `crates/sim/src/checks/segments.rs`,
 - The end of an upload waited for the next report on files, so 2,000 workers stored nothing in 17 simulated seconds. It is now reported at once.
 - Damage to the store's copy made the job pass over a sound copy on a worker.
 
+## Checks and faults that were restored
+
+The change of mechanism had dropped four checks of the simulator. They are back, and found no bug in the seeds of `crates/sim/tests/seeds.rs`.
+
+| Check | Planted bug that it catches | First seed of `--peers` | What it excuses |
+|---|---|--:|---|
+| A safe checkpoint can be read without any one machine | `one-machine-is-called-safe` | 4 | Losses, since it goes by where files were ever written |
+| A leaver is let go only if the safe checkpoint can do without it | `leavers-go-unsaved-at-a-pause` | 21 | A leaver after 16 s of notice, or 1.5 s without a leader |
+| The store lags by two uploads at most | `store-gets-the-oldest-checkpoint` | 127 | Checkpoints of the last half second, and faults that strike a member or the leader |
+| No upload in progress is deleted | `upload-in-progress-is-deleted` | 6 | Runs whose store is put back |
+
+Small seed 5833 failed the first version of these checks, wrongly. A frozen worker woke after the process that had replaced it had left, and the check took their host for gone.
+
+The test of 10,000 small runs asked for two paths that those runs no longer took. A resumption from the store alone was counted only after a lost disk, which they never deal; it now counts when no
+worker has a file. A link that is replaced while a checkpoint is saved is now asked of the runs of `--peers`.
+
+Three state-machine tests have their first faults again. One shows the cost of a code: a job that loses three of its six remaining workers at once goes back to its start, unless a disk
+returns or a survivor has every segment. The old test had given one survivor all the states by hand.
+
 ## What got worse
 
 - A code survives a number of losses in the whole cluster. So a small job can lose its checkpoint to one member and two machines of other jobs, which pairs of copies survived.
@@ -52,9 +71,8 @@ The simulator checks the four invariants in `crates/sim/src/checks/segments.rs`,
 ## What is left
 
 1. Measure coding against plain copies and against the store alone, and run the design's gate on 16 machines. Neither has been done.
-2. The simulator has lost three checks. Add them to `checks/segments.rs`: the store lags by two uploads at most; a checkpoint that is called safe is readable without any one machine;
-   and a leaver is let go only if the safe checkpoint is stored or readable without it. Outside `--exodus` and `--disks`, `check_choice` excuses what a leaver took with it.
-   Also plant a sweeper that deletes an upload in progress, which the repeated upload now masks.
+2. The simulator misses the planted `peers-checkpoint-beats-a-newer-in-the-store` in 940 seeds of five kinds; the longer runs have not been tried. `lost-copies-are-not-made-again` has no successor.
+   Nothing checks that a leader never takes an uploaded segment for lost, and nothing models a worker that deletes files for its messages.
 3. `health/handover.rs` waits 15 s at most for a barrier, whatever `--notice` says. Send the notice in the worker's report. A leaver also goes if it has no coordinator.
 4. Workers of one machine are lost in one attempt only if their losses fall within the diagnosis's short wait. Treat them as suspects together in `health/diagnosis.rs`.
 5. Scheduling is still spread over `admission.rs`, `succession.rs` and the flags of `Context` (`ahead`, `older_needs_workers`, `several_wait`). Make it one function from the jobs'

@@ -10,6 +10,6 @@ that has notice, and the only copies of some states, is then left out, and the j
 
 **Fix.** It holds so of any job that has loaded and saves checkpoints, as the handover already did. Going by the superstep that the last attempt had reached would have covered only one further loss.
 
-**Test.** `a_first_checkpoint_outlasts_a_notice_and_three_losses`
+**Test.** `a_first_checkpoint_outlasts_a_notice_and_three_losses_although_nobody_has_reported_it`
 
 **Cost.** A job without a checkpoint that has a second fault at the very start of a recovery may wait for a silent member, or take an attempt with donors, as one with a checkpoint does.

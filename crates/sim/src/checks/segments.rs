@@ -105,6 +105,12 @@ impl Disks {
         }
     }
 
+    fn have_any_file(&self, job: &JobFacts, id: CheckpointId) -> bool {
+        let is_of_it =
+            |name: &FileName| job.has_taken(name.segment.checkpoint) && name.segment.checkpoint.id() == id;
+        self.live().iter().any(|(_, disk)| disk.files.borrow().keys().any(is_of_it))
+    }
+
     fn live(&self) -> Vec<(Incarnation, Rc<Disk>)> {
         let disks = self.by_worker.borrow();
         let open = disks.iter().filter_map(|(&worker, disk)| Some((worker, disk.upgrade()?)));
@@ -351,7 +357,7 @@ pub(super) fn check_choice(
         ensure!(job.segments.written.get(&id).is_some_and(Written::is_whole), "that was never whole");
         ensure!(!job.segments.released.contains(&(term, id)), "its leader has released that");
         world.see(Seen::ResumedFromPeers);
-    } else if choice.is_some() && world.times_seen(Seen::DiskLost) > 0 {
+    } else if choice.is_some_and(|id| !world.checks.disks.have_any_file(job, id)) {
         world.see(Seen::ResumedFromStoreWithNoSurvivor);
     }
     ensure!(superstep >= job.segments.floor, "superstep {} had to survive", job.segments.floor);
