@@ -120,9 +120,12 @@ impl Executor {
                 .expect(IN_ORDER)
                 .superstep(&self.budget, self.job.spec.max_supersteps)
                 .map_err(|error| self.defer_failure(error)),
-            Task::Checkpoint(name) => running.as_mut().expect(IN_ORDER).checkpoint(|computation| {
-                self.loader.segments.write(assignment, name, self.loader.survey().grouping, computation)
-            }),
+            Task::Checkpoint(name) => {
+                running.as_mut().expect(IN_ORDER).checkpoint(|computation, on_taken| {
+                    let grouping = self.loader.survey().grouping;
+                    self.loader.segments.write(assignment, name, grouping, computation, on_taken)
+                })
+            }
             Task::Copy(outgoing) => {
                 replicas::copy(&assignment.mesh, &self.budget, &mut self.holdings, outgoing)
             }

@@ -64,13 +64,15 @@ impl<'a> Running<'a> {
         self.meter.resume();
     }
 
-    /// `write` saves the computation's state.
-    pub fn checkpoint(&mut self, write: impl FnOnce(&mut dyn Computation) -> Result<()>) -> Result<Event> {
+    /// `write` saves the computation's state. It calls its second argument before anyone can resume from that.
+    pub fn checkpoint(
+        &mut self,
+        write: impl FnOnce(&mut dyn Computation, &dyn Fn(&dyn Computation)) -> Result<()>,
+    ) -> Result<Event> {
         if self.computation.position().finished {
             self.assignment.begin(Activity::FinalCheckpoint);
         }
-        write(&mut *self.computation)?;
-        self.meter.record_snapshot(&*self.computation);
+        write(&mut *self.computation, &|computation| self.meter.record_snapshot(computation))?;
         self.resume();
         Ok(Event::CheckpointWritten)
     }

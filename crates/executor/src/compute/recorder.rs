@@ -1,7 +1,7 @@
 //! Keeps the series of an attempt's supersteps in the progress of its first member.
 //!
-//! Every report then has all of them, so neither a lost report nor a new coordinator leaves a gap. A checkpoint
-//! is complete only with this member's report, so its death takes only supersteps that are rolled back.
+//! Every report then has all of them, so neither a lost report nor a new coordinator leaves a gap. A report goes
+//! out ahead of each of this member's segments, so that its death takes only supersteps that are rolled back.
 
 use lockstep_engine::{Computation, Step};
 use lockstep_protocol::{Engine, Rank, Series, Span};
@@ -45,6 +45,8 @@ impl<'a> Recorder<'a> {
     /// Members tell each other what the last superstep cost before they take a snapshot.
     pub fn record_snapshot(&self, computation: &dyn Computation) {
         self.change(|series| computation.latest_costs().iter().for_each(|cost| series.amend(cost)));
+        // A checkpoint can be complete, and this member dead, before the next routine report.
+        self.0.announce(|_| {});
     }
 
     fn change(&self, change: impl FnOnce(&mut Series)) {

@@ -61,12 +61,14 @@ impl Segments {
     }
 
     /// Takes a snapshot, which is collective. If the worker cannot keep it, the job goes on without this checkpoint.
+    /// `on_taken` is called once the snapshot is taken, and before the worker has the whole segment.
     pub fn write(
         &self,
         assignment: &Assignment,
         name: SegmentName,
         grouping: Option<Grouping>,
         computation: &mut dyn Computation,
+        on_taken: &dyn Fn(&dyn Computation),
     ) -> Result<()> {
         let unkept = |error: lockstep_store::Error| Error::Unavailable(error.to_string());
         let bundle =
@@ -77,7 +79,11 @@ impl Segments {
             part.partitions()
                 .try_for_each(|id| part.read(id, &mut |it| bundle.append(id.0.into(), it).map_err(unkept)))
         };
-        let written = computation.save(&assignment.mesh, &append).and_then(|header| {
+        let saved = computation.save(&assignment.mesh, &append);
+        if matches!(saved, Ok(_) | Err(Error::Unavailable(_))) {
+            on_taken(computation);
+        }
+        let written = saved.and_then(|header| {
             let (mut bundle, grouping) =
                 (bundle.into_inner()?, postcard::to_stdvec(&grouping).expect("it is plain data"));
             bundle
