@@ -1,6 +1,7 @@
 //! A scratch disk that goes bad while a worker computes from it costs time, but never a right answer.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 
 use lockstep_protocol::{JobState, JobStatus};
@@ -45,6 +46,7 @@ fn damage_open_files(site: &Site) {
         .processes_running("execute")
         .into_iter()
         .map(|it| format!("/proc/{}/fd", it.pid.as_raw_nonzero()));
+    let mut files = Vec::new();
     for link in folders
         .flat_map(|folder| fs::read_dir(folder).into_iter().flatten().flatten())
         .map(|entry| entry.path())
@@ -54,15 +56,27 @@ fn damage_open_files(site: &Site) {
         let name =
             fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file))).unwrap();
         if name.to_string_lossy().contains("/faulty/") {
-            let offsets = (0..file.metadata().unwrap().len()).step_by(4096);
-            offsets.for_each(|offset| file.write_all_at(&[0xa5; 8], offset).unwrap());
+            files.push(file);
         }
+    }
+    assert!(!files.is_empty(), "no executor has pages on disk");
+    // The pages are not cached, so a write to part of a block would wait for the disk, and the job would be over first.
+    for mut file in files {
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).unwrap();
+        bytes.chunks_mut(4096).flat_map(|block| block.iter_mut().take(8)).for_each(|byte| *byte = 0xa5);
+        file.write_all_at(&bytes, 0).unwrap();
     }
 }
 
 #[test]
 fn a_worker_whose_pages_are_all_damaged_gets_its_partitions_again_in_one_rollback() {
-    let (before, report) = run_with(|site, _, _| damage_open_files(site));
+    let (before, report) = run_with(|site, _, _| {
+        // This keeps the job from ending before the damage is done.
+        site.write("faulty.slow", "");
+        damage_open_files(site);
+        fs::remove_file(site.path("faulty.slow")).unwrap();
+    });
     assert!(has_faulty_worker(&report) && report.attempt.0 == before.attempt.0 + 1, "{report:?}");
 }
 
