@@ -171,6 +171,20 @@ fn a_paused_job_saves_its_checkpoint_although_nobody_asks_for_the_workers() {
     assert_eq!(world.executors.len(), 2);
 }
 
+#[test]
+fn the_superstep_that_a_checkpoint_has_shown_does_not_fall_when_a_member_is_lost() {
+    let mut world = World::running(3, spec("out", 2));
+    world.advance_to(9);
+    (0..2).for_each(|worker| _ = world.write_segment(worker, 10));
+    world.run(MOMENT);
+    assert_eq!(world.status().superstep, 10);
+    world.hanging_prefix = Some("log/");
+    world.kill_worker(0);
+    world.run(MOMENT);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.superstep), (1, 10));
+}
+
 /// One of two members has died. Both had passed another barrier, and the other has a copy of its segment.
 fn paused_before_its_checkpoint_is_reported() -> World {
     let mut world = unsaved(2, 2, 2);

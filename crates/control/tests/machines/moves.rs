@@ -42,7 +42,8 @@ fn has_stop_order(job: &mut ComputingJob) -> bool {
 /// Four workers join such a job, whose members have been ordered to stop and have not done so yet.
 fn ordered_to_stop() -> ComputingJob {
     let mut job = halved();
-    job.world.checkpoint(5);
+    let superstep = job.world.executor(0).progress.superstep;
+    job.world.checkpoint(superstep);
     job.world.ignores_stops = true;
     (0..4).for_each(|_| job.world.add_worker());
     job.run(SECOND);

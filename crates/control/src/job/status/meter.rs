@@ -180,7 +180,10 @@ impl Meter {
             if (progress.superstep, progress.phase >= Phase::Halted) != (status.superstep, self.has_halted) {
                 self.since_barrier = [0.0; 2];
             }
-            (status.superstep, status.last_superstep) = (progress.superstep, progress.last_superstep);
+            // A checkpoint, or a member that is lost by now, may have shown the job to be further than this report.
+            let least = if progress.phase < Phase::Halted { status.superstep } else { 0 };
+            (status.superstep, status.last_superstep) =
+                (progress.superstep.max(least), progress.last_superstep);
             (status.vertices, status.edges) = (totals.vertices, totals.edges);
             (status.messages_sent, status.messages_received) =
                 (totals.messages_sent, totals.messages_received);
