@@ -97,8 +97,8 @@ def folds(vertex: Vertex[Seen, Array[int, 3]], messages):
 
 def test_arrays_are_folded_item_by_item_and_written_as_lists(cluster):
     edges = [(1, 0), (257, 0), (2, 1)]
-    result = cluster.run(folds, edges)
-    rows = result.to_dict()
+    with cluster.run(folds, edges) as result:
+        rows = result.to_dict()
     assert rows[0] == {"least": [1, -257, 7], "grid": [0, 0, 128.5, -8], "count": 2}
     assert rows[2]["least"] == [0, 0, 0]
     assert result.aggregators["histogram"] == [1, 2, 1] + [0] * 253
