@@ -95,3 +95,13 @@ that ran nothing else, and every rank was verified. The later one also has the t
 | Memory of all workers without faults, GiB | 3.51 | 3.73 |
 
 With the losses the job is 10% slower, and half of that is recovery. The cause has not been traced.
+
+## Open after the last check
+
+The outside check of `d2fe08eb`, on fresh seeds and a busy machine, found no wrong answer and two faults. Neither has been traced.
+
+- With one of four workers replaced every 3 s and a store of 128 KiB/s, the store got no new checkpoint in 60 s, while the job reached superstep 32,763. The same case had held on earlier commits.
+- In the audit's round 1799419234, a coordinator that got SIGTERM died of the signal at once.
+
+The first runs on an idle machine showed two races that a busy one had hidden. The status's superstep fell by one when a member of a new checkpoint was lost, and
+the history lacked supersteps if rank 0 died between a checkpoint and its next report. Rank 0 now reports first, but nothing acknowledges that report, so a narrow race remains.
