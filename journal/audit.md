@@ -1,7 +1,7 @@
 # The audit
 
 Every other test was written by someone who knew the code. The audit asks whether a user who has only the documents gets what they say.
-[Its page](../audit/README.md) has the promises, and [the guarantees](../docs/guarantees.md#the-audit) the counts.
+[Its page](../audit/README.md) has the promises, and [another](runs-under-faults.md#the-audit) the counts.
 
 ## Choices
 

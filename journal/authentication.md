@@ -18,7 +18,7 @@
 
 - **The library's random generator** gathers CPU jitter before its first byte: a test that drew two secrets took 32 to 34 ms of CPU. A coordinator, a worker, a
   client and an executor would pay that in turn. With the kernel's randomness, a test of six handshakes takes 12 ms in all.
-- **The main job** is in [the table](../docs/security.md#what-it-costs), and a later profile in [profile.md](profile.md). On a busy Xeon, the first version took 46.7 s of user time against 41.1 s in the clear
+- **The main job** is in [the table](#what-encryption-cost-the-main-job), and a later profile in [profile.md](profile.md). On a busy Xeon, the first version took 46.7 s of user time against 41.1 s in the clear
   on `web24`, and 58.0 against 51.8 on `kron24`, for 5.7 and 9.7 GiB sent in supersteps.
 - **Copying costs more than the cipher.** In a profile of `kron24`, AES-GCM was 2.8% of all samples and `memmove`, for whatever caller, 6.4%. Of five copies
   of each byte outside the kernel, one was ours to remove, by giving records straight to the socket. Its gain was not measured apart. Decrypting in place needs a rustls that offers it.
@@ -34,3 +34,17 @@ At first the session with the *worker* settled whether a link was encrypted, and
 relay without the secret was sent a running job's frames in the clear, in two ways. It steered the second's call to that worker's own port, where both ends said "never" (2 tries
 of 2). Or it fed the second's answer back to its own port, where it passed for a call (4 of 14). Now only the executors' session, which names both ends, turns encryption off,
 and each step has a tag. The same relays then got nothing in 12 and 18 tries.
+
+## What encryption cost the main job
+
+[The main job](runs-on-one-machine.md#the-main-job) at commit `85f1bbf`, on 16 one-core workers of one machine (AMD EPYC), in seconds from submission to durable output.
+Each figure is the median of three alternating rounds, with the range, and every answer was verified. To repeat them: `bench/tables main`.
+
+| Graph | Links in the clear | Encrypted | With three losses, clear | Encrypted |
+|---|--:|--:|--:|--:|
+| `web24` | 6.28 (5.62–7.01) | 6.87 (6.26–7.06) | 13.4 (12.9–13.5) | 14.1 (13.6–14.3) |
+| `kron24` | 8.31 (8.10–8.42) | 9.19 (8.22–9.70) | 15.6 (14.7–16.3) | 16.0 (15.5–16.8) |
+
+By medians, encryption adds 9 to 11%, or 3 to 5% with losses; single rounds gave from −2 to 26%. It takes about 2 MiB a worker.
+What authentication alone costs is [lost in the noise](profile.md). With 1,000 workers on 32 cores, making the links took 1.1 to 2.0 s before it,
+and in one run each 1.6 s in the clear and 2.5 s encrypted (`fc3e8af`; `bench/main-job --workers 1000`).

@@ -70,7 +70,7 @@ The job now waits for a silent worker that may hold the only copy of a partition
 - A paused job keeps the reserves that it needs, and a spare that has taken over the states of a worker with notice. Queued jobs wait for those.
 - Spools leave up to 1 GiB of their disk free, and renumbering and the sort of string ids leave a margin of memory. A job that fitted only just in those steps is now refused.
 - Joined Parquet files, unfinished copies and downloads, and lists of checksums in a folder are refused.
-- Input that has two readings [needs an option](../docs/input.md#input-that-needs-an-option), and a store that a stranger could have prepared is refused.
+- Input that has two readings [needs an option](../crates/formats/README.md#input-that-needs-an-option), and a store that a stranger could have prepared is refused.
 - A job that is left open across a change of protocol keeps new jobs out until it is finished or cancelled, and the workers of a `run` serve no other job.
 - A job that pauses for long, or is about to evict the holders of its checkpoint, first saves that checkpoint. Its last leavers may stay for their whole notice, and `doctor` waits meanwhile.
 - If a member is lost after writing its part and the others write for long, all parts are written again in a new attempt.

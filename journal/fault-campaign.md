@@ -40,7 +40,7 @@ The others need a fault at one exact place, so each has tests of its own in `cra
 | Partitions that never heal cost one worker and never hang; saturated cores cost none | `partitions` |
 | A sleeper wakes after 30 s into its very superstep, after `_SUCCESS`, or into a reused folder | `sleepers` |
 | A standby or a restart takes over in any phase; a `submit` that lost its reply makes one job | `coordinator_faults` |
-| Outages, damage, full disks, clocks, changed input, admission, `cancel` | `storage`, and see `docs/guarantees.md` |
+| Outages, damage, full disks, clocks, changed input, admission, `cancel` | `storage`, and see `audit/tests.md` |
 
 Not checked here: the costs in time, which belong to the benchmark; and durability across a loss of power.
 The campaign draws no slow worker and sets no tight memory limit. Its PageRank on `power-law` graphs, about one job

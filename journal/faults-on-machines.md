@@ -1,6 +1,6 @@
 # Checking the promises on separate machines and at 1,000 processes
 
-The results are in [the guarantees](../docs/guarantees.md). This is what it took to make the faults hit.
+The results are in [another page](runs-under-faults.md). This is what it took to make the faults hit.
 
 **Record first, judge later.** Faults on other machines are dealt by whatever runs those machines, so the
 recorder knows nothing of them, and the checker fails a record whose fault missed the job.
@@ -21,7 +21,7 @@ first rank in one run of two, and hit the last rank in three of three.
 
 ## The audit on 16 machines
 
-[The counts](../docs/guarantees.md#the-audit) had no violation by the checker of the time; [a stricter one](audit.md#what-it-found) finds seven old statuses. What else went wrong was the apparatus.
+[The counts](runs-under-faults.md#the-audit) had no violation by the checker of the time; [a stricter one](audit.md#what-it-found) finds seven old statuses. What else went wrong was the apparatus.
 
 **Faults by the clock miss more than aimed ones.** They came at set times to set machines, and a job lasts a few seconds. Most
 jobs ran between two faults, so about one in ten was hit, against four in ten on one machine. A fault to one worker often hit a spare.

@@ -27,7 +27,7 @@ settle that, but the folder may hold only parts and `_SUCCESS`. So the first par
 `part-00000`. Jobs of different formats share no name, so the folder is also listed before that part, after it, and before the marker.
 A first version failed the job for any other name in those listings. A new leader would then have failed a job whose output was whole,
 because a reader that had seen `_SUCCESS` had put a file beside it. Now hidden names never count, and once the marker is there only parts do.
-That leaves the narrow limit that [the guarantees](../docs/guarantees.md) state.
+That leaves the narrow limit that [the guarantees](../audit/tests.md) state.
 
 This adds one copy and three listings in sequence, however many parts there are. With 256 parts from 16 workers on a local SeaweedFS,
 `seconds.write` had a median of 1.10 s before (0.91 to 1.78) and 1.24 s after (1.11 to 1.85), in seven alternating runs of test builds.

@@ -313,6 +313,6 @@ from 129 to 435 supersteps is due to the loss, and how much to the fix.
 
 ## Faults
 
-[The guarantees](../docs/guarantees.md) list the faults dealt to 16 machines, and the power cuts. On one machine, 1,000
+[Another page](runs-under-faults.md) lists the faults dealt to 16 machines, and the power cuts. On one machine, 1,000
 worker processes ran the main job on `web24`, with text as output, in 24 s (`717cc91`,
 `bench/main-job --workers 1000 --faults wide -- --output-format tsv`). The simulator runs [2,000 workers](control-at-scale.md).

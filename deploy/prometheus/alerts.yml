@@ -1,4 +1,4 @@
-# Targets must have the labels `cluster` and `role`, as in prometheus.yml. docs/operations.md has the remedies.
+# Targets must have the labels `cluster` and `role`, as in prometheus.yml. docs/monitoring.md has the remedies.
 groups:
   - name: lockstep
     rules:

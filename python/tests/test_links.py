@@ -4,7 +4,15 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PATTERNS = ["*.md", "docs/*.md", "journal/*.md", "audit/*.md", "bench/*/*.md", "deploy/*/*.md"]
+PATTERNS = [
+    "*.md",
+    "docs/*.md",
+    "journal/*.md",
+    "audit/*.md",
+    "bench/*/*.md",
+    "crates/*/*.md",
+    "deploy/*/*.md",
+]
 
 
 def prose(page):

@@ -20,7 +20,7 @@ ENDED = "done", "failed", "cancelled"
 
 @pytest.fixture(scope="module")
 def manifests():
-    (command,) = examples_in("docs/operations.md", "Kubernetes", "sh")
+    (command,) = examples_in("docs/launchers.md", "Kubernetes", "sh")
     rendered = subprocess.check_output(command, shell=True, cwd=ROOT)
     return list(yaml.safe_load_all(rendered))
 

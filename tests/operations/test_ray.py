@@ -81,7 +81,7 @@ def refusal(nodes, options):
 
 def test_the_example_runs(nodes):
     nodes.run("lockstep", "generate", "web", "--scale=10", "--output=links")
-    (example,) = examples_in("docs/operations.md", "Ray", "python")
+    (example,) = examples_in("docs/launchers.md", "Ray", "python")
     nodes.run(sys.executable, "-c", example.replace("s3://crawl", str(Path.cwd())))
     nodes.run("lockstep", "verify", "pagerank", "--input=links", "--output=ranks")
 

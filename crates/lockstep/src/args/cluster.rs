@@ -78,7 +78,7 @@ pub struct WorkerArgs {
     /// Where to serve /healthz and /metrics [default: nowhere]
     // This gives a worker a probe and metrics of its own, a gain that was not measured. No reason for leaving
     // it off is recorded, but no alert in deploy/prometheus needs it. Turn it on where an orchestrator probes
-    // workers, as Kubernetes does. journal/http.md covers the server, and docs/operations.md this option.
+    // workers, as Kubernetes does. journal/http.md covers the server, and docs/monitoring.md this option.
     #[arg(long, value_name = "ADDR")]
     pub http: Option<String>,
     /// What status and logs call this worker

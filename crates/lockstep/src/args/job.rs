@@ -14,7 +14,7 @@ use crate::choice::ChosenProgram;
 pub struct RunArgs<P: Choice> {
     /// Write the job's final status to this file as JSON, however it ends
     // This keeps the final status for a script, a gain that was not measured. It is off because it needs a
-    // file's name. Give it in scheduled jobs. No journal entry covers it; docs/operations.md does.
+    // file's name. Give it in scheduled jobs. No journal entry covers it; docs/nightly.md does.
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
     /// Keep the cluster's state here, so that a run under the same --job-id resumes [default: a

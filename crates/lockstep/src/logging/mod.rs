@@ -17,7 +17,7 @@ use self::recorder::Recorder;
 use crate::driven;
 
 // Debug lines are off so that a command says nothing while all is well. Set this variable to `debug` to trace
-// a fault. Neither gain nor cost was measured. journal/logs.md covers the logs, and docs/operations.md the
+// a fault. Neither gain nor cost was measured. journal/logs.md covers the logs, and docs/monitoring.md the
 // filter.
 pub const FILTER_VARIABLE: &str = "LOCKSTEP_LOG";
 // JSON gives each line the job, attempt and superstep as fields, a gain that was not measured. No reason for

@@ -14,7 +14,7 @@
 //!
 //! The rigs are two because their jobs must differ. One that stands still cannot outrun a fault, but only one
 //! that moves shows that checkpoints and outages hold up no superstep. The [`campaign`] deals random faults on
-//! a `NetworkRig`. `scripts/test recovery` runs one folder, and `docs/guarantees.md` says what each test protects.
+//! a `NetworkRig`. `scripts/test recovery` runs one folder, and `audit/tests.md` says what each test protects.
 
 mod builds;
 mod campaign;

@@ -1,4 +1,4 @@
-//! `docs/guarantees.md` cannot outlive the tests and the records that it relies on.
+//! `audit/tests.md` cannot outlive the tests and the records that it relies on.
 
 use lockstep_store::{Store, absolute_url};
 
@@ -11,7 +11,7 @@ fn every_test_that_the_guarantees_name_exists() {
     let code: String =
         files.map(|file| String::from_utf8(crates.get(&file.path).unwrap().into()).unwrap()).collect();
 
-    let quoted = include_str!("../../../../../docs/guarantees.md").split('`').skip(1).step_by(2);
+    let quoted = include_str!("../../../../../audit/tests.md").split('`').skip(1).step_by(2);
     let names: Vec<&str> = quoted.filter(|word| word.matches('_').count() > 1).collect();
     assert!(names.len() > 50, "only {names:?} were recognised");
     let missing: Vec<_> = names.iter().filter(|name| !code.contains(&format!("fn {name}("))).collect();

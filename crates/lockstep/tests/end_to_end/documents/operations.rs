@@ -1,17 +1,18 @@
-//! `docs/operations.md` quotes the code as it is, and its script runs as it is written but for its bucket.
+//! The manual quotes the code's reasons as they are, and its nightly script runs as written but for its bucket.
 
 use lockstep_store::{Store, absolute_url};
 
 use crate::support::scripts::shell;
 use crate::support::{Cluster, Site, graphs};
 
-const PAGE: &str = include_str!("../../../../../docs/operations.md");
+const NIGHTLY: &str = include_str!("../../../../../docs/nightly.md");
+const TROUBLESHOOTING: &str = include_str!("../../../../../docs/troubleshooting.md");
 
 #[test]
 fn the_nightly_script_gives_one_job_however_often_it_is_run_and_retries_a_failed_night() {
     let site = Site::new();
     let cluster = Cluster::start(&site, 1);
-    let block = PAGE.split("```").find(|block| block.contains("night=")).unwrap();
+    let block = NIGHTLY.split("```").find(|block| block.contains("night=")).unwrap();
     let script = block.replacen("sh\n", "", 1).replace("s3://crawl/cluster", &cluster.store);
     site.write("nightly", script.replace("s3://crawl/", ""));
     let nightly = |words: &str| shell(&site, &format!("sh nightly {words}"));
@@ -34,7 +35,7 @@ fn every_reason_that_the_tables_quote_is_in_the_code() {
         files.map(|file| String::from_utf8_lossy(&crates.get(&file.path).unwrap()).into_owned()).collect();
     let code: String = code.split("\\\n").map(str::trim_start).collect();
 
-    let (_, tables) = PAGE.split_once("## When a job stops").unwrap();
+    let (_, tables) = TROUBLESHOOTING.split_once("## When a job stops").unwrap();
     let first_cells = tables.lines().filter_map(|row| row.split('|').nth(1));
     let quoted = first_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
     let phrases: Vec<&str> = quoted.flat_map(|words| words.split(" … ")).collect();
