@@ -18,7 +18,7 @@ from .job import Options
 from .layout import Array, VertexId
 from .result import PreparedGraph, Result
 from .source import CompileError
-from .vertex import Edge, Master, Messages, Vertex
+from .vertex import Edge, InEdge, Master, Messages, Vertex
 
 bfs = _client.default.bfs
 cdlp = _client.default.cdlp
@@ -27,6 +27,7 @@ lcc = _client.default.lcc
 pagerank = _client.default.pagerank
 prepare = _client.default.prepare
 run = _client.default.run
+scc = _client.default.scc
 shortest_path = _client.default.shortest_path
 sssp = _client.default.sssp
 wcc = _client.default.wcc
@@ -40,6 +41,7 @@ __all__ = [
     "Edge",
     "Error",
     "Fold",
+    "InEdge",
     "Job",
     "JobError",
     "Master",
@@ -67,6 +69,7 @@ __all__ = [
     "prepare",
     "program",
     "run",
+    "scc",
     "shortest_path",
     "sssp",
     "wcc",

@@ -122,6 +122,10 @@ class Client:
         """Finds communities by label propagation, and gives each vertex's label, a vertex's id."""
         return self._run(["cdlp", f"--iterations={iterations}"], edges, options)
 
+    def scc(self, edges: Data, **options: Unpack[Options]) -> Result:
+        """Gives each vertex the smallest id in its strong component."""
+        return self._run(["scc"], edges, options)
+
     def lcc(self, edges: Data, **options: Unpack[Options]) -> Result:
         """Gives each vertex's local clustering coefficient: the share of pairs of neighbours with a link."""
         return self._run(["lcc"], edges, options)

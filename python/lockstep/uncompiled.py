@@ -7,7 +7,8 @@ rounding that follows from it.
 
 import math
 import operator
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
 from . import graphs, tables
@@ -18,7 +19,7 @@ from .inputs import EDGES, INITIAL, ROLES, VERTICES, Role, Table
 from .layout import FLOAT, ID, Layout, ids_of_graph
 from .randomness import EMPTY_RANGE, random_words
 from .source import Place
-from .vertex import SECOND_PASS, Edge
+from .vertex import SECOND_PASS, Edge, InEdge
 
 if TYPE_CHECKING:
     from .definition import Program
@@ -75,6 +76,14 @@ class Job:
         self.responses: dict[int, Any] = {}
         self.aggregates: dict[Fold[Any], Any] = {}
         self.aggregated: dict[Fold[Any], Any] = {}
+
+    @cached_property
+    def in_edges(self) -> dict[int, tuple[InEdge, ...]]:
+        lists: dict[int, list[InEdge]] = {vertex: [] for vertex in self.edges}
+        for source in sorted(self.edges, key=ID.bits):
+            for target, weight in self.edges[source]:
+                lists[target].append(InEdge(source, weight))
+        return {vertex: tuple(edges) for vertex, edges in lists.items()}
 
     def with_numbers(self, rows: dict[Role, list[Any]]) -> dict[Role, list[Any]]:
         """Puts each string id's place in byte order in its stead, as the engine does."""
@@ -224,6 +233,14 @@ class PlainVertex:
         self._job.values[self.id] = self._job.program.value.convert(value)
 
     @property
+    def in_edges(self) -> tuple[InEdge, ...]:
+        return self._job.in_edges[self.id]
+
+    @property
+    def in_degree(self) -> int:
+        return len(self.in_edges)
+
+    @property
     def initial(self) -> Any:
         number = self._job.initial.get(self.id) if self.superstep == 0 else None
         return None if number is None else self._job.program.value.kinds[0].item.convert(number)
@@ -251,12 +268,18 @@ class PlainVertex:
         self._job.requests[self.id] = ID.convert(of)
 
     def send_to_neighbours(self, message: Any) -> None:
+        self._send_along(self.edges, message)
+
+    def send_to_in_neighbours(self, message: Any) -> None:
+        self._send_along(self.in_edges, message)
+
+    def _send_along(self, edges: Iterable[tuple[int, float]], message: Any) -> None:
         program = self._job.program
         message = program.message.convert(message)
         if program.combiner and program.combiner.function in (least, greatest):
             # A compiled program fails for a NaN here, whatever the edges would make of it.
             program.combiner.merge(program.combiner.identity, message)
-        for target, weight in self.edges:
+        for target, weight in edges:
             self.send(
                 target,
                 program.along_edge(own_copy(program.message, message), weight)

@@ -26,6 +26,12 @@ class Edge(NamedTuple):
     """1 if the input gives none."""
 
 
+class InEdge(NamedTuple):
+    source: VertexId
+    weight: float
+    """1 if the input gives none."""
+
+
 class Vertex(Protocol[Value, Sent]):
     """`Vertex[float, int]` has a value of type `float`, and sends and receives messages of type `int`."""
 
@@ -55,6 +61,14 @@ class Vertex(Protocol[Value, Sent]):
         """
 
     @property
+    def in_degree(self) -> int:
+        """How many messages `send_to_in_neighbours` sends."""
+
+    @property
+    def in_edges(self) -> Sequence[InEdge]:
+        """The in-edges, in ascending order of source. Reading them takes a second copy of the edges."""
+
+    @property
     def initial(self) -> Any:
         """In superstep 0, its number in the job's `--initial` file, or None. Typed as the value's first."""
 
@@ -74,6 +88,9 @@ class Vertex(Protocol[Value, Sent]):
 
     def send_to_neighbours(self, message: Sent) -> None:
         """Sends along every edge, through the program's `along_edge`. By far the cheapest way to send."""
+
+    def send_to_in_neighbours(self, message: Sent) -> None:
+        """Sends back along every in-edge, through the program's `along_edge`."""
 
     def send(self, to: VertexId, message: Sent) -> None:
         """Sends to any vertex. The job fails if there is none with that id, unless it `drops_unknown_ids`."""

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{
-    Declarations, Delivery, Edges, Fold, NamedColumn, Output, Program, Rows, VertexId, Weights,
+    Declarations, Delivery, Edges, Fold, InEdges, NamedColumn, Output, Program, Rows, VertexId, Weights,
 };
 use lockstep_protocol::{Footprint, JobSpec, Layout, PartitionId, Position, Span, Summary};
 
@@ -24,6 +24,7 @@ pub trait AnyProgram: Send + Sync {
 /// What a program declares.
 pub struct Traits {
     pub edges: Edges,
+    pub in_edges: InEdges,
     pub weights: Weights,
     pub has_combiner: bool,
     pub any_order: bool,
@@ -47,9 +48,11 @@ impl Traits {
     }
 
     fn declared<P: Program>(declarations: Declarations) -> Traits {
-        let Declarations { edges, weights, delivery, combines, sends_by_id, requests } = declarations;
+        let Declarations { edges, in_edges, weights, delivery, combines, sends_by_id, requests } =
+            declarations;
         Traits {
             edges,
+            in_edges,
             weights,
             has_combiner: combines,
             any_order: delivery == Delivery::AnyOrder,
@@ -71,7 +74,7 @@ impl Traits {
 
     /// Whether no id is used as an address, so that the vertices may have others than the user's.
     pub fn allows_renumbering(&self) -> bool {
-        !self.sends_by_id && self.edges != Edges::Own
+        !self.sends_by_id && self.edges != Edges::Own && self.in_edges != InEdges::Listed
     }
 
     /// The layout on which a job runs best.

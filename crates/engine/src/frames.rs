@@ -22,6 +22,8 @@ use crate::Result;
 pub const BY_SLOT: u8 = 0;
 const ADDRESSED: u8 = 1;
 pub const REQUESTS: u8 = 2;
+/// See `in_edges/frame.rs`.
+pub const TO_MIRRORS: u8 = 9;
 
 /// Says which vertices of `partition` the sender has slots for. `ids` ascend. They stand for so many `named` slots, which
 /// are more if the sender is a relay that has merged its row's lists.

@@ -15,6 +15,7 @@ mod coding;
 mod computation;
 mod error;
 mod frames;
+mod in_edges;
 mod initial;
 mod need;
 mod parallel;

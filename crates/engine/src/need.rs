@@ -3,6 +3,9 @@
 //! Only the vertices' state must be in memory. The rest is in pages, which the member's [`Pager`](crate::Pager) keeps in
 //! whatever memory it is allowed, and otherwise on scratch. Snapshots, initial values, addressed messages and the links are not counted here.
 
+use lockstep_graph::BLOCK_SENDERS;
+use lockstep_program::InEdges;
+
 use crate::plan::shard::Outlet;
 use crate::plan::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
 use crate::slots::stripe::STRIPE_SLOTS;
@@ -22,6 +25,11 @@ const QUEUE_BYTES: u64 = 15;
 const STRIPE_COPIES: u64 = 6;
 /// A thread's working memory for each request of the shard that it computes, at worst.
 const REQUEST_MERGING_BYTES: u64 = 72;
+/// While mirrors are numbered, each has its id in a list with repeats, and a count of edges.
+const MIRROR_NUMBERING_BYTES: u64 = 24;
+const IN_DEGREE_BYTES: u64 = 8;
+/// A batch of messages to in-neighbours takes this much with its frame.
+const IN_EDGE_BATCH_BYTES: u64 = 4 << 20;
 /// Every member keeps each hub's id and its place in an index, and handles its degree and its message.
 const HUB_BYTES: u64 = 96;
 
@@ -41,6 +49,8 @@ pub struct Counts {
     pub has_wide_weights: bool,
     pub rows: u64,
     pub hub_rows: u64,
+    /// These are the distinct targets of the rows, or 0 if they have not been counted.
+    pub slots: u64,
     /// So many values arrive in a busy superstep, from this member too.
     pub inflow_slots: u64,
     /// These are the slots, inwards and outwards, whose last message is kept for compression.
@@ -64,6 +74,7 @@ pub struct Mode {
     pub weight_bytes: u64,
     /// Whether the program reads its vertices' own edges.
     pub reads_edges: bool,
+    pub in_edges: InEdges,
     pub requests: bool,
     pub threads: u64,
     pub combine: bool,
@@ -112,6 +123,7 @@ impl Counts {
         Counts {
             resident_bytes: counts.resident_bytes + id_bytes as u64,
             vertices: plan.own_vertices(),
+            slots: if plan.slots > 0 { plan.slots } else { counts.rows.min(plan.vertices) },
             inflow_slots: plan.inflow_slots(),
             exits: plan.most_exits(),
             arrivals: plan.arrivals,
@@ -150,6 +162,17 @@ impl Need {
             let merging_bytes = (REQUEST_MERGING_BYTES * mode.threads).div_ceil(partitions.max(mode.threads));
             share_bytes += vertices * (2 * (8 + value_bytes) + 8 + merging_bytes);
         }
+        let (mut in_edge_bytes, mut in_edge_thread_bytes) = (0, 0);
+        if mode.in_edges != InEdges::Ignored {
+            let mirrors = if counts.slots > 0 { counts.slots } else { rows }.min(counts.exits + vertices);
+            share_bytes +=
+                mirrors * MIRROR_NUMBERING_BYTES.max(8 + message_bytes) + vertices * IN_DEGREE_BYTES;
+            in_edge_thread_bytes = BLOCK_SENDERS as u64 * message_bytes + IN_EDGE_BATCH_BYTES;
+            // Rows, senders and the others' mirrors each have a number. A message for a mirror waits in a frame.
+            in_edge_bytes = (rows + counts.hub_rows + counts.senders + counts.arrivals) * 4
+                + mirrors * (4 + message_bytes);
+            in_edge_bytes += if mode.in_edges == InEdges::Listed { edges * (8 + weight_bytes) } else { 0 };
+        }
         // A job that settles indexes the hubs' edges once for each thread. Any other does for each partition, and keeps the rows' targets.
         let (hub_indexes, target_bytes) = match mode.settle {
             true => (mode.threads, 0),
@@ -187,9 +210,10 @@ impl Need {
             (false, false) => (0, outlet_bytes + counts.hub_rows * 3),
             (false, true) => (0, 0),
         };
+        let busy_page_bytes = busy_page_bytes + in_edge_bytes;
         let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
         Need {
-            thread_bytes: stripe_bytes + reading_bytes,
+            thread_bytes: stripe_bytes + reading_bytes + in_edge_thread_bytes,
             hub_bytes: hubs * HUB_BYTES,
             share_bytes: share_bytes + if needs_index { index_bytes } else { 0 },
             index_bytes: if needs_index { 0 } else { index_bytes },

@@ -13,7 +13,7 @@
 use std::ffi::{CStr, c_char};
 
 /// Goes up with any change that a library compiled before it would misread.
-pub const VERSION: u64 = 4;
+pub const VERSION: u64 = 5;
 
 pub type Word = u64;
 
@@ -112,4 +112,8 @@ pub struct Callbacks {
     pub initial: unsafe extern "C-unwind" fn(*mut Call, out: *mut Word) -> u64,
     /// Gives the next 64 bits of the call's random stream. Only its first use in a call reads the seed.
     pub random: unsafe extern "C-unwind" fn(*mut Call, seed: u64) -> u64,
+    pub in_degree: unsafe extern "C-unwind" fn(*mut Call) -> u64,
+    pub send_to_in_neighbours: unsafe extern "C-unwind" fn(*mut Call, message: *const Word),
+    /// Writes the source and the weight of an in-edge, whose number is below the in-degree.
+    pub in_edge: unsafe extern "C-unwind" fn(*mut Call, nth: u64, out: *mut [Word; 2]),
 }

@@ -40,6 +40,9 @@ impl<S: Shape> Frame<'_, '_, S> {
         response: Self::response,
         initial: Self::initial,
         random: Self::random,
+        in_degree: Self::in_degree,
+        send_to_in_neighbours: Self::send_to_in_neighbours,
+        in_edge: Self::in_edge,
     };
 
     unsafe fn of<'c>(call: *mut abi::Call) -> &'c mut Self {
@@ -96,6 +99,25 @@ impl<S: Shape> Frame<'_, '_, S> {
             let edge = (extras.edge)(nth);
             out.write([edge.target, edge.weight.to_bits()]);
         }
+    }
+
+    unsafe extern "C-unwind" fn in_degree(call: *mut abi::Call) -> u64 {
+        // SAFETY: the library's promise above.
+        let frame = unsafe { Self::of(call) };
+        frame.host.in_degree(frame.index)
+    }
+
+    unsafe extern "C-unwind" fn send_to_in_neighbours(call: *mut abi::Call, message: *const Word) {
+        // SAFETY: the library's promise above.
+        unsafe {
+            let frame = Self::of(call);
+            frame.host.send_to_in_neighbours(frame.index, frame.read(message));
+        }
+    }
+
+    unsafe extern "C-unwind" fn in_edge(call: *mut abi::Call, nth: u64, out: *mut [Word; 2]) {
+        // SAFETY: the library's promise above.
+        unsafe { Self::edge(call, (*call).out_degree + nth, out) }
     }
 
     unsafe extern "C-unwind" fn request(call: *mut abi::Call, of: u64) {

@@ -4,7 +4,7 @@
 use std::num::NonZero;
 use std::ops::Range;
 
-use lockstep_program::{Declarations, Delivery, Edges, Weights};
+use lockstep_program::{Declarations, Delivery, Edges, InEdges, Weights};
 use serde::Deserialize;
 
 use crate::abi::{VERSION, Word};
@@ -38,6 +38,8 @@ pub struct Manifest {
     pub parameters: Vec<Parameter>,
     #[serde(default = "out", with = "EdgesName")]
     edges: Edges,
+    #[serde(default = "no_in_edges", with = "InEdgesName")]
+    in_edges: InEdges,
     #[serde(default = "ignored", with = "WeightsName")]
     weights: Weights,
     #[serde(default = "next_superstep", with = "DeliveryName")]
@@ -125,6 +127,7 @@ impl Manifest {
     pub fn declarations(&self) -> Declarations {
         Declarations {
             edges: self.edges,
+            in_edges: self.in_edges,
             weights: self.weights,
             delivery: self.delivery,
             combines: self.combiner.is_some(),
@@ -169,6 +172,14 @@ enum EdgesName {
 }
 
 #[derive(Deserialize)]
+#[serde(remote = "InEdges", rename_all = "snake_case")]
+enum InEdgesName {
+    Ignored,
+    Followed,
+    Listed,
+}
+
+#[derive(Deserialize)]
 #[serde(remote = "Weights", rename_all = "snake_case")]
 enum WeightsName {
     Ignored,
@@ -185,6 +196,10 @@ enum DeliveryName {
 
 fn out() -> Edges {
     Edges::Out
+}
+
+fn no_in_edges() -> InEdges {
+    InEdges::Ignored
 }
 
 fn ignored() -> Weights {

@@ -5,8 +5,8 @@
 
 use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Edges, Master, Messages, Parameters, Precision, Program, Vertex, VertexId,
-    Weights, fail,
+    Declarations, Delivery, Edges, InEdges, Master, Messages, Parameters, Precision, Program, Vertex,
+    VertexId, Weights, fail,
 };
 
 use crate::Library;
@@ -48,6 +48,7 @@ impl<S: Shape> Program for Native<S> {
         Ok(Native {
             needs_extras: !declarations.combines
                 || declarations.edges == Edges::Own
+                || declarations.in_edges == InEdges::Listed
                 || arguments.has_initial_values
                 || manifest.random,
             library,

@@ -1,11 +1,12 @@
 //! What a program asks of the engine, gathered in one value.
 
-use crate::{Combiner, Delivery, Edges, Program, Weights};
+use crate::{Combiner, Delivery, Edges, InEdges, Program, Weights};
 
 /// The constants of a [`Program`], which says what each means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Declarations {
     pub edges: Edges,
+    pub in_edges: InEdges,
     pub weights: Weights,
     pub delivery: Delivery,
     /// Whether it has a combiner.
@@ -20,6 +21,7 @@ impl Declarations {
         const {
             let declarations = Declarations {
                 edges: P::EDGES,
+                in_edges: P::IN_EDGES,
                 weights: P::WEIGHTS,
                 delivery: P::DELIVERY,
                 combines: <P::Combiner as Combiner<P::Message>>::COMBINES,
@@ -28,7 +30,7 @@ impl Declarations {
             };
             assert!(
                 declarations.agree(),
-                "a program with Delivery::AnyOrder has a combiner, and sends only to all neighbours"
+                "a program with Delivery::AnyOrder has a combiner, sends only to all neighbours, and ignores in-edges"
             );
             declarations
         }
@@ -37,6 +39,7 @@ impl Declarations {
     /// Whether one program can have them all.
     pub const fn agree(&self) -> bool {
         let sends_singly = self.sends_by_id || self.requests || matches!(self.edges, Edges::Own);
-        matches!(self.delivery, Delivery::NextSuperstep) || (self.combines && !sends_singly)
+        matches!(self.delivery, Delivery::NextSuperstep)
+            || (self.combines && !sends_singly && matches!(self.in_edges, InEdges::Ignored))
     }
 }

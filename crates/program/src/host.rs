@@ -1,6 +1,7 @@
 //! The other side of the trait: what an engine, or a test harness, provides to run a program.
 
 pub use crate::failure::Failure;
+pub use crate::master::Decision;
 use crate::vertex::Unread;
 use crate::{Aggregate, Edge, Fold, Json, Master, Messages, Number, Program, Vertex, VertexId};
 
@@ -12,19 +13,18 @@ pub struct Superstep<P: Program> {
 }
 
 impl<P: Program> Superstep<P> {
-    /// The master step that follows this superstep, whose contributions came to `aggregated`. Gives whether it
-    /// ends the job.
-    pub fn run_master(&self, program: &P, aggregated: &mut Aggregate<P>, has_messages: bool) -> bool {
+    /// The master step that follows this superstep, whose contributions came to `aggregated`.
+    pub fn run_master(&self, program: &P, aggregated: &mut Aggregate<P>, has_messages: bool) -> Decision {
         P::Aggregator::carry(&self.aggregated, aggregated);
         let mut master = Master {
             aggregated,
             superstep: self.number,
             vertex_count: self.vertex_count,
             has_messages,
-            ends_job: false,
+            decision: Decision::default(),
         };
         program.master(&mut master);
-        master.ends_job
+        master.decision
     }
 }
 
@@ -66,6 +66,8 @@ pub trait Host<P: Program> {
     fn send(&mut self, to: VertexId, message: P::Message);
     /// For all but the last such message of a call, which is in its [`Outcome`].
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message);
+    fn in_degree(&self, vertex: usize) -> u64;
+    fn send_to_in_neighbours(&mut self, vertex: usize, message: P::Message);
     fn request(&mut self, vertex: usize, of: VertexId);
     fn response(&self, vertex: usize) -> Option<&P::Value>;
 }
@@ -76,7 +78,8 @@ pub struct Call<'a, P: Program> {
     pub host: &'a mut dyn Host<P>,
     pub vertex: usize,
     pub out_degree: u64,
-    /// Gives the vertex's nth edge. It is apart from the host so that a vertex can send while it walks its edges.
+    /// Gives the vertex's nth edge. Any listed in-edges follow the out-edges, reversed.
+    /// It is apart from the host so that a vertex can send while it walks its edges.
     pub edge: &'a dyn Fn(u64) -> Edge,
     pub value: &'a mut P::Value,
     pub aggregate: &'a mut Aggregate<P>,

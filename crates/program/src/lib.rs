@@ -64,7 +64,7 @@ pub use parameters::{Parameters, Usage};
 pub use random::{Random, split_mix};
 pub use serde_json::Value as Json;
 pub use signedness::{Signedness, parse_id};
-pub use vertex::{Edge, Messages, Vertex};
+pub use vertex::{Edge, InEdge, Messages, Vertex};
 
 /// The user's id modulo 2^64. A program that orders ids or computes with them asks [`Parameters::signedness`]
 /// whether the graph has negative ones.
@@ -90,6 +90,10 @@ pub trait Program: Sized + Send + Sync + 'static {
     // while `Own` costs an index by sender and leaves hubs whole. See journal/built-in-programs.md and
     // journal/placement.md.
     const EDGES: Edges = Edges::Out;
+    // Declare in-edges if the program needs them. Sending against them is several times faster than doubling the
+    // input. They are off because they take an index, and memory for each distinct target of a worker's edges.
+    // See journal/in-edges.md.
+    const IN_EDGES: InEdges = InEdges::Ignored;
     // Declare weights if the program uses them, and `NonNegative` if a negative one would spoil its answer.
     // There is no measured gain. They are off so that other programs neither read nor keep them. No journal
     // entry covers the default; docs/programs.md describes weights.
@@ -223,6 +227,16 @@ pub enum Edges {
     /// As `Out`, and [`Vertex::edges`] lists them one by one, for [`Vertex::send_along`]. All edges of a
     /// vertex then stay on its worker, however many they are.
     Own,
+}
+
+/// What a program does with its vertices' in-edges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InEdges {
+    Ignored,
+    /// It calls [`Vertex::in_degree`] or [`Vertex::send_to_in_neighbours`].
+    Followed,
+    /// It may call [`Vertex::in_edges`] too. That takes a second copy of the edges, with all in-edges of a vertex on its worker.
+    Listed,
 }
 
 /// When a program needs its messages.

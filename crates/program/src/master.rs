@@ -1,6 +1,6 @@
 //! What the master step sees: the whole job, between two supersteps.
 
-use crate::{Aggregate, Program};
+use crate::{Aggregate, Delivery, Program};
 
 /// The argument of [`Program::master`].
 ///
@@ -45,7 +45,14 @@ pub struct Master<'a, P: Program> {
     pub(crate) superstep: u64,
     pub(crate) vertex_count: u64,
     pub(crate) has_messages: bool,
-    pub(crate) ends_job: bool,
+    pub(crate) decision: Decision,
+}
+
+/// What a master step has decided.
+#[derive(Clone, Copy, Default)]
+pub struct Decision {
+    pub ends_job: bool,
+    pub wakes_all: bool,
 }
 
 impl<P: Program> Master<'_, P> {
@@ -67,6 +74,13 @@ impl<P: Program> Master<'_, P> {
     /// Halts every vertex for good, so the values that they have now are the result. The last superstep's
     /// messages still arrive and are counted before the job is done, but nobody reads them.
     pub fn end_job(&mut self) {
-        self.ends_job = true;
+        self.decision.ends_job = true;
+    }
+
+    /// Makes every vertex active in the next superstep. Vertices can thus halt while they wait for the next phase of a
+    /// program, and cost nothing meanwhile. It is not for a program with [`Delivery::AnyOrder`].
+    pub fn wake_all(&mut self) {
+        const { assert!(matches!(P::DELIVERY, Delivery::NextSuperstep), "only strict supersteps can wake all") };
+        self.decision.wakes_all = true;
     }
 }

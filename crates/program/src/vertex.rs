@@ -3,7 +3,9 @@
 use std::fmt::Display;
 
 use crate::host::{Given, Host, Outcome, Superstep};
-use crate::{Aggregate, Combiner, Edges, Fold, Number, Program, Random, VertexId, combine_all, fail};
+use crate::{
+    Aggregate, Combiner, Edges, Fold, InEdges, Number, Program, Random, VertexId, combine_all, fail,
+};
 
 pub struct Vertex<'a, P: Program> {
     pub value: &'a mut P::Value,
@@ -20,6 +22,13 @@ pub struct Vertex<'a, P: Program> {
 pub struct Edge {
     pub target: VertexId,
     /// 1 if the input gives none, or the program ignores weights.
+    pub weight: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct InEdge {
+    pub source: VertexId,
+    /// It is 1 if the input gives none, or the program ignores weights.
     pub weight: f64,
 }
 
@@ -121,6 +130,44 @@ impl<'a, P: Program> Vertex<'a, P> {
         if let Some(earlier) = self.outcome.to_neighbours.replace(message) {
             self.host.send_to_neighbours(self.index, earlier);
         }
+    }
+
+    /// Returns how many messages [`Self::send_to_in_neighbours`] sends. The program must declare [`Program::IN_EDGES`].
+    #[inline]
+    pub fn in_degree(&self) -> u64 {
+        const {
+            assert!(
+                !matches!(P::IN_EDGES, InEdges::Ignored),
+                "a program that counts in-edges declares IN_EDGES"
+            )
+        };
+        self.host.in_degree(self.index)
+    }
+
+    /// Returns all in-edges, in ascending order of source. The vertex stays free to send meanwhile. The program must
+    /// declare [`InEdges::Listed`].
+    pub fn in_edges(&self) -> impl Iterator<Item = InEdge> + use<'a, P> {
+        const {
+            assert!(
+                matches!(P::IN_EDGES, InEdges::Listed),
+                "a program that lists in-edges declares InEdges::Listed"
+            )
+        };
+        let reversed = (self.out_degree..self.out_degree + self.in_degree()).map(self.edge);
+        reversed.map(|Edge { target, weight }| InEdge { source: target, weight })
+    }
+
+    /// Sends `message` back along every in-edge, through [`Program::along_edge`] if weights are used. The program must
+    /// declare [`Program::IN_EDGES`].
+    #[inline]
+    pub fn send_to_in_neighbours(&mut self, message: P::Message) {
+        const {
+            assert!(
+                !matches!(P::IN_EDGES, InEdges::Ignored),
+                "a program that sends along in-edges declares IN_EDGES"
+            )
+        };
+        self.host.send_to_in_neighbours(self.index, message);
     }
 
     /// Sends `message` to any vertex. The job fails if there is none with that id, unless the program

@@ -15,6 +15,8 @@
 
 use lockstep_program::{Edges, Max, Messages, Min, Parameters, Program, Signedness, Sum, Vertex, VertexId};
 
+use crate::order::Order;
+
 /// Labels each vertex with the smallest id in its component, direction ignored.
 #[derive(Default)]
 pub struct Components {
@@ -158,27 +160,4 @@ fn hook(vertex: &mut Vertex<Components>, order: &Order, heard: u64) -> u64 {
         vertex.request(order.id_of(parent));
     }
     label
-}
-
-/// A bijection between ids and labels, in which the pivot has [`PIVOTS_LABEL`].
-struct Order {
-    pivot: VertexId,
-}
-
-impl Order {
-    /// Their product is 1, modulo 2^64.
-    const FACTORS: (u64, u64) = (0x9e37_79b9_7f4a_7c15, 0xf1de_83e1_9937_733d);
-
-    fn label_of(&self, id: VertexId) -> u64 {
-        Order::scramble(id ^ self.pivot, Order::FACTORS.0)
-    }
-
-    fn id_of(&self, label: u64) -> VertexId {
-        Order::scramble(label, Order::FACTORS.1) ^ self.pivot
-    }
-
-    fn scramble(bits: u64, factor: u64) -> u64 {
-        let product = bits.wrapping_mul(factor);
-        (product ^ (product >> 32)).wrapping_mul(factor)
-    }
 }

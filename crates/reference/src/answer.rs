@@ -5,7 +5,7 @@ use lockstep_protocol::{InputSpec, VertexTable};
 use crate::graph::Graph;
 use crate::program::Program;
 use crate::vertices::Vertices;
-use crate::{Error, algorithms, hyperball, neighbourhoods, tables};
+use crate::{Error, algorithms, hyperball, neighbourhoods, strong_components, tables};
 
 pub(crate) struct Answer {
     pub vertices: Vertices,
@@ -46,6 +46,7 @@ impl Answer {
             Program::Harmonic { registers, seed } => {
                 bytemuck::cast_vec(hyperball::harmonic(&graph, registers, seed)?)
             }
+            Program::Scc => strong_components::scc(&graph)?,
             Program::Wcc => algorithms::wcc(&graph)?,
             Program::Checksum { iterations } if is_generated => {
                 algorithms::streamed_checksum(&graph, iterations)?

@@ -12,6 +12,7 @@
 //! | `cdlp` | 8 bytes an edge and about 32 a vertex |
 //! | `lcc` | about 20 bytes an edge and 150 a vertex |
 //! | `wcc` | 8 bytes a vertex; on `generated:duplicates`, nearly nothing |
+//! | `scc` | 4 bytes an edge and about 60 a vertex |
 //! | `harmonic` | 4 bytes an edge, and two for each register of each vertex |
 //! | `checksum` | 16 bytes a vertex of a `generated:` input; of files, 4 an edge and 24 a vertex |
 //!
@@ -36,6 +37,7 @@ mod output;
 mod program;
 mod searches;
 mod shares;
+mod strong_components;
 mod tables;
 #[cfg(test)]
 mod tests;

@@ -16,6 +16,7 @@ pub(crate) enum Program {
     PageRank { iterations: u64, damping: f64, tolerance: Option<f64>, bias: Bias },
     Sssp { sources: BTreeSet<i128>, predecessors: bool },
     Wcc,
+    Scc,
     Checksum { iterations: u64 },
     Bfs { sources: BTreeSet<i128> },
     Cdlp { iterations: u64 },
@@ -99,6 +100,7 @@ impl Program {
                 seed: parameter(spec, "seed")?.unwrap_or(0),
             },
             "wcc" => Program::Wcc,
+            "scc" => Program::Scc,
             "checksum" => Program::Checksum { iterations: parameter(spec, "iterations")?.unwrap_or(20) },
             other => return Err(Error::BadProgram(format!("there is no reference for {other:?}"))),
         })
@@ -111,7 +113,7 @@ impl Program {
     /// Among those after `id`.
     pub fn id_columns(&self) -> &'static [usize] {
         match self {
-            Program::Wcc | Program::Cdlp { .. } => &[0],
+            Program::Wcc | Program::Scc | Program::Cdlp { .. } => &[0],
             Program::Sssp { .. } | Program::Search(_) => &[1, 2],
             _ => &[],
         }

@@ -147,7 +147,7 @@ def length(emitter: Emitter, sequence: Value) -> Value:
     if is_collection(sequence):
         return collections.length(emitter, sequence)
     if is_a(sequence, "edges"):
-        degree: Value = sequence.type.meaning.attribute(emitter, sequence.ir, "out_degree")
+        degree: Value = sequence.type.meaning.length(emitter, sequence.ir)
         return degree
     if is_a(sequence, "set"):
         return decode(emitter, layout.INT, read(emitter, sequence.ir, 1))

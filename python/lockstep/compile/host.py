@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any
 
@@ -13,7 +14,7 @@ from ..definition import Program
 from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, greatest, least
 from ..layout import ArrayOf, Layout, Word
 from ..randomness import EMPTY_RANGE
-from ..vertex import SECOND_PASS, Edge
+from ..vertex import SECOND_PASS, Edge, InEdge
 from . import arrays, collections, memory
 from .arithmetic import as_float, as_int, plain
 from .emitter import (
@@ -32,14 +33,19 @@ from .emitter import (
     describe,
 )
 
-VERSION = 4
+VERSION = 5
 Call = IntEnum(
     "Call",
     "SUPERSTEP VERTEX_COUNT OUT_DEGREE PARAMETERS AGGREGATED AGGREGATE VALUE MESSAGE OUTGOING "
     "HAS_MESSAGE SENT HALTED CALLBACKS",
     start=0,
 )
-Callback = IntEnum("Callback", "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL RANDOM", start=0)
+Callback = IntEnum(
+    "Callback",
+    "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL RANDOM IN_DEGREE SEND_TO_IN_NEIGHBOURS IN_EDGE",
+    start=0,
+)
+ON_IN_EDGES = {Callback.IN_DEGREE, Callback.SEND_TO_IN_NEIGHBOURS, Callback.IN_EDGE}
 Stream = IntEnum("Stream", "CALL HAS_BEGUN", start=0)
 """The words behind `messages`. They are the library's own, and no part of the interface."""
 VOID = ir.VoidType()
@@ -156,12 +162,39 @@ def room_for(emitter: Emitter, of: Layout) -> Any:
     return room
 
 
+@dataclass(eq=False)
+class EdgeList:
+    """A vertex's out-edges, or its in-edges."""
+
+    host: "Host"
+    degree: str
+    callback: Callback
+    item: Layout
+
+    def length(self, emitter: Emitter, call: Any) -> Value:
+        return self.host.attribute(emitter, call, self.degree)
+
+    def edge(self, emitter: Emitter, call: Any, nth: Any, exists: Any) -> Value:
+        if self.host.program.undirected:
+            raise Refusal(
+                "a program that reads its edges cannot be undirected; run the job with --undirected"
+            )
+        words = room_for(emitter, self.item)
+        with emitter.builder.if_then(exists):
+            self.host.call_back(emitter, call, self.callback, VOID, emitter.builder.trunc(nth, I64), words)
+        return load(emitter, self.item, words)
+
+
 class Host:
     """One program's operations on its vertex. It notes which are used, and so what the program declares."""
 
     def __init__(self, program: Program, operation_for: Callable[[Any], Operation]) -> None:
         self.program, self.operation_for = program, operation_for
         self.used: set[Callback] = set()
+        self.edge_lists = {
+            "edges": EdgeList(self, "out_degree", Callback.EDGE, Layout(Edge)),
+            "in_edges": EdgeList(self, "in_degree", Callback.IN_EDGE, Layout(InEdge)),
+        }
         self.aggregators: dict[Fold[Any], int] = {}
         """The first word of each."""
         self.aggregator_names: dict[Fold[Any], str] = {}
@@ -197,8 +230,10 @@ class Host:
             found = cgutils.is_not_null(emitter.builder, words)
             words = emitter.builder.select(found, words, room_for(emitter, self.program.value))
             return emitter.optional(found, load(emitter, self.program.value, words))
-        if name == "edges":
-            return Value(Handle("edges", self), call)
+        if name == "in_degree":
+            return decode(emitter, layout.INT, self.call_back(emitter, call, Callback.IN_DEGREE, I64))
+        if name in self.edge_lists:
+            return Value(Handle("edges", self.edge_lists[name]), call)
         raise Refusal(f"{name} is a method; call it")
 
     def store_message(self, emitter: Emitter, message: Value, words: Any) -> None:
@@ -239,16 +274,6 @@ class Host:
             found = self.call_back(emitter, call, Callback.NEXT_MESSAGE, I64, words)
         return emitter.builder.icmp_unsigned("!=", found, I64(0)), load(emitter, self.program.message, words)
 
-    def edge(self, emitter: Emitter, call: Any, nth: Any, exists: Any) -> Value:
-        if self.program.undirected:
-            raise Refusal(
-                "a program that reads its edges cannot be undirected; run the job with --undirected"
-            )
-        words = room_for(emitter, Layout(Edge))
-        with emitter.builder.if_then(exists):
-            self.call_back(emitter, call, Callback.EDGE, VOID, emitter.builder.trunc(nth, I64), words)
-        return load(emitter, Layout(Edge), words)
-
     # The methods of `Vertex` and `Master`, under their names there.
 
     def random(self, emitter: Emitter, call: Any) -> Value:
@@ -280,6 +305,11 @@ class Host:
             self.call_back(emitter, call, Callback.FLUSH, VOID)
         self.store_message(emitter, message, pointer(emitter, call, Call.OUTGOING))
         write(emitter, call, Call.SENT, 1)
+
+    def send_to_in_neighbours(self, emitter: Emitter, call: Any, message: Value) -> None:
+        words = room_for(emitter, self.program.message)
+        self.store_message(emitter, message, words)
+        self.call_back(emitter, call, Callback.SEND_TO_IN_NEIGHBOURS, VOID, words)
 
     def send(self, emitter: Emitter, call: Any, to: Value, message: Value) -> None:
         words = room_for(emitter, self.program.message)
@@ -317,6 +347,8 @@ class Host:
     def call_back(self, emitter: Emitter, call: Any, which: Callback, returns: ir.Type, *more: Any) -> Any:
         if self.program.priority and which in (Callback.SEND, Callback.EDGE, Callback.REQUEST):
             raise Refusal("a program with a priority reaches other vertices only by send_to_neighbours")
+        if self.program.priority and which in ON_IN_EDGES:
+            raise Refusal("a program with a priority cannot use in-edges")
         self.used.add(which)
         signature = ir.FunctionType(returns, [argument.type for argument in (call, *more)])
         address = read(emitter, pointer(emitter, call, Call.CALLBACKS), which)

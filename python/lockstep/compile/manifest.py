@@ -10,7 +10,7 @@ from ..definition import ABSENT, Parameter, Program
 from ..folds import Broadcast, Max, Min, Sum
 from ..layout import MAX_WORDS, Layout
 from ..source import CompileError, Place
-from .host import VERSION, Callback, Host
+from .host import ON_IN_EDGES, VERSION, Callback, Host
 
 
 def manifest(host: Host, *, signed: bool) -> dict[str, Any]:
@@ -32,7 +32,8 @@ def describe_program(host: Host) -> dict[str, Any]:
     if len(identities) > MAX_WORDS:
         reason = f"the aggregators have {len(identities)} numbers between them, and may have {MAX_WORDS}"
         raise CompileError(Place.of(program.function), reason)
-    weights = "any" if program.along_edge or Callback.EDGE in used else "ignored"
+    weights = "any" if program.along_edge or used & {Callback.EDGE, Callback.IN_EDGE} else "ignored"
+    in_edges = "followed" if used & ON_IN_EDGES else "ignored"
     return {
         "version": VERSION,
         "name": program.name,
@@ -48,6 +49,7 @@ def describe_program(host: Host) -> dict[str, Any]:
         ],
         "parameters": [describe_parameter(parameter) for parameter in program.parameters],
         "edges": "own" if Callback.EDGE in used else "both" if program.undirected else "out",
+        "in_edges": "listed" if Callback.IN_EDGE in used else in_edges,
         "weights": "non_negative" if program.non_negative_weights else weights,
         "delivery": "any_order" if program.priority else "next_superstep",
         "sends_by_id": Callback.SEND in used,

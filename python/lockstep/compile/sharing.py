@@ -10,7 +10,7 @@ from numba.core import types
 from . import arrays
 from .emitter import Emitter, Value
 
-COPYING_METHODS = "aggregate", "broadcast", "send", "send_to_neighbours"
+COPYING_METHODS = "aggregate", "broadcast", "send", "send_to_neighbours", "send_to_in_neighbours"
 
 Path = tuple[str | None, ...]
 """A part of a variable, from the outside in. Each step is a field's name, or None for an index."""

@@ -26,6 +26,8 @@ pub(crate) struct Tally<P: Program> {
     began: Instant,
     /// See [`crate::Computation::latest_costs`].
     pub latest_costs: Vec<Span>,
+    /// Whether the latest master step has woken all vertices. The engine acts on it at once, so it is not saved.
+    pub wakes_all: bool,
 }
 
 impl<P: Program> Tally<P> {
@@ -41,6 +43,7 @@ impl<P: Program> Tally<P> {
             untold,
             began: Instant::now(),
             latest_costs: Vec::new(),
+            wakes_all: false,
         }
     }
 
@@ -80,7 +83,7 @@ impl<P: Program> Tally<P> {
         let (all, mut aggregated) = Note::merge::<P>(rows)?;
         self.reconcile(all.late)?;
         let (ended, has_messages) = (self.superstep(), all.sent > 0 || all.any_held);
-        let ends_job = Stint::Master { superstep: ended.number }
+        let decision = Stint::Master { superstep: ended.number }
             .run(|_| ended.run_master(program, &mut aggregated, has_messages))?;
         let (network_bytes, spent) = (cost.sent_bytes, Spent::of(self.began.elapsed(), cost));
         let network_bytes_between_machines = cost.bytes_between_machines;
@@ -94,7 +97,8 @@ impl<P: Program> Tally<P> {
         self.position.totals.messages_sent += all.sent;
         self.position.totals.spilled_bytes += all.spilled_bytes;
         self.position.superstep += 1;
-        self.position.finished = ends_job || !(all.any_awake || has_messages);
+        self.wakes_all = decision.wakes_all && self.position.totals.vertices > 0;
+        self.position.finished = decision.ends_job || !(all.any_awake || self.wakes_all || has_messages);
         let step = Step {
             unanimous: !all.veto,
             calls: all.calls,

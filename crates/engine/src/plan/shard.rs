@@ -173,6 +173,16 @@ impl Shard {
         self.partition.names.as_ref().map_or(&*self.ids, |names| &names.by_vertex)
     }
 
+    /// Returns the vertices that have these ascending `ids`, if all have one.
+    pub(crate) fn find_all(&self, ids: impl Iterator<Item = u64>) -> Option<Vec<u32>> {
+        let mut vertex = 0;
+        let find = |id| {
+            vertex = self.ids.seek(vertex..self.ids.len(), id);
+            (vertex < self.ids.len() && self.ids.get(vertex) == id).then_some(vertex as u32)
+        };
+        ids.map(find).collect()
+    }
+
     /// Removes from `names` those that its vertices have.
     pub(crate) fn strike_off(&self, names: &mut BTreeSet<u64>) {
         if self.partition.names.is_none() {

@@ -229,6 +229,14 @@ impl<P: Program> Host<P> for Desk<'_, P::Message> {
         unreachable!("a program that settles does not send by id")
     }
 
+    fn in_degree(&self, _: usize) -> u64 {
+        unreachable!("a program that settles ignores in-edges")
+    }
+
+    fn send_to_in_neighbours(&mut self, _: usize, _: P::Message) {
+        unreachable!("a program that settles ignores in-edges")
+    }
+
     fn request(&mut self, _: usize, _: VertexId) {
         unreachable!("a program that settles makes no requests")
     }

@@ -19,6 +19,7 @@ use super::requests::Asked;
 use crate::bits::Set;
 use crate::coding::Encoder;
 use crate::frames::{self, BY_SLOT, REQUESTS};
+use crate::in_edges::MirrorMessages;
 use crate::plan::shard::Shard;
 use crate::slots::inflow::{Delivered, Parcels};
 use crate::slots::relay::{Key, Relay};
@@ -40,12 +41,15 @@ pub(super) enum Waiting<M> {
     Singly(Vec<Arc<Run>>),
 }
 
+/// The messages that a member holds once for all its shards, each of which spreads them along its own edges.
+type Shared<'a, M> = (&'a FromHubs<M>, Option<&'a MirrorMessages<M>>);
+
 /// Of opening an inbox.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Received {
     /// As they were before combining.
     pub messages: u64,
-    /// For those from hubs, in edges.
+    /// For those from hubs and mirrors, in edges.
     pub work: u64,
 }
 
@@ -70,7 +74,7 @@ impl<M: Datum> Inbox<M> {
         &mut self,
         program: &P,
         shard: &Shard,
-        from_hubs: &FromHubs<M>,
+        shared: Shared<M>,
         trays: &Trays<M>,
         buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
@@ -80,9 +84,9 @@ impl<M: Datum> Inbox<M> {
             *tray = trays.0.lock().pop().unwrap_or_default();
             tray.resize(tray.len().max(shard.ids.len()), P::Combiner::empty());
         }
-        self.unopened.take().map_or(Ok(Received::default()), |arrived| {
-            arrived.deliver(program, shard, from_hubs, self, buffers)
-        })
+        self.unopened
+            .take()
+            .map_or(Ok(Received::default()), |arrived| arrived.deliver(program, shard, shared, self, buffers))
     }
 
     /// Returns the pages that opening it reads for its parcels.
@@ -244,12 +248,12 @@ impl<M: Datum> Arrived<M> {
     }
 
     /// Fills the shard's empty `inbox`.
-    /// The order of folding is: parcels by rank, hubs by number, addressed messages as sorted.
+    /// The order of folding is: parcels by rank, hubs by number, mirrors by row, addressed messages as sorted.
     fn deliver<P: Program<Message = M>>(
         mut self,
         program: &P,
         shard: &Shard,
-        from_hubs: &FromHubs<M>,
+        (from_hubs, from_mirrors): Shared<M>,
         inbox: &mut Inbox<M>,
         buffers: &mut [PageBuffer; 2],
     ) -> Result<Received> {
@@ -272,6 +276,23 @@ impl<M: Datum> Arrived<M> {
                 received +=
                     from_hubs.spread(program, shard, |vertex, message| self.push(shard, vertex, message))?
             }
+        }
+        if let Some(from_mirrors) = from_mirrors {
+            let messages = match &mut inbox.messages {
+                Waiting::Combined(combined) => {
+                    from_mirrors.scatter(program, (shard.id, true), buffers, |vertex, message| {
+                        P::Combiner::combine(&mut combined[vertex as usize], message);
+                        inbox.mail.insert(vertex as usize);
+                        Ok(())
+                    })
+                }
+                Waiting::Singly(_) => {
+                    from_mirrors.scatter(program, (shard.id, false), buffers, |vertex, message| {
+                        self.push(shard, vertex, message)
+                    })
+                }
+            }?;
+            received += Received { messages, work: messages };
         }
 
         self.addressees.add_to(&mut inbox.mail);

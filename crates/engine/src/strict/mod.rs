@@ -10,7 +10,8 @@
 //!   (`../spill/sorter.rs`), on disk if need be.
 //!
 //! `neighbours.rs` chooses so that a superstep costs in proportion to its active vertices and messages.
-//! A vertex can also ask for another's value, which takes no message (`requests.rs`).
+//! A vertex can also ask for another's value, which takes no message (`requests.rs`). Messages to in-neighbours go by
+//! way of mirrors (`../in_edges/`).
 //!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
 //! same partitions at the same ranks and the same routes, a strict superstep gives the same bits, unless its sums
@@ -29,7 +30,7 @@ use std::sync::Arc;
 
 use lockstep_net::{Cost, Forward, Mesh, Round};
 use lockstep_program::host::Superstep;
-use lockstep_program::{Datum, Edges, Fold, Program};
+use lockstep_program::{Datum, Edges, Fold, InEdges, Program};
 
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays, Waiting};
@@ -39,6 +40,8 @@ use self::state::{Computed, State};
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
 use crate::coding::{Encoder, Policy};
+use crate::frames::TO_MIRRORS;
+use crate::in_edges::{InEdgeIndex, InEdgeOutbox, MirrorFrames, MirrorMessages};
 use crate::plan::shard::{HUB, Outlet};
 use crate::slots::bins::Bins;
 use crate::slots::rows::Broadcast;
@@ -50,7 +53,7 @@ use crate::spill::sorter::Run;
 use crate::supersteps::Engine;
 use crate::{
     Chore, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step,
-    Watched, parallel_chores, parallel_map,
+    Watched, bits, parallel_chores, parallel_map,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -67,6 +70,9 @@ pub(crate) struct Strict<P: Program> {
     broadcasts: Vec<Broadcast<P::Message>>,
     /// The last superstep's.
     from_hubs: FromHubs<P::Message>,
+    /// The first step makes this, if the program uses in-edges.
+    from_mirrors: Option<MirrorMessages<P::Message>>,
+    in_edges: InEdges,
     trays: Trays<P::Message>,
     bins: Bins<P::Message>,
     coding: Policy,
@@ -106,10 +112,17 @@ type Compute<'a, P> = &'a dyn Fn(&mut Strict<P>, &Round<Error>) -> Result<Vec<Ou
 
 impl<P: Program> Engine<P> for Strict<P> {
     fn step(&mut self, mesh: &Mesh, tally: &mut Tally<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
+        if self.in_edges != InEdges::Ignored && self.from_mirrors.is_none() {
+            let index = InEdgeIndex::agree(mesh, &self.plan, &self.settings.spill, self.in_edges)?;
+            self.from_mirrors = Some(MirrorMessages::new(index));
+        }
         let superstep = tally.superstep();
         let compute = |engine: &mut Self, round: &Round<Error>| engine.compute(mesh, &superstep, round);
         let (rows, cost, work) = self.exchange(mesh, superstep.number, &compute, &|| tally.note(vote()))?;
         let (all, step) = tally.advance(&self.program, rows, cost, work)?;
+        if tally.wakes_all {
+            self.states.iter_mut().for_each(|state| state.awake = bits::all(state.values.len()).into());
+        }
         tally.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
         Chore::Data.run(|| self.from_hubs.replace(&all.from_hubs))?;
         Ok(step)
@@ -118,7 +131,8 @@ impl<P: Program> Engine<P> for Strict<P> {
     fn take_in(&mut self) -> Result<u64> {
         let received =
             parallel_chores(self.plan.shards.iter().zip(&mut self.states), |buffers, (shard, state)| {
-                state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays, buffers)
+                let shared = (&self.from_hubs, self.from_mirrors.as_ref());
+                state.inbox.open(&*self.program, shard, shared, &self.trays, buffers)
             })?;
         Ok(received.iter().map(|received| received.messages).sum())
     }
@@ -200,6 +214,8 @@ impl<P: Program> Strict<P> {
         Ok(Strict {
             coding: Chore::Building.run(|| Policy::new(&*program, settings.compression)),
             bins,
+            in_edges: Chore::Building.run(|| program.declarations().in_edges),
+            from_mirrors: None,
             program,
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,
@@ -225,13 +241,19 @@ impl<P: Program> Strict<P> {
         let unknown_ids = if drops_unknown_ids { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
         let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep);
         let arrivals = Watched::new(Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder));
-        let receive = |from, messages, frame, forward: Forward| {
+        let for_mirrors = MirrorFrames::default();
+        let receive = |from, messages, frame: Vec<u8>, forward: Forward| {
+            if frame.first() == Some(&TO_MIRRORS) {
+                return for_mirrors.receive(&plan, frame);
+            }
             Chore::Data.run(|| arrivals.receive::<P>(from, messages, frame, forward))
         };
         let round = mesh.relaying_round(&receive);
 
         let mut shards = Watched::new(compute(self, &round)?);
-        self.only_broadcast = shards.iter().all(|it| it.sent.addressed == 0 && it.sent.from_hubs.is_empty());
+        self.only_broadcast = shards
+            .iter()
+            .all(|it| it.sent.addressed + it.sent.along_in_edges == 0 && it.sent.from_hubs.is_empty());
         self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
         self.send_by_slot(&shards, &round, encoder)?;
@@ -247,6 +269,9 @@ impl<P: Program> Strict<P> {
         }
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_inner().into_shards()?) {
             state.inbox.unopened = Some(arrived);
+        }
+        if let Some(from_mirrors) = &mut self.from_mirrors {
+            from_mirrors.replace(for_mirrors)?;
         }
         Ok((rows, cost, work))
     }
@@ -267,11 +292,14 @@ impl<P: Program> Strict<P> {
             |buffers: &mut [PageBuffer; 2], ((first_shard, ((shard, state), broadcast)), next_pages)| {
                 mesh.interrupt().check()?;
                 next_pages.into_iter().for_each(|page| _ = page.read_ahead());
-                let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays, buffers)?;
+                let shared = (&self.from_hubs, self.from_mirrors.as_ref());
+                let received = state.inbox.open(program, shard, shared, &self.trays, buffers)?;
                 let outlets = if state.has_active() { shard.read_outlets(&mut buffers[0])? } else { &[] };
                 let responses = std::mem::take(&mut state.responses);
                 let mut outbox =
                     Outbox::new(program, plan, (shard, outlets), round, &self.settings).with(responses);
+                outbox.in_edges =
+                    self.from_mirrors.as_ref().map(|it| InEdgeOutbox::new(plan, &it.index, first_shard));
                 let stint =
                     Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
                 let computed = stint.run(|caller| {
@@ -370,7 +398,7 @@ impl<P: Program> Strict<P> {
             note.late.received += received.messages;
             note.calls += computed.calls;
             note.any_awake |= computed.any_awake;
-            note.sent += by_slot + sent.addressed + sent.along_hub_edges;
+            note.sent += by_slot + sent.addressed + sent.along_hub_edges + sent.along_in_edges;
             P::Aggregator::fold(&mut aggregate, computed.aggregate);
             Datum::encode_all(&sent.from_hubs, &mut note.from_hubs);
         }

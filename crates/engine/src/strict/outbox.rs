@@ -7,6 +7,7 @@ use lockstep_program::{Edges, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
+use crate::in_edges::InEdgeOutbox;
 use crate::plan::shard::{HUB, Hub, Outlet, Shard};
 use crate::slots::totals::along;
 use crate::{Caller, Error, Plan, Result, Settings, frames};
@@ -27,6 +28,8 @@ pub(super) struct Outbox<'a, P: Program> {
     batch_bytes: usize,
     sent: Sent<P::Message>,
     responses: Reader<P::Value>,
+    /// The caller sets this for the calls of a program that uses in-edges.
+    pub in_edges: Option<InEdgeOutbox<'a, P::Message>>,
     /// The program cannot be handed an error, so the first waits here, and later messages are dropped.
     failure: Option<Error>,
 }
@@ -39,6 +42,8 @@ pub(super) struct Sent<M> {
     pub from_hubs: Vec<(u32, M)>,
     /// How many messages those will be.
     pub along_hub_edges: u64,
+    /// How many went to in-neighbours, other than those that were addressed.
+    pub along_in_edges: u64,
     /// What it took to find the senders' edges, in edges scanned.
     pub finding: u64,
     /// These are left for the caller to send.
@@ -64,6 +69,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             batch_bytes: 0,
             sent: Sent::default(),
             responses: Responses::default().into_reader(),
+            in_edges: None,
             failure: None,
         }
     }
@@ -79,6 +85,7 @@ impl<'a, P: Program> Outbox<'a, P> {
     }
 
     pub fn finish(mut self) -> Result<Sent<P::Message>> {
+        self.flush_in_edges();
         self.flush();
         self.failure.map_or(Ok(self.sent), Err)
     }
@@ -108,6 +115,16 @@ impl<'a, P: Program> Outbox<'a, P> {
             Ok(finding) => self.sent.finding += finding,
             Err(error) => _ = self.failure.get_or_insert(error),
         }
+    }
+
+    fn flush_in_edges(&mut self) {
+        let Some(mut in_edges) = self.in_edges.take_if(|_| self.failure.is_none()) else { return };
+        let (program, combine, round) = (self.program, self.settings.combine, self.round);
+        match in_edges.flush(program, combine, round, &mut |hub, message| self.send(hub, message)) {
+            Ok(messages) => self.sent.along_in_edges += messages,
+            Err(error) => _ = self.failure.get_or_insert(error),
+        }
+        self.in_edges = Some(in_edges);
     }
 
     fn flush(&mut self) {
@@ -163,6 +180,19 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
         self.batch.push((to, message));
         if self.batch_bytes >= BATCH_BYTES {
             self.flush();
+        }
+    }
+
+    #[inline]
+    fn in_degree(&self, vertex: usize) -> u64 {
+        self.in_edges.as_ref().expect("the program has declared in-edges").in_degree(vertex)
+    }
+
+    #[inline]
+    fn send_to_in_neighbours(&mut self, vertex: usize, message: P::Message) {
+        let in_edges = self.in_edges.as_mut().expect("the program has declared in-edges");
+        if self.failure.is_none() && in_edges.push(vertex, message) {
+            self.flush_in_edges();
         }
     }
 

@@ -9,6 +9,7 @@ use super::outbox::Outbox;
 use super::requests::Responses;
 use crate::bits::Set;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
+use crate::in_edges::InEdgeOutbox;
 use crate::partition::EdgeReader;
 use crate::plan::shard::{HUB, Shard};
 use crate::slots::rows::Broadcast;
@@ -132,6 +133,7 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
     let outlets = if active.is_empty() { &[] } else { &outbox.outlets[..values.len()] };
     let edges = &EdgeReader::new(&shard.partition.own);
+    let in_edges = &outbox.in_edges.as_ref().map(InEdgeOutbox::reader);
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
     for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
@@ -151,7 +153,10 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             };
             let value = &mut values[vertex];
             let edge = &move |nth| {
-                let (target, weight) = edges.out_edge(outlet.place as usize, nth as usize);
+                let (target, weight) = match in_edges {
+                    Some(in_edges) if nth >= out_degree => in_edges.in_edge(vertex, nth - out_degree),
+                    _ => edges.out_edge(outlet.place as usize, nth as usize),
+                };
                 Edge { target, weight }
             };
             let call =

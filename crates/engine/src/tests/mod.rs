@@ -3,6 +3,7 @@ mod cluster;
 mod coding;
 mod components;
 mod finished;
+mod in_edges;
 mod initial;
 mod large_counts;
 mod malformed;

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use lockstep_engine::{Error, InitialValues, Pager, Result, Traits};
-use lockstep_program::{Edges, Weights};
+use lockstep_program::{Edges, InEdges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
 use parking_lot::Mutex;
 
@@ -71,6 +71,7 @@ pub struct Budget {
     /// Known once the graph is built.
     pub settles: bool,
     pub(super) reads_edges: bool,
+    pub(super) in_edges: InEdges,
     pub(super) requests: bool,
     pub(super) snapshots: bool,
     /// For each vertex, until superstep 0 is over.
@@ -96,6 +97,7 @@ impl Budget {
             sends_singly: !combine || traits.sends_by_id,
             may_settle: traits.may_settle(spec),
             reads_edges: traits.edges == Edges::Own,
+            in_edges: traits.in_edges,
             requests: traits.requests,
             snapshots: spec.checkpoint_every != Some(0),
             initial_bytes: if spec.input.initial.is_some() { InitialValues::VERTEX_BYTES } else { 0 },
@@ -132,6 +134,7 @@ impl Budget {
             may_settle: false,
             settles: false,
             reads_edges: false,
+            in_edges: InEdges::Ignored,
             requests: false,
             snapshots: false,
             initial_bytes: 0,

@@ -118,6 +118,7 @@ impl Budget {
             message_bytes: self.message_bytes,
             weight_bytes: self.weight_bytes,
             reads_edges: self.reads_edges,
+            in_edges: self.in_edges,
             requests: self.requests,
             threads: self.threads,
             combine: self.combine,

@@ -9,13 +9,14 @@ use lockstep_native::Library;
 use lockstep_program::{Parameters, Program, Usage};
 use lockstep_programs::{
     BreadthFirst, Checksum, Clustering, Communities, Components, DistanceSearch, EachSource, Harmonic,
-    PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, WeightedPageRank,
+    PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, StrongComponents,
+    WeightedPageRank,
 };
 use lockstep_protocol::ProgramSpec;
 
 use crate::display;
 
-pub const NAMES: [&str; 8] = ["pagerank", "sssp", "bfs", "wcc", "cdlp", "lcc", "harmonic", "checksum"];
+pub const NAMES: [&str; 9] = ["pagerank", "sssp", "bfs", "wcc", "scc", "cdlp", "lcc", "harmonic", "checksum"];
 
 struct Builtin {
     build: fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
@@ -41,6 +42,7 @@ impl Builtin {
             "lcc" => Ok(Builtin::of::<Clustering>()),
             "harmonic" => Ok(harmonic(spec)),
             "wcc" => Ok(Builtin::of::<Components>()),
+            "scc" => Ok(Builtin::of::<StrongComponents>()),
             "checksum" => Ok(Builtin::of::<Checksum>()),
             other => Err(format!("there is no program {other:?}; try one of {}", NAMES.join(", "))),
         }

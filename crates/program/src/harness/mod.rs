@@ -79,6 +79,8 @@ struct State<V> {
     value: V,
     halted: bool,
     edges: Vec<Edge>,
+    /// These are reversed.
+    in_edges: Vec<Edge>,
 }
 
 impl<P: Program> Harness<P> {
@@ -184,11 +186,14 @@ impl<P: Program> Harness<P> {
             let respond = |(asker, of)| Some((asker, vertices.get(&of)?.value.clone()));
             responses = sent.requests.into_iter().filter_map(respond).collect();
             inboxes = sent.messages;
-            let ends_job = superstep.run_master(program, &mut aggregate, !inboxes.is_empty());
+            let decision = superstep.run_master(program, &mut aggregate, !inboxes.is_empty());
             aggregates.push(aggregate.clone());
             (superstep.number, superstep.aggregated) = (superstep.number + 1, aggregate);
-            if ends_job {
+            if decision.ends_job {
                 break;
+            }
+            if decision.wakes_all {
+                vertices.values_mut().for_each(|vertex| vertex.halted = false);
             }
         }
         let values = vertices.into_iter().map(|(id, vertex)| (id, vertex.value)).collect();
@@ -209,15 +214,15 @@ impl<P: Program> Harness<P> {
                     ));
                 }
             };
-            vertices.entry(source).or_default().edges.push(Edge { target, weight });
-            vertices
-                .entry(target)
-                .or_default()
-                .edges
-                .extend(both_ways.then_some(Edge { target: source, weight }));
+            for (source, target) in
+                std::iter::once((source, target)).chain(both_ways.then_some((target, source)))
+            {
+                vertices.entry(source).or_default().edges.push(Edge { target, weight });
+                vertices.entry(target).or_default().in_edges.push(Edge { target: source, weight });
+            }
         }
-        for state in vertices.values_mut() {
-            state.edges.sort_by_key(|edge| (edge.target, edge.weight.to_bits()));
+        for edges in vertices.values_mut().flat_map(|state| [&mut state.edges, &mut state.in_edges]) {
+            edges.sort_by_key(|edge| (edge.target, edge.weight.to_bits()));
         }
         match self.program.required_vertices().into_iter().find(|id| !vertices.contains_key(id)) {
             Some(id) => Err(format!("the program was given {id}, which is not a vertex")),
@@ -234,17 +239,19 @@ impl<P: Program> Harness<P> {
         responses: &BTreeMap<VertexId, P::Value>,
     ) -> (Sent<P::Message>, Aggregate<P>) {
         let (program, mut sent, mut aggregate) = (&self.program, Sent::default(), P::Aggregator::identity());
-        for (&id, State { value, halted, edges }) in vertices {
+        for (&id, State { value, halted, edges, in_edges }) in vertices {
             let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
             inbox.sort_by(Datum::order);
             let (given, response) = (self.given.get(&id).copied().unwrap_or_default(), responses.get(&id));
-            let mut post = Post { program, id, given, edges, response, sent: &mut sent };
+            let mut post = Post { program, id, given, edges, in_edges, response, sent: &mut sent };
             let call = Call {
                 superstep,
                 host: &mut post,
                 vertex: 0,
                 out_degree: edges.len() as u64,
-                edge: &|nth| edges[nth as usize],
+                edge: &|nth| {
+                    *edges.get(nth as usize).unwrap_or_else(|| &in_edges[nth as usize - edges.len()])
+                },
                 value,
                 aggregate: &mut aggregate,
             };

@@ -10,6 +10,8 @@ pub(super) struct Post<'a, P: Program> {
     pub id: VertexId,
     pub given: Given,
     pub edges: &'a [Edge],
+    /// These are reversed.
+    pub in_edges: &'a [Edge],
     pub response: Option<&'a P::Value>,
     pub sent: &'a mut Sent<P::Message>,
 }
@@ -45,7 +47,21 @@ impl<P: Program> Host<P> for Post<'_, P> {
     }
 
     fn send_to_neighbours(&mut self, _: usize, message: P::Message) {
-        for edge in self.edges {
+        self.send_along(self.edges, message);
+    }
+
+    fn in_degree(&self, _: usize) -> u64 {
+        self.in_edges.len() as u64
+    }
+
+    fn send_to_in_neighbours(&mut self, _: usize, message: P::Message) {
+        self.send_along(self.in_edges, message);
+    }
+}
+
+impl<P: Program> Post<'_, P> {
+    fn send_along(&mut self, edges: &[Edge], message: P::Message) {
+        for edge in edges {
             let message = match P::WEIGHTS {
                 Weights::Ignored => message.clone(),
                 _ => self.program.along_edge(message.clone(), edge.weight),

@@ -99,6 +99,7 @@ fn every_program_and_option_takes_negative_ids() {
         "wcc --vertices listed.txt",
         "cdlp",
         "lcc",
+        "scc",
         "checksum",
         "bfs --source -5,-1 --source 0",
         "pagerank --personalise -1,0 --initial initial.tsv",

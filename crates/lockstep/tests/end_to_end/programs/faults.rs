@@ -60,3 +60,17 @@ fn counters_on_their_way_outlive_a_worker() {
     let report = job.finish_with_the_same_rows();
     assert!(before.superstep < report.superstep, "the kill came too late");
 }
+
+#[test]
+fn messages_against_the_edges_outlive_a_worker() {
+    // The search goes round the ring in supersteps 2 to 200, and then back. Trimming the tail takes until superstep 1,400.
+    let ring = (0..200).map(|id| (id, (id + 1) % 200));
+    let tail = (199..1200).map(|id| (id, id + 1)).chain([(1200, 1200), (0, 1), (0, 1)]);
+    let mut rig = start(Folder, Graph(ring.chain(tail).collect()).renamed(graphs::scramble));
+    let mut job = rig.submit("job", ("scc", ""), [2, 3], "--checkpoint-every 10");
+    let before = job.advance_past_checkpoint(210);
+    rig.kill("w1", Target::Both);
+    let report = job.finish_with_the_same_rows();
+    assert!(before.superstep < report.superstep, "the kill came too late");
+    assert_eq!(names(&report), ["w0", "w2"]);
+}

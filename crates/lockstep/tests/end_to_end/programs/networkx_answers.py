@@ -64,6 +64,7 @@ def answers(graph, is_undirected):
     yield f"sssp --source {sources}", distances(graph, "weight", math.inf)
     yield f"bfs --source {sources}", distances(graph, lambda *_: 1, 2**63 - 1)
     yield "wcc", {vertex: min(part) for part in nx.weakly_connected_components(graph) for vertex in part}
+    yield "scc", {vertex: min(part) for part in nx.strongly_connected_components(graph) for vertex in part}
     yield "cdlp", communities(graph)
     yield "lcc", clustering(graph, is_undirected)
 

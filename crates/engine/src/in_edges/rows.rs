@@ -1,0 +1,104 @@
+//! Finds the rows of a block whose targets have sent a message.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use lockstep_graph::{BlockView, RowShape, words};
+
+use crate::partition::BlockPage;
+use crate::{Page, PageBuffer, PageKind, Pager, Result};
+
+/// Searching for a target's row costs about as much as passing over this many rows.
+const SEARCH_COST: usize = 8;
+
+/// A block with a number for each row's target, and for each sender. The targets' numbers ascend as their ids do.
+pub(super) struct NumberedBlock {
+    block: BlockPage,
+    numbers: Page,
+}
+
+pub(super) struct NumberedView<'a> {
+    pub block: BlockView<'a>,
+    targets: &'a [u32],
+    pub senders: &'a [u32],
+}
+
+impl NumberedBlock {
+    pub fn new(block: &BlockPage, targets: &[u32], senders: &[u32], pager: &Arc<Pager>) -> Result<Self> {
+        let mut numbers = Vec::new();
+        words::put(&mut numbers, targets);
+        words::put(&mut numbers, senders);
+        Ok(NumberedBlock { block: block.clone(), numbers: pager.keep(PageKind::Tape, numbers)? })
+    }
+
+    pub fn read<'a>(&self, [block, numbers]: &'a mut [PageBuffer; 2]) -> Result<NumberedView<'a>> {
+        let input = &mut self.numbers.read_as(numbers)?;
+        let (targets, senders) = (words::take(input), words::take(input));
+        Ok(NumberedView { block: self.block.read(block)?, targets, senders })
+    }
+}
+
+impl NumberedView<'_> {
+    /// Calls `visit` with each index in the ascending list `sent` whose target has a row, and with that row's edges. Returns
+    /// how many edges those were. Unless it is empty, `first_index` has each target's first index in `sent`, or one out of range.
+    #[inline]
+    pub fn visit(
+        &self,
+        sent: &[u32],
+        first_index: &[u32],
+        mut visit: impl FnMut(usize, Range<usize>),
+    ) -> u64 {
+        let mut count = 0;
+        for class in self.block.classes() {
+            let (targets, shape) = (&self.targets[class.range()], self.block.shape(class));
+            let mut found = |index: usize, row: usize| {
+                let edges = match &shape {
+                    RowShape::Short { edges, length } => {
+                        edges.start + row * length..edges.start + (row + 1) * length
+                    }
+                    RowShape::Long { bounds } => bounds[row] as usize..bounds[row + 1] as usize,
+                };
+                count += edges.len() as u64;
+                visit(index, edges);
+            };
+            if first_index.is_empty() || sent.len() * SEARCH_COST < targets.len() {
+                join(sent, targets, found);
+                continue;
+            }
+            for (row, target) in targets.iter().enumerate() {
+                let mut index = first_index[*target as usize] as usize;
+                while sent.get(index) == Some(target) {
+                    found(index, row);
+                    index += 1;
+                }
+            }
+        }
+        count
+    }
+}
+
+/// A leapfrog join: calls `found` with the indices of each pair of equal items. Both lists ascend, and only `left` has repeats.
+#[inline]
+pub(super) fn join(left: &[u32], right: &[u32], mut found: impl FnMut(usize, usize)) {
+    let (mut in_left, mut in_right) = (0, 0);
+    while let Some((&a, &b)) = left.get(in_left).zip(right.get(in_right)) {
+        if a == b {
+            found(in_left, in_right);
+            in_left += 1;
+        } else if a < b {
+            in_left += count_below(&left[in_left..], b);
+        } else {
+            in_right += count_below(&right[in_right..], a);
+        }
+    }
+}
+
+/// Gallops from the start of the ascending `items`, so it is quick if few are below the `bound`.
+#[inline]
+pub(super) fn count_below<T: Copy + Ord>(items: &[T], bound: T) -> usize {
+    let (mut start, mut end) = (0, 1);
+    while items.get(end - 1).is_some_and(|&item| item < bound) {
+        (start, end) = (end, 2 * end);
+    }
+    start + items[start..items.len().min(end - 1)].partition_point(|&item| item < bound)
+}

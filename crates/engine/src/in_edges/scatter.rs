@@ -1,0 +1,62 @@
+//! The backward edge loop: carries the messages of a block's targets to its senders.
+
+use lockstep_program::{Combiner, Program};
+
+use super::rows::NumberedView;
+use crate::slots::totals::along;
+
+/// Messages are combined by sender first if there is one for every so many of the block's senders.
+const BUSY_SHARE: usize = 16;
+
+/// The messages of some targets. See [`NumberedView::visit`].
+pub(super) struct Sent<'a, M> {
+    pub targets: &'a [u32],
+    pub messages: &'a [M],
+    pub first_index: &'a [u32],
+}
+
+pub(super) struct Scatter<'a, P: Program> {
+    program: &'a P,
+    combine: bool,
+    /// These are by sender, and small enough to stay in a core's cache. They are empty between blocks.
+    totals: Vec<P::Message>,
+    has_message: Vec<bool>,
+}
+
+impl<'a, P: Program> Scatter<'a, P> {
+    pub fn new(program: &'a P, combine: bool) -> Self {
+        Scatter { program, combine, totals: Vec::new(), has_message: Vec::new() }
+    }
+
+    /// Hands `deliver` the messages with their receivers' numbers in the block. Returns how many there were before combining.
+    pub fn run(
+        &mut self,
+        view: &NumberedView,
+        sent: &Sent<P::Message>,
+        deliver: &mut dyn FnMut(usize, P::Message),
+    ) -> u64 {
+        let (program, block) = (self.program, view.block);
+        let on_edge =
+            |index: usize, edge: usize| along(program, &sent.messages[index], || block.weights[edge]);
+        if !self.combine || sent.targets.len() * BUSY_SHARE < block.sender_count() {
+            return view.visit(sent.targets, sent.first_index, |index, edges| {
+                edges.for_each(|edge| deliver(block.senders()[edge].into(), on_edge(index, edge)))
+            });
+        }
+        self.totals.resize(block.sender_count(), P::Combiner::empty());
+        self.has_message.resize(block.sender_count(), false);
+        let (totals, has_message) = (&mut self.totals[..], &mut self.has_message[..]);
+        let count = view.visit(sent.targets, sent.first_index, |index, edges| {
+            for (edge, &sender) in edges.clone().zip(&block.senders()[edges]) {
+                P::Combiner::combine(&mut totals[usize::from(sender)], on_edge(index, edge));
+                has_message[usize::from(sender)] = true;
+            }
+        });
+        for (sender, (total, has_message)) in totals.iter_mut().zip(has_message).enumerate() {
+            if std::mem::take(has_message) {
+                deliver(sender, std::mem::replace(total, P::Combiner::empty()));
+            }
+        }
+        count
+    }
+}
