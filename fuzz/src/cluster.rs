@@ -108,7 +108,7 @@ pub fn run_on(computation: &mut dyn Computation, mesh: &Mesh) -> Result<()> {
             computation.step(mesh, &|| false)?;
         }
     }
-    computation.snapshot(mesh).map(drop)
+    computation.save(mesh, &|_, _| Ok(())).map(drop)
 }
 
 /// It makes no call, sends no ping, and times nobody out.

@@ -75,15 +75,14 @@ pub fn checkpoint_seeds() -> Seeds {
         let mut computation = job.start(lone_mesh()).unwrap();
         while computation.position().superstep < 3 && !computation.position().finished {
             computation.step(lone_mesh(), &|| false).unwrap();
-            let snapshot = computation.snapshot(lone_mesh()).unwrap();
-            let mut pieces = vec![snapshot.header.clone()];
-            for id in snapshot.partitions() {
-                let mut keep = |piece: &[u8]| {
-                    pieces.push(tagged(id.index(), piece));
-                    Ok(())
-                };
-                snapshot.read(id, &mut keep).unwrap();
-            }
+            let (sender, saved) = std::sync::mpsc::channel();
+            let keep = |id: PartitionId, pieces: &[&[u8]]| {
+                pieces.iter().for_each(|piece| sender.send(tagged(id.index(), piece)).unwrap());
+                Ok(())
+            };
+            let mut pieces = vec![computation.save(lone_mesh(), &keep).unwrap()];
+            pieces.extend(saved.try_iter());
+            pieces[1..].sort_by_key(|piece| piece[0]);
             seeds.push(tagged(number, &join(pieces)));
         }
     }

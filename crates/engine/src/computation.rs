@@ -7,12 +7,12 @@ use lockstep_net::Mesh;
 use lockstep_program::{
     Declarations, Delivery, Edges, Fold, InEdges, NamedColumn, Output, Program, Rows, VertexId, Weights,
 };
-use lockstep_protocol::{Footprint, JobSpec, Layout, PartitionId, Position, Span, Summary};
+use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span, Summary};
 
 use crate::settle::Settling;
 use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
-use crate::{Chore, Compression, InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
+use crate::{Chore, Compression, InitialValues, Plan, ReadPieces, Result, Spent, Spill, WritePieces};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -117,19 +117,13 @@ pub trait Computation: Send + Sync {
     /// Their names, and their values after the last superstep.
     fn aggregators(&self) -> Vec<(String, String)>;
 
-    /// Copies the state at the start of the next superstep.
-    fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot>;
-
-    /// Hands that state to `write`, one partition at a time from each thread, and keeps none of it. Returns the header.
-    fn save(&mut self, mesh: &Mesh, write: &(dyn Fn(&Snapshot) -> Result<()> + Sync)) -> Result<Vec<u8>>;
+    /// Streams the state at the start of the next superstep to `write`, from several threads. Returns the header, which is the
+    /// same on all members: the position, the aggregate and, for a job that settles, the priority threshold.
+    fn save(&mut self, mesh: &Mesh, write: &WritePieces) -> Result<Vec<u8>>;
 
     /// Takes up the state of snapshots that any members took of the same superstep. It does not wait for peers: if
     /// the snapshots left their inboxes out, the next step first sends those messages again.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
-
-    /// Completes the restore of a partition that was given [`Snapshot::read_vertices`]. Its messages stay where they are, so
-    /// they need no room a second time.
-    fn share_messages(&mut self, snapshot: &Snapshot, partition: PartitionId);
 
     /// The results of some vertices of one of the plan's shards.
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows;

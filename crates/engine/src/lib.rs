@@ -45,7 +45,7 @@ pub use plan::vertices::KnownVertices;
 pub use plan::{Plan, PlanRoom};
 pub use settle::settling_pays;
 pub use slots::stripe::STRIPE_SLOTS;
-pub use snapshot::{BlockHash, Change, ReadPieces, Snapshot, apply_difference};
+pub use snapshot::{ReadPieces, WritePieces};
 pub use spill::folder::MakeRoom;
 pub use spill::pager::{Page, PageBuffer, PageKind, Pager, Reservation};
 pub use spill::read_ahead::ReadAhead;

@@ -11,13 +11,12 @@ use std::sync::Arc;
 use lockstep_net::Mesh;
 use lockstep_program::host::report_aggregators;
 use lockstep_program::{Program, Rows};
-use lockstep_protocol::{PartitionId, Span, Summary};
+use lockstep_protocol::{Span, Summary};
 
 use crate::barrier::Tally;
 use crate::snapshot::Snapshotter;
-use crate::spill::sorter::Run;
 use crate::{
-    Chore, Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, Watched, parallel_map,
+    Chore, Computation, Error, Plan, Position, ReadPieces, Result, Step, Watched, WritePieces, parallel_map,
     snapshot,
 };
 
@@ -30,16 +29,16 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
     /// to this member.
     fn take_in(&mut self) -> Result<u64>;
 
-    /// The snapshot's header begins with the tally's.
-    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Snapshot>;
+    /// Writes a snapshot and returns its header, which begins with the tally's.
+    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Vec<u8>>;
 
-    /// Returns a snapshot without inboxes, if all members can regenerate all that they sent in the last superstep.
+    /// Writes a snapshot without inboxes, if all members can regenerate all that they sent in the last superstep.
     fn light_snapshot(
         &self,
         _snapshotter: &Snapshotter,
         _mesh: &Mesh,
         _tally: &mut Tally<P>,
-    ) -> Result<Option<Snapshot>> {
+    ) -> Result<Option<Vec<u8>>> {
         Ok(None)
     }
 
@@ -51,9 +50,6 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
 
     /// `header` is what follows the tally's part.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
-
-    /// Gives a shard that has been restored its uncombined messages, if the engine has such.
-    fn adopt_runs(&mut self, _shard: usize, _runs: Vec<Arc<Run>>) {}
 
     /// Of one of the plan's shards.
     fn values(&self, shard: usize) -> &[P::Value];
@@ -67,15 +63,14 @@ pub(crate) struct Supersteps<P: Program> {
     plan: Arc<Plan>,
     tally: Tally<P>,
     engine: Watched<Box<dyn Engine<P>>>,
-    snapshotter: Arc<Snapshotter<'static>>,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
 }
 
 impl<P: Program> Supersteps<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<dyn Engine<P>>) -> Self {
-        let (snapshotter, engine) = (Arc::new(Snapshotter::new(plan.clone(), None)), Watched::new(engine));
-        Supersteps { program, tally: Tally::new(&plan), plan, engine, snapshotter, must_resend: false }
+        let engine = Watched::new(engine);
+        Supersteps { program, tally: Tally::new(&plan), plan, engine, must_resend: false }
     }
 
     /// This is no part of a restore, because that may hold a permit of the store, and so must not wait for peers.
@@ -88,7 +83,7 @@ impl<P: Program> Supersteps<P> {
         Ok(())
     }
 
-    fn take_snapshot(&mut self, mesh: &Mesh, snapshotter: &Snapshotter) -> Result<Snapshot> {
+    fn take_snapshot(&mut self, mesh: &Mesh, snapshotter: &Snapshotter) -> Result<Vec<u8>> {
         self.resend_if_restored(mesh)?;
         self.tally.begin();
         if self.tally.position.finished {
@@ -98,9 +93,9 @@ impl<P: Program> Supersteps<P> {
             });
         }
         if self.tally.in_flight() > 0
-            && let Some(snapshot) = self.engine.light_snapshot(snapshotter, mesh, &mut self.tally)?
+            && let Some(header) = self.engine.light_snapshot(snapshotter, mesh, &mut self.tally)?
         {
-            return Ok(snapshot);
+            return Ok(header);
         }
         self.reconcile(mesh)?;
         self.engine.snapshot(snapshotter, self.tally.header())
@@ -135,12 +130,8 @@ impl<P: Program> Computation for Supersteps<P> {
         self.tally.aggregators(&self.program)
     }
 
-    fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
-        self.take_snapshot(mesh, &self.snapshotter.clone())
-    }
-
-    fn save(&mut self, mesh: &Mesh, write: &(dyn Fn(&Snapshot) -> Result<()> + Sync)) -> Result<Vec<u8>> {
-        Ok(self.take_snapshot(mesh, &Snapshotter::new(self.plan.clone(), Some(write)))?.header)
+    fn save(&mut self, mesh: &Mesh, write: &WritePieces) -> Result<Vec<u8>> {
+        self.take_snapshot(mesh, &Snapshotter { plan: &self.plan.clone(), write })
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
@@ -155,11 +146,6 @@ impl<P: Program> Computation for Supersteps<P> {
             snapshot::read_shard(read, shard, take, |_| Ok(None))
         })
         .map(drop)
-    }
-
-    fn share_messages(&mut self, snapshot: &Snapshot, partition: PartitionId) {
-        let shard = self.plan.shards.iter().position(|shard| shard.id == partition);
-        self.engine.adopt_runs(shard.expect("the member owns it"), snapshot.runs(partition));
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Rows {

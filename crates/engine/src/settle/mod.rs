@@ -31,7 +31,7 @@ use crate::slots::rows::by_partition;
 use crate::snapshot::Snapshotter;
 use crate::supersteps::Engine;
 use crate::{
-    Chore, Error, InitialValues, PagedPartition, Plan, ReadPieces, Result, Snapshot, Step, Watched, frames,
+    Chore, Error, InitialValues, PagedPartition, Plan, ReadPieces, Result, Step, Watched, frames,
     parallel_chores, parallel_map, snapshot,
 };
 
@@ -91,7 +91,7 @@ impl<P: Program> Engine<P> for Settling<P> {
         Ok(self.open()?.0)
     }
 
-    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Snapshot> {
+    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Vec<u8>> {
         let limit = postcard::to_stdvec(&self.limit).expect("a limit is plain data");
         snapshotter.take([tally_header, limit].concat(), |shard, out| {
             self.district_of(shard).put_state(shard, out);

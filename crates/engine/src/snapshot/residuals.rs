@@ -6,6 +6,9 @@
 //!       | SPARSE|shift:u8  mask:u32  packed ...     only the residuals that the mask names
 //! ```
 //!
+//! Each word is predicted by the one before it. If one word is scattered all over the block, as that of vertices which have
+//! not run is, then that word is the prediction for all. A first byte says which.
+//!
 //! A group's residuals lose the `shift` trailing zeros that they share, which whole numbers in floating point have many
 //! of, and are then zigzag coded and bit packed.
 //!
@@ -35,27 +38,53 @@ const MOST_ERROR: u64 = 1 << 16;
 
 const SAMPLED_WORDS: usize = 32;
 
+/// The commonest word is looked for among so many pairs of neighbours.
+const SAMPLED_PAIRS: usize = 128;
+
+/// This first byte is followed by the common word. Any other is the number of decimals that the words have as numbers.
+const COMMON_WORD: u8 = 0xff;
+
 #[derive(Clone, Copy)]
-pub enum Prediction<'a> {
-    /// The residuals then start with a byte that says how many decimals the words have as numbers, if any.
+enum Prediction {
     PreviousWord,
-    /// The word at the same place in these bytes, which are as many as those that are coded.
-    Base(&'a [u8]),
+    /// The words are fractions with so many decimals.
+    PreviousDecimal(usize),
+    CommonWord(u64),
+}
+
+impl Prediction {
+    fn choose(plain: &[u8], out: &mut Vec<u8>) -> Prediction {
+        let (start, decimals) = (out.len(), count_decimals(plain));
+        match find_scattered_word(plain).filter(|_| decimals == 0) {
+            Some(word) => out.extend([COMMON_WORD].into_iter().chain(word.to_le_bytes())),
+            None => out.push(decimals as u8),
+        }
+        Prediction::take(&mut &out[start..]).expect("it has just been written")
+    }
+
+    fn take(input: &mut &[u8]) -> Option<Prediction> {
+        match *input.split_off_first()? {
+            0 => Some(Prediction::PreviousWord),
+            COMMON_WORD => {
+                Some(Prediction::CommonWord(u64::from_le_bytes(take_bytes(input, 8)?.try_into().ok()?)))
+            }
+            decimals => {
+                Some(decimals.into()).filter(|&it| it < SCALES.len()).map(Prediction::PreviousDecimal)
+            }
+        }
+    }
 }
 
 /// Appends the residuals of `plain`. Returns `None`, as early as it can, unless they take less than `goal_bytes`.
-pub fn put(plain: &[u8], prediction: Prediction, goal_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
-    let (start, mut decimals, mut last, mut last_error) = (out.len(), 0, 0, 0);
-    if let Prediction::PreviousWord = prediction {
-        decimals = count_decimals(plain);
-        out.push(decimals as u8);
-    }
+pub fn put(plain: &[u8], goal_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
+    let (start, mut last, mut last_error) = (out.len(), 0, 0);
+    let prediction = Prediction::choose(plain, out);
     for offset in (0..plain.len()).step_by(GROUP_BYTES) {
         let words = group_at(plain, offset);
         match prediction {
-            Prediction::Base(base) => put_residuals(subtract(&words, &group_at(base, offset)), out),
-            Prediction::PreviousWord if decimals == 0 => put_steps(&words, &mut last, out),
-            Prediction::PreviousWord => {
+            Prediction::CommonWord(word) => put_residuals(subtract(&words, &[word; GROUP]), out),
+            Prediction::PreviousWord => put_steps(&words, &mut last, out),
+            Prediction::PreviousDecimal(decimals) => {
                 let scaled = map(words, |word| scale(word, decimals));
                 put_steps(&scaled, &mut last, out);
                 put_steps(&subtract(&words, &map(scaled, |it| unscale(it, decimals))), &mut last_error, out);
@@ -69,16 +98,14 @@ pub fn put(plain: &[u8], prediction: Prediction, goal_bytes: usize, out: &mut Ve
 }
 
 /// Appends the `plain_bytes` whose residuals are all of `input`.
-pub fn take(mut input: &[u8], prediction: Prediction, plain_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
-    let (input, mut decimals, mut last, mut last_error) = (&mut input, 0, 0, 0);
-    if let Prediction::PreviousWord = prediction {
-        decimals = Some(usize::from(*input.split_off_first()?)).filter(|&it| it < SCALES.len())?;
-    }
+pub fn take(mut input: &[u8], plain_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
+    let (input, mut last, mut last_error) = (&mut input, 0, 0);
+    let prediction = Prediction::take(input)?;
     for offset in (0..plain_bytes).step_by(GROUP_BYTES) {
         let words = match prediction {
-            Prediction::Base(base) => add(&take_residuals(input)?, &group_at(base, offset)),
-            Prediction::PreviousWord if decimals == 0 => take_steps(input, &mut last)?,
-            Prediction::PreviousWord => {
+            Prediction::CommonWord(word) => add(&take_residuals(input)?, &[word; GROUP]),
+            Prediction::PreviousWord => take_steps(input, &mut last)?,
+            Prediction::PreviousDecimal(decimals) => {
                 let rounded = map(take_steps(input, &mut last)?, |it| unscale(it, decimals));
                 add(&rounded, &take_steps(input, &mut last_error)?)
             }
@@ -86,6 +113,18 @@ pub fn take(mut input: &[u8], prediction: Prediction, plain_bytes: usize, out: &
         out.extend_from_slice(&bytemuck::bytes_of(&words)[..GROUP_BYTES.min(plain_bytes - offset)]);
     }
     input.is_empty().then_some(())
+}
+
+/// Returns the commonest word of a sample, if it predicts clearly more words than their neighbours do.
+fn find_scattered_word(plain: &[u8]) -> Option<u64> {
+    let (words, _) = plain.as_chunks();
+    // An odd step visits all fields of a record.
+    let pairs = words.windows(2).step_by((words.len() / SAMPLED_PAIRS) | 1);
+    let repeats = pairs.clone().filter(|pair| pair[0] == pair[1]).count();
+    let mut sample = Vec::from_iter(pairs.map(|pair| u64::from_le_bytes(pair[0])));
+    sample.sort_unstable();
+    let commonest = sample.chunk_by(u64::eq).max_by_key(|run| run.len())?;
+    (commonest.len() > 1 + repeats + sample.len() / 16).then_some(commonest[0])
 }
 
 /// Returns the fewest decimals that most of a sample of the words have, leaving out those too small or large to tell.

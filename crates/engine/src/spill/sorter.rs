@@ -22,7 +22,7 @@ const PAGE_BYTES: usize = 32 << 10;
 /// This many runs of one generation are merged into one, which bounds the pages open at once.
 const FAN_IN: usize = 64;
 
-/// A worker's room for messages that wait for their superstep, shared by all its sorters and snapshots.
+/// A worker's room for messages that wait for their superstep, shared by all its sorters.
 pub struct Spill {
     folder: Folder,
     allowance_bytes: AtomicUsize,
@@ -79,7 +79,7 @@ pub(crate) struct Run {
     pages: Vec<Page>,
     /// How many merges its messages have been through.
     generation: u32,
-    pub scratch_bytes: u64,
+    scratch_bytes: u64,
     spill: Arc<Spill>,
 }
 
@@ -101,10 +101,6 @@ impl Run {
         }
         self.pages.push(page);
         Ok(())
-    }
-
-    pub fn is_spoilt(&self) -> bool {
-        self.pages.iter().any(|page| matches!(page, Page::Spilled(extent) if extent.is_spoilt()))
     }
 
     /// Replaces the contents of `into`. False past the last page.

@@ -33,7 +33,7 @@ use lockstep_program::host::Superstep;
 use lockstep_program::{Datum, Edges, Fold, InEdges, Program};
 
 use self::hubs::FromHubs;
-use self::inbox::{Arrivals, Received, Trays, Waiting};
+use self::inbox::{Arrivals, Received, Trays};
 use self::outbox::{Outbox, Sent};
 use self::resend::Rule;
 use self::state::{Computed, State};
@@ -49,11 +49,10 @@ use crate::slots::stripe::Sending;
 use crate::slots::totals::{All, Masked};
 use crate::slots::wave;
 use crate::snapshot::{Snapshotter, Writer};
-use crate::spill::sorter::Run;
 use crate::supersteps::Engine;
 use crate::{
-    Chore, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step,
-    Watched, bits, parallel_chores, parallel_map,
+    Chore, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, Result, Settings, Shard, Step, Watched,
+    bits, parallel_chores, parallel_map,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -137,7 +136,7 @@ impl<P: Program> Engine<P> for Strict<P> {
         Ok(received.iter().map(|received| received.messages).sum())
     }
 
-    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Snapshot> {
+    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Vec<u8>> {
         snapshotter.take(tally_header, |shard, out| saved::put_with_inbox(&self.states[shard], out))
     }
 
@@ -146,7 +145,7 @@ impl<P: Program> Engine<P> for Strict<P> {
         snapshotter: &Snapshotter,
         mesh: &Mesh,
         tally: &mut Tally<P>,
-    ) -> Result<Option<Snapshot>> {
+    ) -> Result<Option<Vec<u8>>> {
         let shards = self.plan.shards.iter().zip(&self.states).zip(&self.broadcasts);
         let rules = parallel_chores(shards, |buffer, ((shard, state), broadcast)| {
             if !self.only_broadcast {
@@ -169,12 +168,6 @@ impl<P: Program> Engine<P> for Strict<P> {
 
     fn restore(&mut self, _: &[u8], read: &ReadPieces) -> Result<()> {
         saved::restore(read, &self.plan, &self.settings.spill, &mut self.states, &mut self.broadcasts)
-    }
-
-    fn adopt_runs(&mut self, shard: usize, runs: Vec<Arc<Run>>) {
-        if let Waiting::Singly(waiting) = &mut self.states[shard].inbox.messages {
-            *waiting = runs;
-        }
     }
 
     fn resend(&mut self, mesh: &Mesh, superstep: u64) -> Result<u64> {

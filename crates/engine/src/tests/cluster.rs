@@ -11,9 +11,10 @@ use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 use parking_lot::Mutex;
 
+use super::snapshot::Snapshot;
 use crate::{
     AnyProgram, Compression, InitialValues, KnownVertices, PagedPartition, Pager, Plan, PlanRoom, Result,
-    Settings, Shard, Snapshot, Spill, Traits, erase,
+    Settings, Shard, Spill, Traits, erase,
 };
 
 const PARTITIONS: u32 = 12;
@@ -36,8 +37,6 @@ pub struct Cluster<'a> {
     pub stop_at: Option<u64>,
     pub initial: fn(u64) -> Option<Number>,
     pub resume_from: &'a [Snapshot],
-    /// Whether the members share the messages of those, as they do with their own snapshots.
-    pub shares_messages: bool,
     /// If it is set, the plan has only the vertices, of which the member of each rank knows these already.
     pub known_vertices: Option<&'a [KnownVertices]>,
     /// For a partition that has one, a vertex's name is the complement of its id.
@@ -58,7 +57,6 @@ pub const THREE: Cluster = Cluster {
     stop_at: None,
     initial: |_| None,
     resume_from: &[],
-    shares_messages: false,
     known_vertices: None,
     renumbering: |_| None,
 };
@@ -130,22 +128,16 @@ impl Cluster<'_> {
                 },
             )?;
             if let Some(any) = self.resume_from.first() {
-                let holder = |partition| {
-                    self.resume_from.iter().find(|snapshot| snapshot.partitions().any(|id| id == partition))
-                };
-                let read = if self.shares_messages { Snapshot::read_vertices } else { Snapshot::read };
                 computation.restore(&any.header, &|partition, take| {
-                    read(holder(partition).unwrap(), partition, take)
+                    let holder = self.resume_from.iter().find(|it| it.pieces.contains_key(&partition));
+                    holder.unwrap().read(partition, take)
                 })?;
-                for shard in plan.shards.iter().filter(|_| self.shares_messages) {
-                    computation.share_messages(holder(shard.id).unwrap(), shard.id);
-                }
             }
             let (restore_spilled_bytes, mut work) = (spill.take_spilled_bytes(), Vec::new());
             while !computation.position().finished && Some(computation.position().superstep) != self.stop_at {
                 work.push(computation.step(mesh, &|| false)?.work);
             }
-            let snapshot = computation.snapshot(mesh)?;
+            let snapshot = Snapshot::of(&mut *computation, mesh)?;
             let shards = plan.shards.iter().enumerate();
             let values = shards.flat_map(|(index, shard)| {
                 shard

@@ -1,6 +1,5 @@
 //! Frames and saved state that decode, but do not fit the job. Each is an error, not a panic.
 
-use std::mem::replace;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -13,9 +12,10 @@ use lockstep_protocol::{PartitionId, Rank, Trouble};
 
 use super::cluster::paged;
 use super::cluster::partition;
+use super::snapshot::Snapshot;
 use super::{graph, program};
 use crate::barrier::Note;
-use crate::{Error, InitialValues, Pager, Plan, PlanRoom, Result, Settings, Snapshot, Spill, erase, frames};
+use crate::{Error, InitialValues, Pager, Plan, PlanRoom, Result, Settings, Spill, erase, frames};
 
 /// Member 0 has all of the graph.
 fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
@@ -99,12 +99,13 @@ fn a_note_must_name_only_hubs_that_there_are() {
 fn saved_state_that_names_a_vertex_beyond_its_partition_is_a_damaged_checkpoint() {
     let mesh = &Mesh::on_loopback(1, Direct, Duration::from_secs(60)).unwrap()[0];
     let mut computation = start(mesh).unwrap();
-    let snapshot = computation.snapshot(mesh).unwrap();
+    let snapshot = Snapshot::of(&mut *computation, mesh).unwrap();
     let mut restore = |bit: u8, page: &[u8]| {
         // The flags follow the values. All vertices are awake, which takes one byte. In its place comes a bitmap of one
         // word, which has the first vertex.
-        let forged =
-            snapshot.with_last_blocks(|plain| _ = plain.splice(..1, [2, 1, 1, 0, 0, 0, 0, 0, 0, bit]));
+        let forged = snapshot.with_last_blocks(&plan(mesh).unwrap(), |plain| {
+            _ = plain.splice(..1, [2, 1, 1, 0, 0, 0, 0, 0, 0, bit])
+        });
         computation.restore(&snapshot.header, &|partition, take| {
             forged.read(partition, take)?;
             take(page)
@@ -117,19 +118,16 @@ fn saved_state_that_names_a_vertex_beyond_its_partition_is_a_damaged_checkpoint(
 }
 
 #[test]
-fn saved_state_whose_blocks_are_each_sound_but_are_not_those_of_its_head_is_a_damaged_checkpoint() {
+fn saved_state_whose_blocks_are_each_sound_but_are_not_of_one_snapshot_is_a_damaged_checkpoint() {
     let mesh = &Mesh::on_loopback(1, Direct, Duration::from_secs(60)).unwrap()[0];
     let mut computation = start(mesh).unwrap();
-    let snapshot = computation.snapshot(mesh).unwrap();
+    let snapshot = Snapshot::of(&mut *computation, mesh).unwrap();
     // Here no vertex is awake.
-    let other = snapshot.with_last_blocks(|plain| plain[0] = 0);
-    let mut restore = |with_head: &Snapshot| {
+    let other = snapshot.with_last_blocks(&plan(mesh).unwrap(), |plain| plain[0] = 0);
+    let mut restore = |with_end: &Snapshot| {
         computation.restore(&snapshot.header, &|partition, take| {
-            let mut count = 0;
-            with_head.read(partition, &mut |piece| {
-                if replace(&mut count, 1) == 0 { take(piece) } else { Ok(()) }
-            })?;
-            other.read(partition, &mut |piece| if replace(&mut count, 2) == 1 { Ok(()) } else { take(piece) })
+            let (_, blocks) = other.pieces[&partition].split_last().unwrap();
+            blocks.iter().chain(with_end.pieces[&partition].last()).try_for_each(|piece| take(piece))
         })
     };
     assert_eq!(restore(&other), Ok(()));

@@ -15,6 +15,7 @@ mod requests;
 mod resending;
 mod serial;
 mod settling;
+mod snapshot;
 mod unknown_ids;
 
 use lockstep_program::{
@@ -86,15 +87,13 @@ fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)]) {
 }
 
 #[test]
-fn a_restore_from_a_members_own_snapshot_spills_no_message_a_second_time() {
+fn a_restore_without_memory_for_messages_spills_them_and_loses_none() {
     let cluster = Cluster { combine: false, allowance_bytes: 0, ..THREE };
     let run = |cluster: Cluster| cluster.run(Erratic, &graph()).unwrap();
     let (whole, stopped) = (run(cluster), run(Cluster { stop_at: Some(3), ..cluster }));
-    let [copied, shared] = [false, true]
-        .map(|shares_messages| run(Cluster { resume_from: &stopped.snapshots, shares_messages, ..cluster }));
-    assert!(shared.values == whole.values && copied.values == whole.values);
-    assert_eq!(shared.totals.messages_received, whole.totals.messages_received);
-    assert!(copied.restore_spilled_bytes > 0 && shared.restore_spilled_bytes == 0);
+    let resumed = run(Cluster { resume_from: &stopped.snapshots, ..cluster });
+    assert!(resumed.values == whole.values && resumed.restore_spilled_bytes > 0);
+    assert_eq!(resumed.totals.messages_received, whole.totals.messages_received);
 }
 
 #[test]

@@ -10,18 +10,10 @@ use super::coding::ROUNDING;
 use super::{VERTICES, graph, program, scramble, serial};
 use crate::Error;
 
-/// Fingerprints and tags add about a fifth of a byte on these small graphs. The checksums of each partition and of its
-/// two blocks, with their lengths, are not counted.
+/// Tags add a little on these small graphs. The checksums and lengths of each partition's three blocks are not counted.
 fn bytes_a_vertex(stopped: &Outcome) -> f64 {
-    let mut bytes = 0;
-    for snapshot in &stopped.snapshots {
-        let mut count = |piece: &[u8]| {
-            bytes += piece.len();
-            Ok(())
-        };
-        snapshot.partitions().for_each(|partition| snapshot.read(partition, &mut count).unwrap());
-        bytes -= snapshot.partitions().count() * (16 + 2 * 20);
-    }
+    let partitions = stopped.snapshots.iter().flat_map(|snapshot| snapshot.pieces.values());
+    let bytes: usize = partitions.map(|pieces| pieces.concat().len() - 12 * pieces.len().min(3)).sum();
     bytes as f64 / stopped.values.len() as f64
 }
 

@@ -1,14 +1,16 @@
 //! Writes this member's state as a segment that its worker keeps, and restores state from any members' segments.
 //!
-//! Both go one partition at a time on each thread, so no whole snapshot is ever in memory.
+//! Both are streamed, so no whole snapshot is ever in memory.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lockstep_checkpoint::Client;
-use lockstep_engine::{Computation, Error, Result, Snapshot};
-use lockstep_protocol::{JobKey, JobSetup, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble};
+use lockstep_engine::{Computation, Error, Result};
+use lockstep_protocol::{
+    JobKey, JobSetup, PartitionId, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble,
+};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 use parking_lot::Mutex;
@@ -73,11 +75,10 @@ impl Segments {
         let unkept = |error: lockstep_store::Error| Error::Unavailable(error.to_string());
         let bundle =
             Mutex::new(self.client(assignment).create_segment(&self.worker_address, name).map_err(unkept));
-        let append = |part: &Snapshot| {
+        let append = |id: PartitionId, pieces: &[&[u8]]| {
             let mut bundle = bundle.lock();
             let bundle = bundle.as_mut().map_err(|error| error.clone())?;
-            part.partitions()
-                .try_for_each(|id| part.read(id, &mut |it| bundle.append(id.0.into(), it).map_err(unkept)))
+            pieces.iter().try_for_each(|piece| bundle.append(id.0.into(), piece).map_err(unkept))
         };
         let saved = computation.save(&assignment.mesh, &append);
         if matches!(saved, Ok(_) | Err(Error::Unavailable(_))) {
