@@ -251,12 +251,20 @@ pub fn keep_complaining(world: &mut World, workers: &[usize], trouble: Trouble, 
     }
 }
 
+fn on_the_first_of_three_machines() -> World {
+    let mut world = World::on_machines(1, 2, spec("out", 2));
+    for machine in ["m1", "m2"].repeat(2) {
+        world.add_worker_with(|config| config.machine = machine.into());
+    }
+    world
+}
+
 #[test]
 fn a_refusal_of_one_machine_fails_no_job_while_the_other_machines_serve_another() {
-    let mut world = World::on_machines(3, 6, spec("out", 2));
+    let mut world = on_the_first_of_three_machines();
     world.checkpoint(7);
     let members = Vec::from_iter(world.executors.keys().copied());
-    assert_eq!(members, [0, 3]);
+    assert_eq!(members, [0, 1]);
     world.submit("other", spec("other", 4));
     keep_complaining(&mut world, &members, refusal(), 400);
     assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
@@ -268,9 +276,9 @@ fn a_refusal_of_one_machine_fails_no_job_while_the_other_machines_serve_another(
 #[test]
 #[should_panic(expected = "known bug: one machine has failed the job")]
 fn breakdowns_on_one_machine_fail_no_job_while_the_other_machines_serve_another() {
-    let mut world = World::on_machines(3, 6, spec("out", 2));
+    let mut world = on_the_first_of_three_machines();
     let members = Vec::from_iter(world.executors.keys().copied());
-    assert_eq!(members, [0, 3]);
+    assert_eq!(members, [0, 1]);
     world.submit("other", spec("other", 4));
     keep_crashing(&mut world, &members);
     assert!(world.status().state != Failed, "known bug: one machine has failed the job");

@@ -141,6 +141,22 @@ fn a_silent_machine_of_eight_workers_costs_one_attempt_among_800() {
 }
 
 #[test]
+fn the_spares_of_frozen_machines_do_not_replace_their_members() {
+    for machines in [1, 2, 4] {
+        let mut job = Watched::of(World::on_machines(16, 128, spec("out", 96)));
+        for worker in (0..128).filter(|worker| worker % 16 < machines) {
+            job.world.workers[worker].is_frozen = true;
+            if job.world.executors.contains_key(&worker) {
+                job.set_executor_frozen(worker, true);
+            }
+        }
+        assert_within(job.run(TIMEOUT).unwrap(), SECOND..Duration::from_millis(1500));
+        assert_eq!(job.run(2 * TIMEOUT), None);
+        assert_eq!((job.world.plan().attempt.0, job.world.plan().members), (2, 96));
+    }
+}
+
+#[test]
 fn a_silent_worker_whose_connection_has_closed_is_given_up_as_soon() {
     let mut job = Watched::start(4, 4);
     job.set_frozen([1], true);

@@ -48,8 +48,8 @@ fn machines_are_ranked_by_their_workers_names_whatever_their_memory() {
 }
 
 #[test]
-fn a_job_takes_one_machine_if_that_is_enough_and_otherwise_as_many_workers_from_each() {
-    assert_eq!(machines_by_rank(&mut running_on("aabbbcc", 3)), "bbb");
+fn a_job_takes_as_many_workers_from_each_machine() {
+    assert_eq!(machines_by_rank(&mut running_on("aabbbcc", 3)), "abc");
     assert_eq!(machines_by_rank(&mut running_on("aaabbbccc", 6)), "aabbcc");
 }
 
@@ -79,4 +79,34 @@ fn the_ranks_of_a_lost_machine_stay_together() {
     [0, 1].into_iter().for_each(|worker| world.kill_worker(worker));
     world.run(MOMENT);
     assert_eq!(machines_by_rank(&mut world), "ccbb");
+}
+
+#[test]
+fn a_job_is_spread_over_machines_whose_memory_differs_a_little_but_not_over_much_smaller_ones() {
+    let mut world = World::with_workers(0);
+    for (machine, mebibytes) in [("a", 100), ("b", 101), ("c", 99), ("d", 50)].repeat(3) {
+        world.add_worker_with(|config| {
+            (config.machine, config.memory_bytes) = (machine.into(), mebibytes << 20)
+        });
+    }
+    world.submit("job", spec("out", 3));
+    world.run(SECOND);
+    assert_eq!(machines_by_rank(&mut world), "abc");
+}
+
+/// After a loss of power, each connection is reset only when the coordinator next writes to it.
+#[test]
+fn a_machine_whose_workers_are_found_dead_one_by_one_costs_one_attempt() {
+    for (members, left) in [(128, 120), (96, 96), (16, 16)] {
+        let mut world = World::on_machines(16, 128, spec("out", members));
+        let victims = (3..128).step_by(16);
+        victims.clone().for_each(|worker| world.workers[worker].is_frozen = true);
+        for worker in victims {
+            world.kill_worker(worker);
+            world.run(MOMENT / 2);
+        }
+        world.run(2 * TIMEOUT);
+        world.assert_job(Running, 2, "");
+        assert_eq!(world.plan().members, left);
+    }
 }

@@ -12,6 +12,7 @@
 
 mod builds;
 mod directives;
+mod machines;
 mod register;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,11 +25,15 @@ use lockstep_protocol::{
 use rustc_hash::FxHashMap;
 
 use self::directives::Told;
+use self::machines::Machines;
 use self::register::Register;
 use super::{Action, Outbox};
 use crate::io::{Io, Operation, Task};
 use crate::ledger::{JobRecord, Ledger};
-use crate::periods::{beat_interval, reconnect_grace, search_spread, step_gap};
+use crate::periods::{
+    beat_interval, heartbeat_interval, longest_report_gap, reconnect_grace, search_spread, step_gap,
+};
+use crate::time::WAKE_INTERVAL;
 use crate::{ConnectionId, Tick};
 
 /// Arrivals no further apart than this are one wave.
@@ -47,7 +52,7 @@ const FIRST_PROBE_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
     Present,
-    /// Silent for half the failure timeout. It is not lost, but nothing new is built on it.
+    /// It has been silent for half the failure timeout, or its machine may have failed. It is not lost, but nothing new is built on it.
     Quiet,
     /// It has been given notice. It may see its attempt to a checkpoint, and is in no other.
     Leaving,
@@ -86,6 +91,7 @@ pub(crate) struct Membership {
     most_workers: u32,
     /// The workers that speak another protocol, by name, with their build and the time of their last call.
     refused: BTreeMap<String, (Build, Tick)>,
+    machines: Machines,
     register: Register,
 }
 
@@ -145,6 +151,7 @@ impl Membership {
             wave_began: io.now(),
             most_workers: 0,
             refused: BTreeMap::new(),
+            machines: Machines::default(),
             register: Register::default(),
         }
     }
@@ -242,6 +249,9 @@ impl Membership {
         }
         contact.heard_at = self.io.now();
         self.term?;
+        if self.machines.hear(&contact.worker.machine, self.io.now()) {
+            self.io.step_shortly();
+        }
         if !std::mem::replace(&mut contact.has_joined, true) {
             let (now, own, WorkerInfo { name, address, build, .. }) =
                 (self.io.now(), self.build, &contact.worker);
@@ -306,6 +316,7 @@ impl Membership {
     /// Takes a worker for lost until it speaks again.
     pub fn give_up(&mut self, worker: Incarnation) {
         self.expected.remove(&worker);
+        self.suspect_machine_of(worker);
         let connection = self.by_incarnation.get(&worker);
         if let Some(contact) = connection.and_then(|connection| self.contacts.get_mut(connection)) {
             contact.given_up_at = Some(self.io.now());
@@ -327,6 +338,7 @@ impl Membership {
             outbox.push_back(Action::Close(connection));
         }
         self.forget_old_refusals();
+        self.machines.forget_old(self.io.now(), self.failure_timeout);
         if self.io.now() - self.took_lead_at > self.failure_timeout * ALOOF_TIMEOUTS {
             self.aloof.clear();
         }
@@ -360,10 +372,18 @@ impl Membership {
         match self.contact(worker.incarnation).filter(|contact| contact.is_present()) {
             Some(contact) if contact.is_leaving => Standing::Leaving,
             Some(contact) if self.io.now() - contact.heard_at > self.failure_timeout / 2 => Standing::Quiet,
+            Some(_) if self.machines.suspected_since(&worker.machine).is_some() => Standing::Quiet,
             Some(_) => Standing::Present,
             None if self.expected.contains_key(&worker.incarnation) => Standing::Expected,
             None => Standing::Lost,
         }
+    }
+
+    /// Whether the machine may have failed, and has workers whose next heartbeat would show that it has not.
+    pub fn awaits_word_from(&self, machine: &str) -> bool {
+        let interval = heartbeat_interval(self.failure_timeout, self.most_workers) + WAKE_INTERVAL;
+        self.machines.suspected_since(machine).is_some_and(|since| !self.io.has_reached(since + interval))
+            && self.joined().any(|worker| worker.machine == machine)
     }
 
     /// The workers that follow this leader, in the order of their names.
@@ -481,7 +501,16 @@ impl Membership {
         self.io.now() + self.failure_timeout + search_spread(self.failure_timeout, self.most_workers)
     }
 
+    fn suspect_machine_of(&mut self, worker: Incarnation) {
+        let contact = self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection));
+        if let Some(contact) = contact.filter(|it| it.is_present() && !it.is_leaving) {
+            let report_due = contact.heard_at + longest_report_gap(self.most_workers);
+            self.machines.suspect(&contact.worker.machine, report_due.min(self.io.now()));
+        }
+    }
+
     fn remove(&mut self, connection: ConnectionId) -> Option<Contact> {
+        self.suspect_machine_of(self.contacts.get(&connection)?.worker.incarnation);
         let contact = self.contacts.remove(&connection)?;
         self.by_name.remove(&contact.worker.name);
         self.by_incarnation.remove(&contact.worker.incarnation);

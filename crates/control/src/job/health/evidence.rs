@@ -27,7 +27,7 @@ pub(super) struct Evidence {
     /// Whether there are broken links and nothing else to explain them.
     pub only_links: bool,
     was_halted: bool,
-    /// Whether some member may yet turn out to be lost.
+    /// Whether some member, or a spare on the machine of a lost one, may yet turn out to be lost.
     pub anyone_in_doubt: bool,
 }
 
@@ -82,6 +82,8 @@ impl Evidence {
                 Standing::Lost | Standing::Leaving | Standing::Present => {}
             }
         }
+        evidence.anyone_in_doubt |=
+            evidence.lost.iter().any(|&rank| membership.awaits_word_from(&attempt.worker(rank).machine));
         evidence.was_halted = attempt.reports().any(|(_, work)| work.halted);
         evidence.only_links = !evidence.links.is_empty()
             && evidence.lost.is_empty()

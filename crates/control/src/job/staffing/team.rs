@@ -163,24 +163,24 @@ fn replace<'a>(
 /// that the machine owns one range of ids. The machines follow the order of their workers' names and not of their memory,
 /// which differs a little even among machines of one type. The nth machine then reads the nth share of the input.
 ///
-/// Among spares of one size, a machine that has enough of them is preferred, since the job then needs no network.
-/// Otherwise all machines give about as many. Each link then carries the least, and each machine keeps spares.
+/// Among spares of about one size, all machines give about as many. The loss of a machine then takes the least of the job,
+/// each link carries the least, and each machine keeps spares.
 pub(super) fn take_newcomers<'a>(
     spares: &mut VecDeque<&'a WorkerInfo>,
     wanted: usize,
 ) -> Vec<&'a WorkerInfo> {
     // For each machine, this has the position of its first spare and the number of its spares.
     let mut machines: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
-    let (mut candidates, mut large_enough) = (Vec::new(), None);
+    let (mut candidates, mut size_class) = (Vec::new(), u64::MAX);
     for (position, spare) in spares.drain(..).enumerate() {
         let (machine, count) = machines.entry(&spare.machine).or_insert((position, 0));
         *count += 1;
-        large_enough = large_enough.or((*count == wanted).then_some(*machine));
-        candidates.push((spare, *machine, *count));
+        if spare.memory_bytes < size_class / 20 * 19 {
+            size_class = spare.memory_bytes;
+        }
+        candidates.push((spare, *machine, (Reverse(size_class), *count)));
     }
-    candidates.sort_by_key(|&(spare, machine, nth)| {
-        (Reverse(spare.memory_bytes), Some(machine) != large_enough, nth)
-    });
+    candidates.sort_by_key(|&(.., turn)| turn);
     spares.extend(candidates.drain(wanted.min(candidates.len())..).map(|(spare, ..)| spare));
     let mut first_names: BTreeMap<usize, &str> = BTreeMap::new();
     for &(spare, machine, _) in &candidates {
