@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Beacon, JobKey};
 use lockstep_store::Error;
-use lockstep_store::outputs::STAGING_PREFIX;
+use lockstep_store::outputs::{CLAIM_PREFIX, STAGING_PREFIX};
 
 use super::retry::each;
 pub(crate) use super::rivals::{Claim, release};
@@ -111,20 +111,37 @@ async fn win(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<(),
     if let Err(refusal) = clear.await {
         lost_commit::find(io, output, key).await.ok_or(refusal)?;
     }
-    let make_staging = || async {
-        let Err(error) = output.make_staging(io, key).await else { return Ok(Ok(())) };
-        let is_unclaimed = output.is_on_a_disk() && !output.is_claimed_by(io, key).await?;
-        if is_unclaimed { Ok(Err(error)) } else { Err(error) }
-    };
-    io.persist(make_staging).await??;
+    persist_within(io, output, (CLAIM_PREFIX, key), || output.make_staging(io, key)).await?;
     let trouble = match rehearse(io, output, key).await {
         Ok(true) => return Ok(()),
         Ok(false) => "its storage does not list files under that name; choose another".to_owned(),
+        Err(outage @ Error::Unavailable(_)) => return Err(outage),
         Err(error) => {
             format!("{error}; a disk must have hard links, and a bucket must allow copies and deletions")
         }
     };
     Err(Error::Refused(format!("the output {} cannot be published: {trouble}", output.url)))
+}
+
+/// Outlasts the outages of a call that needs the job's claim or its staging folder, as `prefix` says. If that has been removed
+/// from the right disk, waiting cannot help, so this returns the outage.
+async fn persist_within<T, F>(
+    io: &Io,
+    output: &Output,
+    (prefix, key): (&str, JobKey),
+    call: impl Fn() -> F,
+) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let try_once = || async {
+        let outcome = call().await;
+        let is_removed = outcome.is_err()
+            && output.is_on_a_disk()
+            && !keys(&output.companions(io).await?, prefix).contains(&key);
+        if is_removed { Ok(outcome) } else { outcome.map(Ok) }
+    };
+    io.persist(try_once).await?
 }
 
 async fn has_standby(io: &Io, store_url: &str) -> bool {
@@ -146,10 +163,11 @@ async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<bool, Error> 
     // Some servers change certain names, or keep them for themselves, so the copy goes to a namesake of the output.
     let folder = format!("trial-{:016x}/{}", io.nonce(), output.name);
     let copy = format!("{folder}/copy");
-    io.persist(|| staging.put(&original, Vec::new())).await?;
-    io.persist(|| staging.publish(&original, copy.clone())).await?;
-    let is_listed = io.persist(|| staging.list(&folder)).await?.iter().any(|file| file.path == copy);
-    io.persist(|| async {
+    let own = (STAGING_PREFIX, key);
+    persist_within(io, output, own, || staging.put(&original, Vec::new())).await?;
+    persist_within(io, output, own, || staging.publish(&original, copy.clone())).await?;
+    let is_listed = persist_within(io, output, own, || staging.list(&folder)).await?.iter().any(|file| file.path == copy);
+    persist_within(io, output, own, || async {
         let [first, second] = [&original, &copy].map(|name| staging.delete(name));
         first.await.and(second.await)
     })

@@ -1843,6 +1843,33 @@ fn a_job_waits_for_ever_on_a_machine_that_lacks_its_token_and_writes_nothing_the
 }
 
 #[test]
+fn a_job_that_loses_its_staging_folder_while_it_tries_that_out_names_the_missing_disk_or_claims_again() {
+    let rehearsing = || {
+        let mut world = World::with_workers(2);
+        world.storage.meddler =
+            Some(|url, _| url.contains("/trial-").then(|| Err(Error::Unavailable("it is gone".into()))));
+        world.submit("job", spec("out", 2));
+        world.run(SECOND);
+        world.assert_job(Queued, 1, "it is gone");
+        world
+    };
+    let mut world = rehearsing();
+    world.storage.is_unmounted = true;
+    world.run(30 * SECOND);
+    world.assert_job(Queued, 1, "is not the folder that the job was submitted with");
+    (world.storage.meddler, world.storage.is_unmounted) = (None, false);
+    world.run(30 * SECOND);
+    world.assert_job(Running, 1, "");
+
+    let mut world = rehearsing();
+    let claims = world.storage.under("/data");
+    world.storage.delete_under("/data/.out.lockstep");
+    assert_ne!(world.storage.under("/data"), claims);
+    world.run(30 * SECOND);
+    assert_eq!(world.storage.under("/data"), claims);
+}
+
+#[test]
 fn a_job_whose_token_alone_is_deleted_goes_on_by_its_claim() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.tokens.clear();
