@@ -45,6 +45,12 @@ class Network:
         bucket = ["tbf", "rate", f"{megabits_per_second}mbit", "burst", "16k", "latency", "100ms"]
         subprocess.run([*enter(name), "tc", "qdisc", "replace", "dev", "wire", "root", *bucket], check=True)
 
+    def limit(self, name, megabits_per_second):
+        """Gives a machine's link this speed in both directions."""
+        bucket = ["root", "tbf", "rate", f"{megabits_per_second}mbit", "burst", "256k", "latency", "50ms"]
+        self.call(name, "tc", "qdisc", "replace", "dev", "wire", *bucket)
+        self.call("client", "tc", "qdisc", "replace", "dev", f"to-{name}", *bucket)
+
     def host(self, name):
         return f"{SUBNET}.{self.numbers[name]}"
 

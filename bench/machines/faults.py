@@ -1,9 +1,10 @@
-"""The faults of each scenario: how a victim deals its own, and how the driver confirms that it hit.
+"""The faults of each scenario: how a victim deals its own, and how the driver confirms that they hit.
 
-A victim knows its part from the start. It follows the job's progress, signals its own worker at the moment,
-and leaves a note in the store. When the job has ended it brings the worker back.
+A victim is one worker, or all of a machine's. It knows its part from the start. It follows the job,
+signals its workers at the moment, and leaves a note in the store. When the job has ended it brings them back.
 """
 
+import argparse
 import json
 import os
 import re
@@ -11,80 +12,119 @@ import signal
 import subprocess
 import time
 from dataclasses import dataclass
+from typing import Any
 
 import fleet
+import steps
 
-MIDDLE_SUPERSTEP = 25
+Json = dict[str, Any]
+
+MIDDLE_SUPERSTEP, LATE_SUPERSTEP = 25, 40
 PAUSE_SECONDS = 30
 AT_ONCE_SECONDS = 1
-VICTIM_LOG = "warn,lockstep=info,lockstep_executor=debug"
 
 
 @dataclass(frozen=True)
 class Fault:
     blow: signal.Signals
     state: str
+    superstep: int = MIDDLE_SUPERSTEP
     wakes: bool = False
     # Shortest paths take no set number of supersteps, but send about one message along each edge.
     by_messages: bool = False
 
-    def is_due(self, status):
+    def is_due(self, status: Json) -> bool:
         if status["state"] != self.state:
             return False
         if self.by_messages:
             return status["messages_sent"] >= status["edges"] / 2
-        return status["loaded_fraction"] >= 0.5 if self.state == "loading" else status["superstep"] >= MIDDLE_SUPERSTEP
+        if self.state == "loading":
+            return status["loaded_fraction"] >= 0.5
+        return status["superstep"] >= self.superstep
 
 
-# Victim number n deals the nth fault.
-SCENARIOS = {
-    "main": [Fault(signal.SIGKILL, "loading"), Fault(signal.SIGSTOP, "running"), Fault(signal.SIGKILL, "writing")],
-    "pause": [Fault(signal.SIGSTOP, "running", wakes=True)],
-    "ten": [Fault(signal.SIGKILL, "running")] * 10,
-    "halfway": [Fault(signal.SIGKILL, "running", by_messages=True)],
-}
+def faults_of(options: argparse.Namespace, scenario: str) -> list[Fault]:
+    """Victim number n deals the nth fault."""
+    kill, freeze = signal.SIGKILL, signal.SIGSTOP
+    return {
+        "main": [Fault(kill, "loading"), Fault(freeze, "running"), Fault(kill, "writing")],
+        "pause": [Fault(freeze, "running", wakes=True)],
+        "two": [Fault(kill, "running", LATE_SUPERSTEP)] * 2,
+        "ten": [Fault(kill, "running")] * 10,
+        "quarter": [Fault(kill, "running", LATE_SUPERSTEP)] * max(len(options.machines) // 4, 1),
+        "halfway": [Fault(kill, "running", by_messages=True)],
+    }[scenario]
 
 
-def note_path(job, victim):
+def are_simultaneous(faults: list[Fault]) -> bool:
+    return len(faults) > 1 and len(set(faults)) == 1
+
+
+def note_path(job: str, victim: int) -> str:
     return f"notes/faults/{job}/{victim}"
 
 
-def play_victim(options, worker, gateway, job, scenario):
-    """Returns when `job` has ended. A fault whose moment passes unseen is left out, not dealt late."""
-    faults = SCENARIOS[scenario]
-    fault, are_simultaneous = faults[options.victim], len(faults) > 1 and len(set(faults)) == 1
-    if fault.state == "writing":
-        seen = wait_for_own_writing(worker.log, job)
-    else:
-        status = wait_for_moment(options, job, fault, are_simultaneous)
-        if not status:
+@dataclass
+class Victim:
+    options: argparse.Namespace
+    number: int
+    workers: dict[str, fleet.Service]
+
+    def follow_series(self) -> None:
+        for series in self.options.series:
+            for name, step in steps.JOBS.items():
+                if step.scenario and self.number < len(faults := faults_of(self.options, step.scenario)):
+                    fleet.in_background(self.play, f"{series}-{name}", faults)
+
+    def send(self, blow: signal.Signals) -> None:
+        for worker in self.workers.values():
+            worker.send(blow)
+
+    def play(self, job: str, faults: list[Fault]) -> None:
+        """Returns when `job` has ended. A fault whose moment passes unseen is left out, not dealt late."""
+        options, fault = self.options, faults[self.number]
+        if fault.state == "writing":
+            seen = self.wait_for_own_writing(job)
+        elif status := wait_for_moment(options, job, fault, are_simultaneous(faults)):
+            members = {member["name"] for member in status["workers"]}
+            seen = {**moment(status), "was_member": self.workers.keys() <= members}
+        else:
             return
-        seen = {**moment(status), "was_member": any(member["name"] == options.name for member in status["workers"])}
-    worker.send(fault.blow)
-    note = {"worker": options.name, "signal": fault.blow.name, "at": time.time(), **seen}
-    if fault.wakes:
-        time.sleep(PAUSE_SECONDS)
-        worker.send(signal.SIGCONT)
-        note["woke"] = {"at": time.time(), **moment(fleet.wait_until(lambda: fleet.status(options, job), 60))}
-    fleet.wait_until(lambda: fleet.s3(gateway, "PUT", note_path(job, options.victim), json.dumps(note))[0] == 200, 60)
-    while (fleet.status(options, job) or {}).get("state") not in fleet.ENDED:
-        time.sleep(1)
-    if not fault.wakes:
-        worker.stop()
-        worker.start()
+        self.send(fault.blow)
+        note = {"workers": list(self.workers), "signal": fault.blow.name, "at": time.time(), **seen}
+        if fault.wakes:
+            time.sleep(PAUSE_SECONDS)
+            self.send(signal.SIGCONT)
+            note["woke"] = {
+                "at": time.time(),
+                **moment(fleet.wait_until(lambda: fleet.status(options, job), 60)),
+            }
+        gateway, path = fleet.gateway_for(options, self.number), note_path(job, self.number)
+        fleet.wait_until(lambda: fleet.s3(gateway, "PUT", path, json.dumps(note))[0] == 200, 60)
+        while (fleet.status(options, job) or {}).get("state") not in fleet.ENDED:
+            time.sleep(1)
+        if not fault.wakes:
+            for worker in self.workers.values():
+                worker.stop()
+                worker.start()
+
+    def wait_for_own_writing(self, job: str) -> Json:
+        """On a wide cluster a part is written before any status shows it, so this reads an executor's log."""
+        first_line = re.compile(rf"StageParts begins job={re.escape(job)} attempt=(\d+)")
+        words = [
+            "tail",
+            "--follow",
+            "--lines=0",
+            f"--pid={os.getpid()}",
+            next(iter(self.workers.values())).log,
+        ]
+        tail = subprocess.Popen(words, stdout=subprocess.PIPE, text=True)
+        found = next(filter(None, map(first_line.search, tail.stdout or [])))
+        return {"state": "writing", "attempt": int(found[1]), "was_member": True}
 
 
-def wait_for_own_writing(log, job):
-    """On a wide cluster a part is written before any status shows it, so this goes by the executor's log."""
-    first_line = re.compile(rf"StageParts begins job={re.escape(job)} attempt=(\d+)")
-    words = ["tail", "--follow", "--lines=0", f"--pid={os.getpid()}", log]
-    tail = subprocess.Popen(words, stdout=subprocess.PIPE, text=True)
-    found = next(filter(None, map(first_line.search, tail.stdout)))
-    return {"state": "writing", "attempt": int(found[1]), "was_member": True}
-
-
-def wait_for_moment(options, job, fault, follows_others):
-    last_running = None
+def wait_for_moment(options: argparse.Namespace, job: str, fault: Fault, follows_others: bool) -> Json | None:
+    nearly_due = None
     while True:
         status = fleet.status(options, job)
         if not status:
@@ -95,24 +135,26 @@ def wait_for_moment(options, job, fault, follows_others):
         if fault.is_due(status):
             return status
         # The first of several victims stops the job before the others have seen their moment.
-        if follows_others and last_running and last_running["superstep"] >= MIDDLE_SUPERSTEP // 2:
-            if status["state"] == "recovering" or status["attempt"] > last_running["attempt"]:
-                return last_running
-        last_running = status if status["state"] == "running" else None
+        if nearly_due and (status["state"] == "recovering" or status["attempt"] > nearly_due["attempt"]):
+            return nearly_due
+        is_near = status["state"] == "running" and status["superstep"] >= fault.superstep // 2
+        nearly_due = status if follows_others and is_near else None
         # A wide job's status is large, and a victim that reads it often is evicted as a straggler.
         time.sleep(0.1 if fault.state == "loading" else 0.3)
 
 
-def moment(status):
+def moment(status: Json) -> Json:
     return {name: status[name] for name in ["state", "attempt", "superstep", "loaded_fraction", "seconds"]}
 
 
-def confirm(gateway, scenario, report, timeline):
+def confirm(
+    options: argparse.Namespace, scenario: str, report: Json, timeline: list[Json]
+) -> tuple[list[Json], list[str]]:
     """Returns each fault's note, and a list of the ways in which the scenario was not played as written."""
-    notes, misses = [], []
+    notes, misses, faults = [], [], faults_of(options, scenario)
     survivors = {member["name"] for member in report["workers"]}
-    for victim, fault in enumerate(SCENARIOS[scenario]):
-        code, body = fleet.s3(gateway, "GET", note_path(report["job"], victim))
+    for victim, fault in enumerate(faults):
+        code, body = fleet.s3(options.gateways[0], "GET", note_path(report["job"], victim))
         if code != 200:
             misses.append(f"victim {victim} dealt no fault")
             continue
@@ -123,12 +165,12 @@ def confirm(gateway, scenario, report, timeline):
             "was not a member": note["was_member"],
             f"was not hit while {fault.state}": note["state"] == fault.state,
             "was hit after loading": fault.state != "loading" or after["loaded_fraction"] < 1,
-            "had finished its part, or was let back in": fault.wakes or note["worker"] not in survivors,
+            "had finished its part, or was let back in": fault.wakes or survivors.isdisjoint(note["workers"]),
             "cost the job no attempt": report["attempt"] > note["attempt"],
             "woke after the job's end": not fault.wakes or note["woke"]["state"] not in fleet.ENDED,
         }
         misses += [f"victim {victim} {miss}" for miss, has_passed in checks.items() if not has_passed]
     moments = [note["at"] for note in notes]
-    if scenario == "ten" and notes and max(moments) - min(moments) > AT_ONCE_SECONDS:
+    if are_simultaneous(faults) and notes and max(moments) - min(moments) > AT_ONCE_SECONDS:
         misses.append(f"the losses were spread over {max(moments) - min(moments):.1f} s")
     return notes, misses

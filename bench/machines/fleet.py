@@ -46,7 +46,7 @@ def parse(parser):
     options = parser.parse_args()
     options.results.mkdir(parents=True, exist_ok=True)
     options.scratch.mkdir(parents=True, exist_ok=True)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(128 + signal.SIGTERM))
     return options
 
 
@@ -57,12 +57,16 @@ def shared_words(options):
     return [f"--{name.replace('_', '-')}={value}" for name, value in (lists | others).items() if value]
 
 
-def gateway_for(options, number):
-    """Gives the gateway on --host if there is one, and otherwise deals the gateways out by `number`."""
+def gateways_for(options):
+    """Gives the gateway on --host if there is one, and otherwise all that serve workers."""
     if options.host in options.gateways:
-        return options.host
+        return [options.host]
     # The first machine has the filer to run, and the driver's verifying to serve.
-    gateways = options.gateways[1:] or options.gateways
+    return options.gateways[1:] or options.gateways
+
+
+def gateway_for(options, number):
+    gateways = gateways_for(options)
     return gateways[number % len(gateways)]
 
 

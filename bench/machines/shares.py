@@ -32,8 +32,11 @@ def follow_series(options):
 
 def verify_own_share(options, gateway, job_id, job):
     index = options.machines.index(options.host)
-    words = ["nice", options.binary, "verify", job.program, *job.options, "--iterations", options.iterations or job.iterations]
-    words += ["--input", options.verify_input, "--output", f"s3://answers/{job_id}", "--cache", options.scratch / "answers"]
+    cache = options.cache or options.scratch / "answers"
+    cache.mkdir(parents=True, exist_ok=True)
+    # Of machines that share a cache, only the first computes the base graph's ranks.
+    words = ["flock", cache, "nice", options.binary, "verify", job.program, *job.options, "--iterations", options.iterations or job.iterations]
+    words += ["--input", options.verify_input, "--output", f"s3://answers/{job_id}", "--cache", cache]
     words += ["--share", f"{index}/{len(options.machines)}"]
     result = subprocess.run(list(map(str, words)), env=fleet.environment(gateway), capture_output=True, text=True)
     failure = f"{options.host}: verify exited with {result.returncode}: {result.stderr[-1000:]}"

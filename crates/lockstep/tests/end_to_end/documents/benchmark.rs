@@ -109,6 +109,18 @@ fn a_machine_with_several_workers_verifies_the_jobs_of_its_series() {
     assert!(wrong["problems"][0].as_str().unwrap().contains("the output is wrong"), "{wrong}");
 }
 
+#[test]
+fn the_emulated_fleet_loses_whole_machines_and_verifies_the_answer() {
+    let site = Site::new();
+    let start = describe_fleet(&site, private_address().ip());
+    let small = "--machines 4 --scale 10 --iterations 5000 --trials 1 --steps two --weed ./weed";
+    let output = start("emulate", format!("{small} --binary {}", env!("CARGO_BIN_EXE_lockstep"))).finish();
+    let last_line = output.stdout.lines().last().unwrap_or_else(|| panic!("{}", output.stderr));
+    let step = &serde_json::from_str::<Value>(last_line).unwrap()["trials"][0];
+    assert_eq!(step["report"]["workers"]["count"], 4, "{step}");
+    assert_eq!(step["verified"]["shares"], 4, "{step}");
+}
+
 /// On a graph this small a kill may come too late to cost a worker, and the driver must then say just that.
 #[test]
 fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {

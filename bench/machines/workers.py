@@ -1,0 +1,74 @@
+"""Runs a machine's workers, and records their connections and where the machine's time goes."""
+
+import argparse
+import collections
+import contextlib
+import os
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import fleet
+
+COUNT_EVERY_SECONDS = 2
+TICKS_EVERY_SECONDS = 4
+# A victim learns from its executor's log that writing has begun.
+VICTIM_LOG = "warn,lockstep=info,lockstep_executor=debug"
+
+
+def name_of(number: int) -> str:
+    return f"worker-{number:04}"
+
+
+@contextlib.contextmanager
+def running(
+    options: argparse.Namespace, number: int, port: int, more: Sequence[object], is_victim: bool
+) -> Iterator[fleet.Service]:
+    name, gateway = name_of(number), fleet.gateway_for(options, number)
+    words = [options.binary, "worker", "--store", options.store, "--name", name, "--scratch", options.scratch]
+    words += ["--listen", f"{options.bind}:{port}", "--advertise", f"{options.host}:{port}", *more]
+    env = fleet.environment(gateway) | ({"LOCKSTEP_LOG": VICTIM_LOG} if is_victim else {})
+    fleet.record_machine(options, "worker")
+    with fleet.alone(options, name), fleet.Service(words, options.results / f"{name}.log", env) as worker:
+        fleet.in_background(fleet.keep_warm, [gateway], options.keep_warm)
+        fleet.in_background(record_ticks, options.results / f"{name}-ticks.jsonl")
+        fleet.in_background(record_connections, worker, options.results / f"{name}-connections.jsonl")
+        yield worker
+
+
+def count_connections(pid: int) -> list[int]:
+    """Counts the connections of a worker and its executor, by what is at the other end."""
+    sockets = set()
+    with contextlib.suppress(OSError):
+        children = " ".join(file.read_text() for file in Path(f"/proc/{pid}/task").glob("*/children"))
+        for process in [pid, *children.split()]:
+            for file in os.scandir(f"/proc/{process}/fd"):
+                with contextlib.suppress(OSError):
+                    sockets.add(os.readlink(file))
+    kinds = {fleet.S3_PORT: "store", fleet.COORDINATOR_PORT: "coordinator"}
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    ports = (
+        int(row[2].partition(":")[2], 16)
+        for row in rows
+        if row[3] == "01" and f"socket:[{row[9]}]" in sockets
+    )
+    counts = collections.Counter(kinds.get(port, "peers") for port in ports)
+    return [counts["peers"], counts["store"], counts["coordinator"]]
+
+
+def record_connections(worker: fleet.Service, file: Path) -> None:
+    before = None
+    while True:
+        if (counts := count_connections(worker.process.pid)) != before:
+            fleet.append(file, [round(time.time(), 1), *counts])
+        before = counts
+        time.sleep(COUNT_EVERY_SECONDS)
+
+
+def record_ticks(file: Path) -> None:
+    while True:
+        user, nice, system, idle, waiting, hard, soft, stolen = map(
+            int, Path("/proc/stat").read_text().split()[1:9]
+        )
+        fleet.append(file, [round(time.time(), 1), user + nice, system + hard + soft, idle + waiting, stolen])
+        time.sleep(TICKS_EVERY_SECONDS)
