@@ -166,7 +166,8 @@ async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<bool, Error> 
     let own = (STAGING_PREFIX, key);
     persist_within(io, output, own, || staging.put(&original, Vec::new())).await?;
     persist_within(io, output, own, || staging.publish(&original, copy.clone())).await?;
-    let is_listed = persist_within(io, output, own, || staging.list(&folder)).await?.iter().any(|file| file.path == copy);
+    let is_listed =
+        persist_within(io, output, own, || staging.list(&folder)).await?.iter().any(|file| file.path == copy);
     persist_within(io, output, own, || async {
         let [first, second] = [&original, &copy].map(|name| staging.delete(name));
         first.await.and(second.await)
