@@ -25,6 +25,7 @@ jobs:
       - uses: actions/checkout@v4
       - run: git config --global --add safe.directory "$PWD"
       - run: .ci/run
+      - run: scripts/check-dependencies advisories
 
   wheel:
     runs-on: ubuntu-latest

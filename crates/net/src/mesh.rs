@@ -134,7 +134,7 @@ impl Mesh {
         self.0.install(self.0.index_of(peer).ok_or(io::ErrorKind::InvalidInput)?, 0, stream)
     }
 
-    /// Returns once every link is made. Gives up when, for [`TICKS_TO_LINK`], none has been added and no
+    /// Returns once every link is made. Gives up when, for `TICKS_TO_LINK`, none has been added and no
     /// neighbour has asked for patience.
     pub fn wait_until_linked(&self) -> Result<(), Error> {
         let shared = &self.0;

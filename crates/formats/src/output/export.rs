@@ -108,7 +108,7 @@ pub enum ExportError {
 /// The folder must be new or empty, since whatever else is in it would be read as part of the graph. A share allows
 /// the files of any share of the same graph there, and replaces its own, so one that failed can be run again.
 ///
-/// A [marker](super::marker) comes first. It goes once all files are written, but a share cannot know that.
+/// A marker comes first. It goes once all files are written, but a share cannot know that.
 pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64, ExportError> {
     let input = InputSpec { edges: recipe.to_string(), ..InputSpec::default() };
     let listing = Listing::list(&input)?;
