@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Any, Literal, NamedTuple, TypedDict, cast
 
-from . import graphs, inputs, snapshots, tables
+from . import graphs, inputs, snapshots, spark, tables
 from .arguments import check_columns_of_file, column_names, flag, flag_words, option_words
 from .cluster import Cluster, Request
 from .errors import JobError, UsageError
@@ -141,6 +141,8 @@ def staged(
                     with creating(url) as file:
                         file.write(snapshot.as_list())
                     url, schema = f"list:{url}", snapshot.schema
+                elif spark.writes(data, url):
+                    schema = spark.write(data, role, columns[role], url)
                 else:
                     schema = tables.write(cast(inputs.Table, data), role, columns[role], url)
                 urls[name], table_names[url] = url, f"the table `{name}`"

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import html
 import math
 import tempfile
@@ -16,12 +17,14 @@ from typing import TYPE_CHECKING, Any, Self
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from . import spark
 from .errors import Error, UnavailableError, UsageError
 from .storage import Scratch, Version, reading, versions
 
 if TYPE_CHECKING:
     import pandas
     import polars
+    import pyspark.sql
 
 PARTS_AT_ONCE = 16
 SHOWN_ROWS = 10
@@ -113,6 +116,18 @@ class Result:
         import polars
 
         return polars.DataFrame(self.to_arrow())
+
+    def to_spark(self, session: pyspark.sql.SparkSession) -> pyspark.sql.DataFrame:
+        """Returns a DataFrame that reads the files, or that holds the rows if Spark may not see those.
+
+        Spark reads lazily, so temporary files then last until `close`, or until Python exits.
+        """
+        if (folder := spark.place(session, self.url)) is None:
+            return session.createDataFrame(self.to_arrow())
+        # Frames that are derived from this one do not refer to it, so nothing shows when Spark is finished.
+        atexit.register(self.close)
+        with self._reading() as parts:
+            return spark.read(session, folder, parts)
 
     def to_dict(self) -> dict[Any, Any]:
         """Gives each id's value, or a dictionary of its columns if it has several.

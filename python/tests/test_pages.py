@@ -1,8 +1,10 @@
 """The Python blocks of a page, run in order as one script, as they are written but for their bucket."""
 
+import os
 import re
 import subprocess
 import sys
+from datetime import date, timedelta
 from pathlib import Path
 
 import pytest
@@ -44,3 +46,25 @@ def test_the_tutorial_runs_and_its_job_loses_a_worker(temporary):
     ran = subprocess.run(["bash", "-ec", script], stdout=subprocess.PIPE, text=True, check=True, timeout=600)
     assert ran.stdout.startswith("home\t") and "home\t3\n" in ran.stdout
     assert re.search("attempt[ =]2", Path("coordinator.log").read_text())
+
+
+def test_the_worker_of_the_page_on_spot_machines_hands_over_and_exits_with_success(temporary):
+    (block,) = blocks_of("docs/spot-machines.md", "sh")
+    # Only the signal may take a worker from the job, however busy this machine is.
+    block = block.replace("lockstep coordinator", "lockstep coordinator --failure-timeout 10m")
+    subprocess.run(["bash", "-ec", "trap 'kill $(jobs -p) || true' EXIT\n" + block], check=True, timeout=600)
+    assert re.search('event="?handover', Path("coordinator.log").read_text())
+
+
+def test_crons_command_ranks_the_links_of_the_day(store, temporary):
+    (script,), (entry,) = blocks_of("docs/nightly.md", "sh"), blocks_of("docs/nightly.md", "crontab")
+    Path("nightly").write_text(script.replace("s3://crawl/cluster", store).replace("s3://crawl/", ""))
+    Path("nightly").chmod(0o755)
+    # Midnight may pass before the command looks at the date.
+    today = date.today()
+    for day in today, today + timedelta(days=1):
+        Path(f"links/{day}").mkdir(parents=True)
+        Path(f"links/{day}/edges.csv").write_text("source,target\n1,2\n")
+    command = entry.split(maxsplit=5)[5].replace(r"\%", "%")
+    subprocess.run(command, shell=True, check=True, env=os.environ | {"PATH": f".:{os.environ['PATH']}"})
+    assert len(list(Path("ranks").glob("*/_SUCCESS"))) == 1

@@ -1,0 +1,57 @@
+"""PySpark DataFrames, which Spark writes and reads as Parquet, so that no row passes through Python.
+
+Nothing here imports PySpark unless it is given one of its objects.
+"""
+
+import re
+from typing import Any
+
+import pyarrow as pa
+
+from .errors import UsageError
+from .inputs import Columns, Role, check_names, is_a
+from .storage import local_path
+
+# Hadoop's name for a place in Azure has the account, which an az:// URL lacks.
+HADOOP_SCHEMES = {"s3": "s3a", "s3a": "s3a", "gs": "gs"}
+
+
+def place(session: Any, url: str) -> str | None:
+    """Returns Hadoop's name for a folder, or None if Spark's executors may not see that folder.
+
+    An executor on another machine would write a local path on its own disk. Spark reports no error for that,
+    and the folder would lack those rows.
+    """
+    if (path := local_path(url)) is None:
+        scheme, _, rest = url.partition("://")
+        return f"{HADOOP_SCHEMES[scheme]}://{rest}" if scheme in HADOOP_SCHEMES else None
+    is_remote = is_a(session, "pyspark.sql.connect.session", "SparkSession")
+    return None if is_remote or not session.conf.get("spark.master").startswith("local") else f"file://{path}"
+
+
+def writes(data: Any, url: str) -> bool:
+    """Returns whether `data` is a DataFrame that Spark can write to this folder."""
+    return is_a(data, "pyspark.sql", "DataFrame") and place(data.sparkSession, url) is not None
+
+
+def write(frame: Any, role: Role, columns: Columns, url: str) -> pa.Schema:
+    """Makes `url` a folder of Parquet files. With `columns`, it writes no others."""
+    from pyspark.sql.pandas.types import to_arrow_schema
+
+    try:
+        check_names(columns, frame.columns, role)
+    except ValueError as error:
+        raise UsageError(f"cannot read a DataFrame as `{role.argument}`: {error}") from error
+    if columns:
+        # Without the quotes, Spark would take a dot for a nested field.
+        frame = frame.select(["`" + name.replace("`", "``") + "`" for name in columns])
+    frame.write.parquet(place(frame.sparkSession, url))
+    return to_arrow_schema(frame.schema, timezone="UTC")
+
+
+def read(session: Any, folder: str, names: list[str]) -> Any:
+    """Returns a DataFrame of these files. It fails if one is gone or damaged, whatever the session allows."""
+    # Spark takes every path for a glob.
+    folder = re.sub(r"[\\*?\[\]{}]", r"\\\g<0>", folder)
+    reader = session.read.options(ignoreMissingFiles=False, ignoreCorruptFiles=False)
+    return reader.parquet(*(f"{folder}/{name}" for name in names))
