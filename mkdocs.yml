@@ -8,6 +8,7 @@ validation:
   unrecognized_links: warn
   anchors: warn
 hooks: [docs/site/hooks.py]
+extra_css: [tables.css]
 theme:
   name: readthedocs
   highlightjs: false
