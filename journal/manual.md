@@ -15,3 +15,5 @@
 The page on how it works no longer links to source files. It had over a hundred such links, so most moves of a file broke it.
 
 The example for Airflow was run once, with `airflow dags test` on Airflow 3.3.2. CI runs the script that it calls, but does not install Airflow for two lines.
+
+The figures in `docs/prepare.md` were recorded at `2474812`, and those in `docs/webgraph.md` at `e9cef0c`.
