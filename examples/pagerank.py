@@ -1,12 +1,12 @@
 from lockstep import Sum, Vertex, program
 
 dangling, change = Sum(float), Sum(float)
-accuracy = {"relative_error": lambda tolerance: 0.0 if tolerance else 5e-10}
+fast: dict = {"relative_error": lambda tolerance: 0.0 if tolerance else 5e-10}
+fast["lumps_sinks_until"] = lambda iterations, tolerance: 0 if tolerance or iterations is None else iterations
 
 
-@program(combiner=sum, check=lambda damping, tolerance: 0 <= damping <= 1 and tolerance >= 0, **accuracy)
+@program(combiner=sum, check=lambda damping, tolerance: 0 <= damping <= 1 and tolerance >= 0, **fast)
 def pagerank(v: Vertex[float, float], messages, iterations: int | None = None, damping=0.85, tolerance=0.0):
-    """Takes 20 iterations unless told otherwise, or as many as a tolerance needs."""
     if v.superstep > 1 and v.aggregated(change) < tolerance:
         return v.vote_to_halt()
     updated = (1 - damping + damping * v.aggregated(dangling)) / v.vertex_count + damping * sum(messages)

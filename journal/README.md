@@ -26,7 +26,8 @@ Earlier runs are kept: on [one machine](runs-on-one-machine.md), on [separate ma
 
 - [placement](placement.md): Partitions are ranges of ids, an edge lies with its source unless that is a hub, and the sender combines.
 - [edge-layout](edge-layout.md): Edges are rows of 16-bit senders, and slots are planned once an attempt, so a superstep ships bare values.
-- [compression](compression.md): A slot's value travels as its change, and is rounded if the program declares an error. Pooling dangling pages was tried and not kept.
+- [compression](compression.md): A slot's value travels as its change, and is rounded if the program declares an error.
+- [sinks](sinks.md): Vertices without out-edges, and the edges to them, are skipped until the last two supersteps.
 - [propagation-blocking](propagation-blocking.md): The totals of sparse rows go through bins, in waves of bounded memory, and dense rows are folded directly.
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.

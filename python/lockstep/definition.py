@@ -90,6 +90,7 @@ class Program:
     master: Function | None
     check: Function | None
     relative_error: float | Function | None
+    lumps_sinks_until: int | Function | None
 
     @property
     def name(self) -> str:
@@ -159,8 +160,9 @@ def program(
     # the program knows its rules, so give it if there are any. No journal entry covers it; docs/programs.md
     # does.
     check: Callable[..., bool] | None = None,
-    # This switch is explained beside `precision` in crates/program/src/lib.rs.
+    # These two are explained beside `precision` and `lumps_sinks_until` in crates/program/src/lib.rs.
     relative_error: float | Callable[..., float] | None = None,
+    lumps_sinks_until: int | Callable[..., int] | None = None,
 ) -> Callable[[Function], Program]:
     """Makes a vertex program of `def name(vertex: Vertex[Value, Message], messages, parameter=default)`.
 
@@ -184,6 +186,10 @@ def program(
             sums of constants and of multiples of earlier messages, as in PageRank. It may be a function of
             those of the parameters that it names, and 0 allows no rounding. Nothing is rounded if a vertex's
             value has more than one field.
+        lumps_sinks_until: Lets the engine skip the vertices without out-edges before this superstep, which
+            the job must reach. It declares that until then they do not halt, their new values do not depend
+            on their old ones, and it makes no difference to any aggregator that is read which of them gets a
+            message. It may be a function of those of the parameters that it names, and 0 skips nothing.
     """
 
     def decorate(function: Function) -> Program:
@@ -202,6 +208,8 @@ def program(
                 )
             if priority and not fold:
                 raise TypeError("a program with a priority needs a combiner")
+            if lumps_sinks_until and not fold:
+                raise TypeError("a program that lumps its sinks needs a combiner")
             if relative_error is not None and not (isinstance(fold, Sum) and message is float):
                 raise TypeError("a relative error is only for messages that are floats, with combiner=sum")
             return Program(
@@ -219,6 +227,7 @@ def program(
                 master=master,
                 check=check,
                 relative_error=relative_error,
+                lumps_sinks_until=lumps_sinks_until,
             )
         except (TypeError, NameError, OverflowError) as error:
             raise CompileError(Place.of(function), str(error)) from None

@@ -105,3 +105,21 @@ def test_a_negative_sum_fails_a_job_that_would_round_it(run):
 def test_an_unknown_word_for_compress_is_refused(run):
     with pytest.raises(lockstep.UsageError, match="auto, always, never"):
         run(PAGERANK, compress="sometimes")
+
+
+def test_lumping_sinks_saves_their_bytes_and_changes_no_rank(store):
+    draw = random.Random(1)
+    edges = [(edge // 12 * 2, draw.randrange(6000)) for edge in range(36_000)]
+
+    def run(until):
+        lumping = dataclasses.replace(PAGERANK, lumps_sinks_until=until)
+        with (
+            lockstep.connect(store) as cluster,
+            cluster.run(lumping, edges, iterations=40, compress="never") as result,
+        ):
+            return result.to_dict(), result.report["network_bytes"]
+
+    exact, all_bytes = run(None)
+    for until in 40, PAGERANK.lumps_sinks_until:
+        ranks, fewer_bytes = run(until)
+        assert worst_error(ranks, exact) < 1e-13 and fewer_bytes < all_bytes * 0.6

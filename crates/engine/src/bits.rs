@@ -18,6 +18,22 @@ pub fn all(vertices: usize) -> Vec<u64> {
     (0..vertices.div_ceil(64)).map(|word| u64::MAX >> (64 - (vertices - word * 64).min(64))).collect()
 }
 
+/// Returns a bit for each of the `items`, which says whether it passes the `test`.
+#[inline]
+pub fn such_that<T>(items: &[T], test: impl Fn(&T) -> bool) -> Vec<u64> {
+    let word = |items: &[T]| items.iter().rev().fold(0, |word, item| word << 1 | u64::from(test(item)));
+    items.chunks(64).map(word).collect()
+}
+
+pub fn count(words: &[u64]) -> u64 {
+    words.iter().map(|word| u64::from(word.count_ones())).sum()
+}
+
+/// Returns the members in ascending order.
+pub fn members(words: &[u64]) -> impl Iterator<Item = usize> {
+    words.iter().enumerate().flat_map(|(word, &bits)| ones(bits).map(move |bit| word * 64 + bit))
+}
+
 #[inline]
 pub fn insert(words: &mut [u64], vertex: usize) {
     words[vertex / 64] |= 1 << (vertex % 64);
@@ -150,7 +166,7 @@ impl Set {
 
     /// Returns the members in order, at the cost of passing over all words.
     pub fn ascending(&self) -> impl Iterator<Item = usize> {
-        self.words.iter().enumerate().flat_map(|(word, &bits)| ones(bits).map(move |bit| word * 64 + bit))
+        members(&self.words)
     }
 
     /// Ranges of 64 that together hold all members.

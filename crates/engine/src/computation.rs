@@ -36,6 +36,7 @@ pub struct Traits {
     pub id_columns: Vec<&'static str>,
     pub required_vertices: Vec<VertexId>,
     pub supersteps: Option<u64>,
+    pub lumps_sinks_until: u64,
     /// Without what they own on the heap.
     pub value_bytes: u64,
     pub message_bytes: u64,
@@ -62,6 +63,7 @@ impl Traits {
             id_columns: Vec::new(),
             required_vertices: Vec::new(),
             supersteps: None,
+            lumps_sinks_until: 0,
             value_bytes: size_of::<P::Value>() as u64,
             message_bytes: size_of::<P::Message>() as u64,
         }
@@ -160,6 +162,7 @@ impl<P: Program> AnyProgram for P {
             value_bytes: (size_of::<P::Value>() + self.heap_bytes().0) as u64,
             message_bytes: (size_of::<P::Message>() + self.heap_bytes().1) as u64,
             supersteps: self.supersteps(),
+            lumps_sinks_until: lockstep_program::host::lumps_sinks_until(self),
             ..Traits::declared::<P>(self.declarations())
         })
     }

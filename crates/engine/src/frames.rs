@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! in a plan  { partition  named  ids } ...
-//! BY_SLOT    { partition  messages  entries  length:u32  body } ...
+//! in reply   { partition  sink_mask } ...
+//! BY_SLOT    { partition_and_lane  messages  entries  length:u32  body } ...
 //! body       PLAIN  [slot:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
 //! ADDRESSED  partition  ids  message ...
 //! REQUESTS   partition  asking_partition  first  ids
@@ -12,7 +13,7 @@
 
 use std::ops::Range;
 
-use lockstep_graph::bytes::{put_count, take_bytes, take_count};
+use lockstep_graph::bytes::{put_array, put_count, take_array, take_bytes, take_count};
 use lockstep_graph::{Ascending, Packed};
 use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
@@ -42,9 +43,29 @@ pub fn take_slot_list<'a>(input: &mut &'a [u8]) -> Option<(PartitionId, u32, usi
     Some((PartitionId(partition), named, ids.len(), &coded[..coded.len() - input.len()]))
 }
 
-/// One member's combined messages for one partition.
+/// Says which of the receiver's slots in `partition` lead to sinks.
+pub fn put_sink_mask(frame: &mut Vec<u8>, partition: PartitionId, mask: &[u64]) {
+    put_count(frame, partition.0.into());
+    put_array(frame, mask);
+}
+
+pub fn take_sink_mask(input: &mut &[u8]) -> Option<(PartitionId, Vec<u64>)> {
+    Some((PartitionId(take_count(input)?.try_into().ok()?), take_array(input)?))
+}
+
+/// All slots are in the main lane, unless the plan has [set sinks apart](crate::Plan::set_sinks_apart).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Main,
+    Sinks,
+}
+
+pub const LANES: [Lane; 2] = [Lane::Main, Lane::Sinks];
+
+/// One member's combined messages for one lane of one partition.
 pub struct Parcel {
     pub partition: PartitionId,
+    pub lane: Lane,
     /// Before combining.
     pub messages: u64,
     pub entries: usize,
@@ -55,12 +76,12 @@ pub struct Parcel {
 /// Appends a parcel with so many `entries`, which stand for so many `messages`.
 pub fn put_parcel(
     frame: &mut Vec<u8>,
-    partition: PartitionId,
+    (partition, lane): (PartitionId, Lane),
     messages: u64,
     entries: usize,
     put_body: impl FnOnce(&mut Vec<u8>) -> Result<()>,
 ) -> Result<()> {
-    for count in [partition.0.into(), messages, entries as u64] {
+    for count in [u64::from(partition.0) << 1 | lane as u64, messages, entries as u64] {
         put_count(frame, count);
     }
     let length_at = frame.len();
@@ -75,12 +96,13 @@ pub fn put_parcel(
 pub fn parcels(frame: &[u8]) -> Option<Vec<Parcel>> {
     let (mut input, mut parcels) = (&frame[1..], Vec::new());
     while !input.is_empty() {
-        let partition = PartitionId(take_count(&mut input)?.try_into().ok()?);
+        let both = take_count(&mut input)?;
+        let (partition, lane) = (PartitionId((both >> 1).try_into().ok()?), LANES[both as usize & 1]);
         let (messages, entries) = (take_count(&mut input)?, take_count(&mut input)? as usize);
         let length = u32::decode(&mut input)? as usize;
         let start = frame.len() - input.len();
         take_bytes(&mut input, length)?;
-        parcels.push(Parcel { partition, messages, entries, body: start..start + length });
+        parcels.push(Parcel { partition, lane, messages, entries, body: start..start + length });
     }
     Some(parcels)
 }

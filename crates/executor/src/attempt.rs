@@ -192,7 +192,12 @@ impl Executor {
             false => {
                 // The budget has room for the ids of one plan.
                 self.vertices = KnownVertices::default();
-                Purpose::Supersteps { by_slot: self.combine && !settles }
+                // Whether sinks are lumped depends on the memory at hand, and changes the order of sums.
+                let may_lump = self.combine && !self.job.spec.repeatable;
+                let first = assignment.plan.resume_from.as_ref().map_or(0, |from| from.checkpoint.superstep);
+                let lumps_sinks_for =
+                    if may_lump { self.traits.lumps_sinks_until.saturating_sub(first) } else { 0 };
+                Purpose::Supersteps { by_slot: self.combine && !settles, lumps_sinks_for }
             }
         };
         let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, purpose)?;

@@ -71,7 +71,7 @@ impl Preparer {
     fn plan(&self, assignment: &Assignment, partitions: Partitions) -> Result<(Plan, Room)> {
         assignment.begin(Activity::Plan);
         let (budget, copies) = (self.loader.budget(), self.loader.copies_of_edge());
-        let purpose = load::Purpose::Supersteps { by_slot: false };
+        let purpose = load::Purpose::Supersteps { by_slot: false, lumps_sinks_for: 0 };
         let plan = load::agree_on_plan(assignment, &budget, self.loader.survey(), partitions, purpose)?;
         let room = budget.admit_planned(assignment, self.loader.survey(), &plan, Compression::NONE)?;
         assignment.report(|progress| {

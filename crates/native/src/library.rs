@@ -34,6 +34,7 @@ pub struct Library {
     pub(crate) is_superseded: Option<abi::IsSuperseded>,
     pub(crate) master: Option<abi::Master>,
     relative_error: Option<abi::RelativeError>,
+    lumps_sinks_until: Option<abi::LumpsSinksUntil>,
     check: Option<abi::Check>,
     /// The functions above last as long as this.
     _handle: loader::Library,
@@ -105,6 +106,11 @@ impl Library {
                 ));
             }
         }
+        if let Some(until) = self.lumps_sinks_until {
+            // SAFETY: as above.
+            self.call(|| unsafe { until(arguments.words.as_ptr(), &mut arguments.lumps_sinks_until) })
+                .into_result()?;
+        }
         Ok(arguments)
     }
 
@@ -129,6 +135,7 @@ impl Library {
                 is_superseded: symbol(&handle, "is_superseded").ok(),
                 master: symbol(&handle, "master").ok(),
                 relative_error: symbol(&handle, "relative_error").ok(),
+                lumps_sinks_until: symbol(&handle, "lumps_sinks_until").ok(),
                 check: symbol(&handle, "check").ok(),
                 manifests: [manifest, parse("signed_manifest")?],
                 signed_ids: &*symbol::<*const AtomicU64>(&handle, "signed_ids")?,

@@ -200,6 +200,10 @@ impl<S: Shape> Program for Native<S> {
         }
     }
 
+    fn lumps_sinks_until(&self) -> u64 {
+        self.arguments.lumps_sinks_until.max(0) as u64
+    }
+
     fn required_vertices(&self) -> Vec<VertexId> {
         self.arguments.vertices()
     }

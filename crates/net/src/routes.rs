@@ -139,6 +139,10 @@ impl Routes {
         self.0.machine_sizes.len() == 1
     }
 
+    pub fn has_a_row_for_each_machine(&self) -> bool {
+        self.0.machine_sizes.len() == self.rows()
+    }
+
     pub fn share_a_machine(&self, a: Rank, b: Rank) -> bool {
         self.0.machines[a.index()] == self.0.machines[b.index()]
     }

@@ -3,7 +3,10 @@
 pub use crate::failure::Failure;
 pub use crate::master::Decision;
 use crate::vertex::Unread;
-use crate::{Aggregate, Edge, Fold, Json, Master, Messages, Number, Program, Vertex, VertexId};
+use crate::{
+    Aggregate, Declarations, Delivery, Edge, Edges, Fold, InEdges, Json, Master, Messages, Number, Program,
+    Vertex, VertexId, Weights,
+};
 
 /// What all vertices see in one superstep.
 pub struct Superstep<P: Program> {
@@ -26,6 +29,15 @@ impl<P: Program> Superstep<P> {
         program.master(&mut master);
         master.decision
     }
+}
+
+/// Returns [`Program::lumps_sinks_until`], or 0 if the program's other declarations rule lumping out.
+pub fn lumps_sinks_until<P: Program>(program: &P) -> u64 {
+    let Declarations { edges, in_edges, weights, delivery, combines, sends_by_id, requests } =
+        program.declarations();
+    let is_plain = (edges, in_edges, weights, delivery)
+        == (Edges::Out, InEdges::Ignored, Weights::Ignored, Delivery::NextSuperstep);
+    if is_plain && combines && !sends_by_id && !requests { program.lumps_sinks_until() } else { 0 }
 }
 
 /// Why a job fails that does not drop unknown ids.

@@ -205,6 +205,21 @@ pub trait Program: Sized + Send + Sync + 'static {
         Precision::Exact
     }
 
+    /// Lets the engine skip the *sinks*, which are the vertices without out-edges, and the edges that lead to them. The job
+    /// must reach the superstep that this returns, and from that one on everything is as if nothing had been skipped.
+    ///
+    /// For the supersteps between 0 and that one, the program promises that a sink does not vote to halt, that its new value
+    /// does not depend on its old one, and that all sinks together add the same to the aggregate whichever of them get the
+    /// messages. PageRank's dangling rank is such an aggregate. One that is not, such as the sum of all changes, may be
+    /// shown but must decide nothing until then.
+    ///
+    /// This has an effect only on a program with a combiner and none of the constants above, and never with `--repeatable`.
+    // Lumping saves a quarter of PageRank's bytes and of its work on `web24`. It is off because the engine cannot
+    // check the promise. Declare it if the program keeps that promise. See journal/sinks.md.
+    fn lumps_sinks_until(&self) -> u64 {
+        0
+    }
+
     /// How many supersteps the job will take, if that is known. The engine shows progress by it, and spreads the error
     /// that [`Self::precision`] allows over them. It also decides whether it pays to look for locality in the graph.
     /// A wrong number costs time, and never accuracy.

@@ -1,7 +1,7 @@
 use lockstep_program::{Master, Messages, Parameters, Precision, Program, Sum, Vertex, fail};
 
-/// This is half of the 1e-9 that each rank is promised to be within. The other half is left to arithmetic on floats.
-const ROUNDING_ERROR: f64 = 5e-10;
+/// Each rank is promised to be within 1e-9. The rest of that is left to arithmetic on floats.
+const ROUNDING_ERROR: f64 = 8.5e-10;
 
 /// The sum of an update's changes carries the rounding errors of all ranks, which are about 1e-16 together and depend
 /// on the workers. They would decide when a job with a lower tolerance stops.
@@ -173,6 +173,11 @@ impl Program for PageRank {
         } else {
             Precision::NonNegative { relative_error: ROUNDING_ERROR }
         }
+    }
+
+    /// A tolerance needs the change of every rank in every update, and the first update checks every initial value.
+    fn lumps_sinks_until(&self) -> u64 {
+        if self.tolerance > 0.0 || self.starts_warm { 0 } else { self.iterations }
     }
 
     fn supersteps(&self) -> Option<u64> {

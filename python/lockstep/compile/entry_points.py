@@ -4,6 +4,7 @@ import ast
 import inspect
 import json
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from llvmlite import ir
@@ -48,8 +49,9 @@ class EntryPoints:
             self.export("master", program.master, self.master, WORDS, I64, I64, WORDS, WORDS)
         if program.check:
             self.export("check", program.check, self.check, WORDS)
-        if program.relative_error is not None:
-            self.export("relative_error", program.relative_error, self.relative_error, WORDS, WORDS)
+        for name, kind in ("relative_error", float), ("lumps_sinks_until", int):
+            if (declared := getattr(program, name)) is not None:
+                self.export(name, declared, partial(self.declared_number, declared, kind), WORDS, WORDS)
         if program.is_superseded:
             self.export(
                 "is_superseded", program.is_superseded, self.is_superseded, WORDS, WORDS, WORDS, WORDS
@@ -129,13 +131,15 @@ class EntryPoints:
         condition = ast.unparse(syntax.definition_of(self.program.check).body[-1]).removeprefix("return ")
         emitter.fail_if(refused.ir, f"the options must satisfy `{condition}`")
 
-    def relative_error(self, emitter: Emitter, parameters: Any, result: Any) -> None:
-        declared = self.program.relative_error
+    def declared_number(
+        self, declared: Any, kind: type, emitter: Emitter, parameters: Any, result: Any
+    ) -> None:
+        """Writes a declaration that is either a constant or a function of the parameters."""
         if callable(declared):
-            error = self.call(emitter, declared, parameters=parameters)
+            number = self.call(emitter, declared, parameters=parameters)
         else:
-            error = Value(FLOAT, F64(float(declared or 0)))
-        host.store(emitter, Layout(float), error, result)
+            number = emitter.constant(kind(declared))
+        host.store(emitter, Layout(kind), number, result)
 
     def is_superseded(
         self, emitter: Emitter, _parameters: Any, message: Any, value: Any, result: Any

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 
 pub use self::history::history_bytes;
 pub(crate) use self::history::{Filled, History};
-use self::rounding::{ErrorBudget, can_round};
+use self::rounding::{ErrorBudget, MESSAGES_PART, can_round};
 use crate::{Error, Result};
 
 /// Coding a value and decoding it takes about as long as sending its saved bytes at 2 GB/s. Links within a machine are
@@ -82,16 +82,21 @@ impl Policy {
     ) -> Policy {
         let sums_floats = TypeId::of::<P::Combiner>() == TypeId::of::<Sum<f64>>();
         let budget = match program.precision() {
-            Precision::NonNegative { relative_error } if may_round && sums_floats => {
-                Some(ErrorBudget { relative_error, supersteps: program.supersteps(), roundings: 1 })
-            }
+            Precision::NonNegative { relative_error } if may_round && sums_floats => Some(ErrorBudget {
+                relative_error,
+                part: MESSAGES_PART,
+                supersteps: program.supersteps(),
+                roundings: 1,
+            }),
             _ => None,
         };
         Policy { when, with_history, budget, slow_supersteps: 0 }
     }
 
     pub fn encoder<'a>(&self, routes: &'a Routes, own: Rank, superstep: u64) -> Encoder<'a> {
-        let roundings = if routes.exchange() == Exchange::Relayed { 2 } else { 1 };
+        // A sum is rounded on each link that is coded. `auto` codes none within a row that is one of several machines.
+        let codes_rows = self.when == Compress::Always || !routes.has_a_row_for_each_machine();
+        let roundings = if routes.exchange() == Exchange::Relayed && codes_rows { 2 } else { 1 };
         let budget = self.budget.map(|budget| ErrorBudget { roundings, ..budget });
         Encoder {
             routes,
@@ -287,6 +292,35 @@ mod tests {
             policy.observe(superstep, 3);
             assert_eq!(coded_links(&policy, [0, 0, 0]), [false, true, true]);
             assert_eq!(coded_links(&policy, [0, 0, 1]), [false, false, true]);
+        }
+    }
+
+    #[test]
+    fn the_budget_counts_a_rounding_for_every_coded_link_of_any_route() {
+        let program = Parameters::build::<PageRank>([].into()).unwrap();
+        let layouts: [(&[u32], u32); 5] = [
+            (&[0, 0, 1, 1], 2),
+            (&[0, 0, 1, 1], 1),
+            (&[0, 0, 0, 0], 2),
+            (&[0, 0, 1, 2], 2),
+            (&[0, 1, 2, 3], 2),
+        ];
+        for ((machines, rows), when) in
+            layouts.into_iter().flat_map(|it| [(it, Compress::Auto), (it, Compress::Always)])
+        {
+            let mut policy = Policy::new(&program, Compression { when, may_round: true, with_history: true });
+            policy.slow_supersteps = SLOW_SUPERSTEPS;
+            let routes = Routes::new(machines.into(), rows);
+            let codes = |from, to| u32::from(policy.encoder(&routes, from, 0).codes_for(to));
+            let coded_links =
+                |(from, to)| codes(from, routes.relay(from, to)) + codes(routes.relay(from, to), to);
+            let roundings = (0..16).map(|pair| coded_links((Rank(pair / 4), Rank(pair % 4)))).max().unwrap();
+            let allowed = ErrorBudget { roundings, ..policy.budget.unwrap() }.dropped_bits(0);
+            assert_eq!(
+                policy.encoder(&routes, Rank(0), 0).dropped_bits,
+                allowed,
+                "{machines:?} in {rows} rows"
+            );
         }
     }
 

@@ -3,8 +3,8 @@
 //! # The bound
 //!
 //! Rounding a normal `f64` to the nearest number with `m` bits of mantissa multiplies it by a factor within
-//! `1 ± 2^-(m+1)`. In one superstep, a message is part of at most `r` rounded sums: its sender's, and its relay's if
-//! the exchange has relays. All terms are non-negative, so nothing cancels, and the sum that a vertex receives is off by
+//! `1 ± 2^-(m+1)`. In one superstep, a message is part of at most `r` rounded sums: one for each coded link on
+//! its way. All terms are non-negative, so nothing cancels, and the sum that a vertex receives is off by
 //! no larger a factor than its worst term. By [`Precision::NonNegative`], the program does not enlarge that factor. By
 //! induction over the supersteps `s`, every result on every graph is therefore within the factor
 //!
@@ -13,7 +13,8 @@
 //! ```
 //!
 //! of the result without rounding. This is within `1 ± error` if the sum of `r * 2^-(m(s)+1)` is at most `ln(1 + error)`.
-//! So each superstep gets a share of that budget, and the shares add up to at most 1 however long the job runs.
+//! Messages have [a part](MESSAGES_PART) of that budget, and checkpoints the rest. Each superstep gets a share of the part,
+//! and the shares add up to at most 1 however long the job runs.
 //!
 //! A share depends only on the superstep's number. A superstep that runs again after a rollback replaces the first run's
 //! sums and so spends nothing more, even if the new attempt has other routes.
@@ -26,9 +27,14 @@ const MANTISSA_BITS: u32 = 52;
 /// A job of unknown length spends half of its budget in this many supersteps.
 const USUAL_SUPERSTEPS: f64 = 32.0;
 
+/// Messages may spend this part of a program's error. The rest is for rounding checkpoints.
+pub const MESSAGES_PART: f64 = 7.0 / 8.0;
+
 #[derive(Clone, Copy)]
 pub struct ErrorBudget {
     pub relative_error: f64,
+    /// This is the part of that error that may be spent here.
+    pub part: f64,
     /// How many supersteps the program says that it takes. The bound does not rest on this being true.
     pub supersteps: Option<u64>,
     /// How often a message can be rounded on its way.
@@ -38,7 +44,8 @@ pub struct ErrorBudget {
 impl ErrorBudget {
     /// Returns how many low bits of the mantissa may be rounded away in this `superstep`.
     pub fn dropped_bits(&self, superstep: u64) -> u32 {
-        let allowed = self.relative_error.ln_1p() * self.share(superstep) / f64::from(self.roundings);
+        let allowed =
+            self.relative_error.ln_1p() * self.part * self.share(superstep) / f64::from(self.roundings);
         // An error that is NaN or negative allows none.
         (1..=MANTISSA_BITS).rev().find(|&dropped| error_of(dropped) <= allowed).unwrap_or(0)
     }
@@ -85,7 +92,7 @@ mod tests {
     fn the_errors_of_all_supersteps_stay_within_the_budget_even_if_the_job_overruns() {
         for supersteps in [None, Some(0), Some(1), Some(51), Some(1001)] {
             for (relative_error, roundings) in [(5e-10, 1), (5e-10, 2), (0.5, 2), (1e-15, 1)] {
-                let budget = ErrorBudget { relative_error, supersteps, roundings };
+                let budget = ErrorBudget { relative_error, part: 1.0, supersteps, roundings };
                 let dropped = (0..20_000).map(|superstep| budget.dropped_bits(superstep));
                 let growth = |bits| f64::from(roundings) * error_of(bits).ln_1p();
                 let error = dropped.filter(|&bits| bits > 0).map(growth).sum::<f64>().exp_m1();
@@ -95,11 +102,12 @@ mod tests {
     }
 
     #[test]
-    fn fifty_updates_through_relays_keep_37_bits_and_a_senseless_error_keeps_all() {
+    fn fifty_updates_between_machines_keep_35_bits_and_a_senseless_error_keeps_all() {
         let dropped_for = |relative_error| {
-            ErrorBudget { relative_error, supersteps: Some(51), roundings: 2 }.dropped_bits(7)
+            ErrorBudget { relative_error, part: MESSAGES_PART, supersteps: Some(51), roundings: 1 }
+                .dropped_bits(7)
         };
-        assert_eq!(MANTISSA_BITS - dropped_for(5e-10), 37);
+        assert_eq!(MANTISSA_BITS - dropped_for(8.5e-10), 35);
         assert_eq!([0.0, -1e-3, -2.0, f64::NAN].map(dropped_for), [0; 4]);
     }
 

@@ -5,8 +5,10 @@
 //! what each peer's slots mean.
 //! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
 
+mod lanes;
 mod outline;
 pub(crate) mod shard;
+mod sinks;
 mod tiling;
 pub(crate) mod vertices;
 
@@ -58,6 +60,8 @@ pub struct Plan {
     /// This member's, ascending.
     pub shards: Vec<Shard>,
     pub(crate) waves: Vec<Wave>,
+    /// So many of the first waves are the main lane's. The rest lead to sinks.
+    pub(crate) main_waves: usize,
     /// Of all stripes together.
     pub(crate) slots: u64,
     pub(crate) junctions: Junctions,
@@ -106,7 +110,14 @@ impl Plan {
             Shard::new(id, partition, lists, &finding, memory)
         })?;
         let slots = waves.iter().flat_map(|wave| &wave.stripes).map(|stripe| stripe.slots as u64).sum();
-        Ok(Plan { waves, slots, junctions, arrivals, ..Plan::of_shards(mesh, cuts, owners, shards, room)? })
+        Ok(Plan {
+            main_waves: waves.len(),
+            waves,
+            slots,
+            junctions,
+            arrivals,
+            ..Plan::of_shards(mesh, cuts, owners, shards, room)?
+        })
     }
 
     /// Returns a plan without slots. All members call this together.
@@ -124,6 +135,7 @@ impl Plan {
             shards,
             pager: room.pager.clone(),
             waves: Vec::new(),
+            main_waves: 0,
             slots: 0,
             junctions: Junctions::default(),
             arrivals: 0,
@@ -162,7 +174,8 @@ impl Plan {
     }
 
     fn inflows(&self) -> impl Iterator<Item = (Rank, usize)> {
-        self.shards.iter().flat_map(|shard| shard.inflows.slots()).chain(self.junctions.inflow_slots())
+        let lanes = self.shards.iter().flat_map(|shard| frames::LANES.map(|lane| shard.lane(lane)));
+        lanes.flatten().flat_map(|(inflows, _)| inflows.slots()).chain(self.junctions.inflow_slots())
     }
 
     /// The least of `names` that no vertex has. All members call this together.

@@ -8,6 +8,7 @@ use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
+use crate::frames::Lane;
 use crate::slots::rows::by_partition;
 use crate::slots::stripe::{Outflow, STRIPE_SLOTS};
 use crate::{PagedPartition, ReadAhead, Result, parallel_map_on};
@@ -181,7 +182,7 @@ impl<'a> Placement<'a> {
             let end = ids.partition_point(|&id| next_start.is_none_or(|start| id < start));
             outflows.push(Outflow::new(
                 self.relay_of(partition),
-                partition,
+                (partition, Lane::Main),
                 first..end,
                 edges[partition.index()],
             ));

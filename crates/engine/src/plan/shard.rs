@@ -7,6 +7,7 @@ use bytemuck::{Pod, Zeroable};
 use lockstep_graph::{Cuts, Numbering, Packed};
 use lockstep_protocol::PartitionId;
 
+use crate::frames::Lane;
 use crate::slots::inflow::{Inflows, SlotLists};
 use crate::slots::rows::{Piece, RowMap, by_partition};
 use crate::{Page, PageBuffer, PageKind, PagedPartition, Pager, Result, bits};
@@ -30,6 +31,30 @@ pub struct Shard {
     /// This holds a [`RowMap`] of the edges from hubs, whose slots are the vertices themselves.
     pub(crate) hub_rows: Page,
     pub(crate) reached_by_hubs: Vec<u64>,
+    /// This is there if the plan has set sinks apart. Then `inflows` and `reached` are only the main lane's.
+    pub(crate) sinks: Option<Sinks>,
+}
+
+/// What a shard needs in order to lump its sinks, and its messages to all sinks.
+pub(crate) struct Sinks {
+    /// This has a bit for each of the shard's vertices.
+    pub vertices: Vec<u64>,
+    /// These are the inflows of [`Lane::Sinks`].
+    pub inflows: Inflows,
+    /// These are the vertices of those inflows.
+    pub reached: Vec<u64>,
+    pub degrees: SinkDegrees,
+    /// This sink receives the shard's lumped message. It is the shard's own if the shard has any.
+    pub addressee: u64,
+}
+
+/// How many edges lead from each of a shard's senders to sinks.
+pub(crate) struct SinkDegrees {
+    /// This holds a byte for each sender, which is 0 for those that are in `large`.
+    pub small: Page,
+    /// These are the senders whose count needs more than a byte, each with that count.
+    pub large: Vec<(u32, u32)>,
+    pub sum: u64,
 }
 
 /// Where a vertex leaves its message to all neighbours. Senders have their own numbers, hubs follow,
@@ -127,6 +152,7 @@ impl Shard {
             inner_row_count: inner_targets.len() as u64,
             hub_rows: RowMap::write(hub_pieces, hub_targets, pager, PageKind::Tape)?,
             reached_by_hubs,
+            sinks: None,
             partition,
         })
     }
@@ -151,7 +177,16 @@ impl Shard {
             inner_row_count: 0,
             hub_rows: no_rows,
             reached_by_hubs: Vec::new(),
+            sinks: None,
         })
+    }
+
+    /// Returns the inflows of a lane and the vertices that they reach, or `None` if the plan has no such lane.
+    pub(crate) fn lane(&self, lane: Lane) -> Option<(&Inflows, &[u64])> {
+        match lane {
+            Lane::Main => Some((&self.inflows, &self.reached)),
+            Lane::Sinks => self.sinks.as_ref().map(|sinks| (&sinks.inflows, &sinks.reached[..])),
+        }
     }
 
     pub(crate) fn read_outlets<'a>(&self, buffer: &'a mut PageBuffer) -> Result<&'a [Outlet]> {

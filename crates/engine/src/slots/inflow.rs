@@ -91,18 +91,59 @@ impl SlotLists {
 impl Inflows {
     /// `places` has one for each id of the `lists`.
     pub fn new(lists: &SlotLists, places: &[u32], pager: &Arc<Pager>) -> Result<Inflows> {
+        Inflows::of_runs(lists.0.iter().map(|list| (list.from, list.len)).collect(), places, pager)
+    }
+
+    /// Each of the `runs` has a sender, and its number of the `places`.
+    fn of_runs(runs: Vec<(Rank, usize)>, places: &[u32], pager: &Arc<Pager>) -> Result<Inflows> {
         let mut end = 0;
-        let inflow = |list: &SlotList| {
-            end += list.len;
-            let own = &places[end - list.len..end];
+        let inflow = |(from, len)| {
+            end += len;
+            let own: &[u32] = &places[end - len..end];
             let highs = 0..own.last().map_or(0, |last| (last >> 16) + 1);
             let ends = highs.map(|high| own.partition_point(|place| place >> 16 <= high) as u32).collect();
-            Inflow { from: list.from, slots: end - list.len..end, ends, history: Mutex::default() }
+            Inflow { from, slots: end - len..end, ends, history: Mutex::default() }
         };
         Ok(Inflows {
-            inflows: lists.0.iter().map(inflow).collect(),
+            inflows: runs.into_iter().map(inflow).collect(),
             places: pager.keep(PageKind::Tape, Vec::from_iter(places.iter().map(|&place| place as u16)))?,
         })
+    }
+
+    /// Hands each inflow's sender and places to `visit`.
+    pub fn visit(&self, mut visit: impl FnMut(Rank, &[u32])) -> Result<()> {
+        let (mut buffer, mut places) = (PageBuffer::default(), Vec::new());
+        let all_lows: &[u16] = self.places.read_as(&mut buffer)?;
+        for inflow in &self.inflows {
+            places.clear();
+            for (high, &end) in (0..).zip(&inflow.ends) {
+                let lows = &all_lows[inflow.slots.clone()][places.len()..end as usize];
+                places.extend(lows.iter().map(|&low| high << 16 | u32::from(low)));
+            }
+            visit(inflow.from, &places);
+        }
+        Ok(())
+    }
+
+    /// Returns the inflows of each lane. `lane_of` says whether a place stands for a sink, and what it becomes in its lane.
+    pub fn divide(&self, lane_of: impl Fn(u32) -> (bool, u32), pager: &Arc<Pager>) -> Result<[Inflows; 2]> {
+        let slots = self.inflows.last().map_or(0, |last| last.slots.end);
+        let (mut places, mut runs, mut ends) =
+            ([vec![0; slots], vec![0; slots]], [Vec::new(), Vec::new()], [0; 2]);
+        self.visit(|from, old_places| {
+            let ([main, to_sinks], [mut others, mut sinks]) = (&mut places, ends);
+            for (is_sink, place) in old_places.iter().map(|&place| lane_of(place)) {
+                (main[others], to_sinks[sinks]) = (place, place);
+                (others, sinks) = (others + usize::from(!is_sink), sinks + usize::from(is_sink));
+            }
+            for ((runs, end), new_end) in runs.iter_mut().zip(&mut ends).zip([others, sinks]) {
+                let len = new_end - std::mem::replace(end, new_end);
+                runs.extend((len > 0).then_some((from, len)));
+            }
+        })?;
+        let mut lane =
+            |nth: usize| Inflows::of_runs(std::mem::take(&mut runs[nth]), &places[nth][..ends[nth]], pager);
+        Ok([lane(0)?, lane(1)?])
     }
 
     /// Returns the pages that folding the `parcels` reads.
@@ -259,7 +300,8 @@ mod tests {
                 reached.iter().for_each(|&place| u64::from(place).encode(body));
                 Ok(())
             };
-            frames::put_parcel(&mut frame, PartitionId(0), 9, reached.len(), put_plain).unwrap();
+            frames::put_parcel(&mut frame, (PartitionId(0), frames::Lane::Main), 9, reached.len(), put_plain)
+                .unwrap();
             let parcels = Parcels(Delivered::all(Rank(0), frame, &pager).unwrap());
             let (inflows, mut combined) = (Inflows::new(&lists, &places, &pager).unwrap(), vec![0; 200_002]);
             inflows

@@ -8,6 +8,7 @@
 
 pub mod bins;
 pub mod inflow;
+pub mod lane;
 pub mod relay;
 pub mod rows;
 pub mod stripe;

@@ -18,15 +18,18 @@ use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use super::inflow::{Delivered, Inflows, Parcels, SlotLists};
-use crate::bits::Set;
+use super::lane::Division;
+use crate::bits::{self, Set};
 use crate::coding::{Encoder, Filled, SenderState};
-use crate::frames::{self, BY_SLOT, put_parcel};
-use crate::{Caller, Error, PageBuffer, Pager, Result, Watched, parallel_chores, parallel_map_on};
+use crate::frames::{self, BY_SLOT, LANES, Lane, put_parcel};
+use crate::{
+    Caller, Error, PageBuffer, Pager, Result, Watched, parallel_chores, parallel_map, parallel_map_on,
+};
 
 /// A frame leaves once it has this much, so that the network works while the rest is folded.
 const FRAME_BYTES: usize = 256 << 10;
 
-/// In the order of their [`Key`]s. There are none in a direct exchange.
+/// These are in the order of their [`Key`]s and lanes. There are none in a direct exchange.
 #[derive(Default)]
 pub(crate) struct Junctions(Vec<Junction>);
 
@@ -35,6 +38,7 @@ pub(crate) type Key = (Rank, PartitionId);
 
 struct Junction {
     key: Key,
+    lane: Lane,
     inflows: Inflows,
     slots: usize,
     coding: SenderState,
@@ -60,10 +64,34 @@ impl Junctions {
             frames::put_slot_list(&mut frame, key.1, ids.len() as u32, &numbering.distinct);
             crossing.send(key.0, slots as u64, frame)?;
             let inflows = Inflows::new(&lists, &numbering.numbers, pager)?;
-            Ok(Junction { key, inflows, slots, coding: SenderState::default() })
+            Ok(Junction { key, lane: Lane::Main, inflows, slots, coding: SenderState::default() })
         })?;
         junctions.sort_by_key(|junction| junction.key);
         Ok(Junctions(junctions))
+    }
+
+    /// Returns each junction's partition, its number of slots, and its inflows.
+    pub fn inflows(&self) -> impl Iterator<Item = (PartitionId, usize, &Inflows)> {
+        self.0.iter().map(|junction| (junction.key.1, junction.slots, &junction.inflows))
+    }
+
+    /// Divides each junction between the lanes. The mask of its partition has a bit for each slot that leads to a sink.
+    pub fn divide(&mut self, masks: &BTreeMap<PartitionId, Vec<u64>>, pager: &Arc<Pager>) -> Result<()> {
+        let parts = parallel_map(std::mem::take(&mut self.0), |(), Junction { key, inflows, slots, .. }| {
+            let mask = &masks[&key.1];
+            let division = Division::new((0..slots).map(|slot| bits::contains(mask, slot)));
+            let part = |(lane, inflows)| Junction {
+                key,
+                lane,
+                inflows,
+                slots: division.len_of(lane),
+                coding: SenderState::default(),
+            };
+            let inflows = inflows.divide(|slot| division.place_of(slot as usize), pager)?;
+            Ok(Vec::from_iter(LANES.into_iter().zip(inflows).map(part)))
+        })?;
+        self.0 = parts.into_iter().flatten().filter(|junction| junction.slots > 0).collect();
+        Ok(())
     }
 
     /// Returns the sender and the length of each run of slots that leads to a junction.
@@ -103,7 +131,8 @@ impl<'a, M: Default + Send> Relay<'a, M> {
     ) -> Result<()> {
         let (mut waiting, mut complete) = (self.waiting.lock(), Vec::new());
         for (key, parcel) in parcels {
-            let index = self.junctions.binary_search_by_key(&key, |junction| junction.key);
+            let index =
+                self.junctions.binary_search_by_key(&(key, parcel.parcel.lane), |it| (it.key, it.lane));
             let index = index.map_err(|_| Error::malformed_frame())?;
             waiting[index].push(parcel);
             if self.junctions[index].inflows.are_all_in(&waiting[index]) {
@@ -194,7 +223,7 @@ impl Junction {
         }
         let listed = if totals.len() < self.slots { &slots[..] } else { &[] };
         let ((owner, partition), filled) = (self.key, Filled { slots: self.slots, listed });
-        put_parcel(frame, partition, folded.messages, totals.len(), |body| {
+        put_parcel(frame, (partition, self.lane), folded.messages, totals.len(), |body| {
             encoder.put_body(owner, &self.coding, filled, totals, body)
         })?;
         Ok(folded.messages)
@@ -220,14 +249,14 @@ mod tests {
         let unread = pager.keep(PageKind::Temporary, vec![0u8]).unwrap();
         (0..3).for_each(|rank| lists.push(Rank(rank), 1, unread.clone()));
         let (inflows, coding) = (Inflows::new(&lists, &[0; 3], &pager).unwrap(), SenderState::default());
-        let junctions = Junctions(vec![Junction { key, inflows, slots: 1, coding }]);
+        let junctions = Junctions(vec![Junction { key, lane: Lane::Main, inflows, slots: 1, coding }]);
         let routes = Routes::new([0; 8].into(), 2);
         let encoder = Policy::new(&Parameters::build::<PageRank>([].into()).unwrap(), Compression::NONE);
         let encoder = encoder.encoder(&routes, Rank(0), 0);
         let frame_of = |messages, value: f64| {
             let mut frame = vec![BY_SLOT];
             let (state, filled) = (SenderState::default(), Filled { slots: 1, listed: &[] });
-            put_parcel(&mut frame, key.1, messages, 1, |body| {
+            put_parcel(&mut frame, (key.1, Lane::Main), messages, 1, |body| {
                 encoder.put_body(key.0, &state, filled, &[value], body)
             })
             .unwrap();

@@ -15,7 +15,7 @@ use lockstep_protocol::{PartitionId, Rank};
 use super::rows::Broadcast;
 use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, SenderState};
-use crate::frames::{BY_SLOT, put_parcel};
+use crate::frames::{BY_SLOT, Lane, put_parcel};
 use crate::partition::BlockPage;
 use crate::{Caller, Error, Page, PageBuffer, ReadAhead, Result};
 
@@ -36,8 +36,9 @@ pub(crate) struct Stripe {
 pub(crate) struct Outflow {
     pub relay: Rank,
     pub partition: PartitionId,
+    lane: Lane,
     pub slots: Range<usize>,
-    edges: u64,
+    pub edges: u64,
     coding: SenderState,
 }
 
@@ -82,8 +83,13 @@ pub(crate) fn by_relay(outflows: &[Outflow]) -> impl Iterator<Item = (Rank, &[Ou
 }
 
 impl Outflow {
-    pub fn new(relay: Rank, partition: PartitionId, slots: Range<usize>, edges: u64) -> Outflow {
-        Outflow { relay, partition, slots, edges, coding: SenderState::default() }
+    pub fn new(
+        relay: Rank,
+        (partition, lane): (PartitionId, Lane),
+        slots: Range<usize>,
+        edges: u64,
+    ) -> Outflow {
+        Outflow { relay, partition, lane, slots, edges, coding: SenderState::default() }
     }
 
     /// Appends a parcel with the `entries` of the `listed` slots, or of all if none are listed.
@@ -96,7 +102,7 @@ impl Outflow {
         frame: &mut Vec<u8>,
     ) -> Result<()> {
         let filled = Filled { slots: self.slots.len(), listed };
-        put_parcel(frame, self.partition, messages, entries.len(), |body| {
+        put_parcel(frame, (self.partition, self.lane), messages, entries.len(), |body| {
             encoder.put_body(self.relay, &self.coding, filled, entries, body)
         })
     }

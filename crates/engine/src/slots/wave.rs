@@ -82,6 +82,15 @@ impl Wave {
         Wave { tiles, first_bins, stripes }
     }
 
+    /// Returns the sparse tiles, and the stripes.
+    pub fn into_parts(self) -> (Vec<Tile>, Vec<Stripe>) {
+        (self.tiles, self.stripes)
+    }
+
+    pub fn all_tiles(&self) -> impl Iterator<Item = &Tile> {
+        self.tiles.iter().chain(self.stripes.iter().flat_map(|stripe| &stripe.tiles))
+    }
+
     pub fn bins(&self) -> usize {
         self.first_bins[self.tiles.len()]
     }

@@ -18,7 +18,7 @@ use super::hubs::FromHubs;
 use super::requests::Asked;
 use crate::bits::Set;
 use crate::coding::Encoder;
-use crate::frames::{self, BY_SLOT, REQUESTS};
+use crate::frames::{self, BY_SLOT, LANES, REQUESTS};
 use crate::in_edges::MirrorMessages;
 use crate::plan::shard::Shard;
 use crate::slots::inflow::{Delivered, Parcels};
@@ -91,7 +91,8 @@ impl<M: Datum> Inbox<M> {
 
     /// Returns the pages that opening it reads for its parcels.
     pub fn pages<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a Page> {
-        self.unopened.iter().flat_map(|arrived| shard.inflows.pages_for(&arrived.parcels))
+        let lanes = self.unopened.iter().flat_map(|arrived| LANES.into_iter().zip(&arrived.parcels));
+        lanes.filter_map(|(lane, parcels)| Some(shard.lane(lane)?.0.pages_for(parcels))).flatten()
     }
 
     /// For an inbox whose messages have all been read.
@@ -115,7 +116,8 @@ pub(super) struct Arrivals<'a, M> {
 }
 
 pub(super) struct Arrived<M> {
-    parcels: Parcels,
+    /// These are by lane.
+    parcels: [Parcels; 2],
     sorter: Sorter<M>,
     addressees: Addressees,
     /// Before combining.
@@ -152,7 +154,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         let nothing = |_| {
             let sorter = Sorter::new(spill, plan.shards.len());
             Mutex::new(Arrived {
-                parcels: Parcels::default(),
+                parcels: Default::default(),
                 sorter,
                 addressees: Addressees::default(),
                 addressed: 0,
@@ -218,7 +220,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         for delivered in parcels {
             let partition = delivered.parcel.partition;
             match self.plan.shard_index(partition) {
-                Some(shard) => self.lock(shard).parcels.push(delivered),
+                Some(shard) => self.lock(shard).parcels[delivered.parcel.lane as usize].push(delivered),
                 None => for_others.push(((*self.plan.owners.get(partition.index())?, partition), delivered)),
             }
         }
@@ -260,16 +262,15 @@ impl<M: Datum> Arrived<M> {
         let mut received = Received { messages: self.addressed, work: 0 };
         match &mut inbox.messages {
             Waiting::Combined(combined) => {
-                let by_slot = shard.inflows.fold::<P>(
-                    std::mem::take(&mut self.parcels),
-                    combined,
-                    &mut inbox.mail,
-                    buffers,
-                )?;
-                if by_slot.all_full && by_slot.messages > 0 {
-                    inbox.mail.insert_all(&shard.reached);
+                let lanes = LANES.into_iter().zip(std::mem::take(&mut self.parcels));
+                for (lane, parcels) in lanes.filter(|(_, parcels)| !parcels.is_empty()) {
+                    let (inflows, reached) = shard.lane(lane).ok_or_else(Error::malformed_frame)?;
+                    let by_slot = inflows.fold::<P>(parcels, combined, &mut inbox.mail, buffers)?;
+                    if by_slot.all_full && by_slot.messages > 0 {
+                        inbox.mail.insert_all(reached);
+                    }
+                    received.messages += by_slot.messages;
                 }
-                received.messages += by_slot.messages;
                 received += from_hubs.fold(program, shard, combined, &mut inbox.mail, buffers)?;
             }
             Waiting::Singly(_) => {

@@ -11,12 +11,13 @@
 //!
 //! `neighbours.rs` chooses so that a superstep costs in proportion to its active vertices and messages.
 //! A vertex can also ask for another's value, which takes no message (`requests.rs`). Messages to in-neighbours go by
-//! way of mirrors (`../in_edges/`).
+//! way of mirrors (`../in_edges/`). A program may let the engine skip the vertices without out-edges (`sinks.rs`).
 //!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
 //! same partitions at the same ranks and the same routes, a strict superstep gives the same bits, unless its sums
 //! are rounded (`../coding/`).
 
+mod computed;
 mod hubs;
 mod inbox;
 mod neighbours;
@@ -24,19 +25,22 @@ mod outbox;
 mod requests;
 mod resend;
 mod saved;
+mod sinks;
 mod state;
 
 use std::sync::Arc;
 
 use lockstep_net::{Cost, Forward, Mesh, Round};
-use lockstep_program::host::Superstep;
+use lockstep_program::host::{Superstep, lumps_sinks_until};
 use lockstep_program::{Datum, Edges, Fold, InEdges, Program};
 
+use self::computed::Computed;
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays};
 use self::outbox::{Outbox, Sent};
 use self::resend::Rule;
-use self::state::{Computed, State};
+use self::sinks::Schedule;
+use self::state::State;
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
 use crate::coding::{Encoder, Policy};
@@ -75,6 +79,7 @@ pub(crate) struct Strict<P: Program> {
     trays: Trays<P::Message>,
     bins: Bins<P::Message>,
     coding: Policy,
+    lumping: Schedule,
     /// Whether the `broadcasts` hold all that this member sent in the last superstep.
     only_broadcast: bool,
 }
@@ -121,6 +126,9 @@ impl<P: Program> Engine<P> for Strict<P> {
         let (all, step) = tally.advance(&self.program, rows, cost, work)?;
         if tally.wakes_all {
             self.states.iter_mut().for_each(|state| state.awake = bits::all(state.values.len()).into());
+        }
+        if tally.position.finished {
+            self.lumping.check_end(superstep.number)?;
         }
         tally.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
         Chore::Data.run(|| self.from_hubs.replace(&all.from_hubs))?;
@@ -206,6 +214,7 @@ impl<P: Program> Strict<P> {
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         Ok(Strict {
             coding: Chore::Building.run(|| Policy::new(&*program, settings.compression)),
+            lumping: Schedule(Chore::Building.run(|| lumps_sinks_until(&*program))),
             bins,
             in_edges: Chore::Building.run(|| program.declarations().in_edges),
             from_mirrors: None,
@@ -249,7 +258,7 @@ impl<P: Program> Strict<P> {
             .all(|it| it.sent.addressed + it.sent.along_in_edges == 0 && it.sent.from_hubs.is_empty());
         self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
-        self.send_by_slot(&shards, &round, encoder)?;
+        self.send_by_slot(&shards, &round, encoder, superstep)?;
         let work = self.work(&shards);
         let start = note();
         let (crossing, row) = round.turn(Chore::Aggregating.run(|| self.note(shards.into_inner(), start)))?;
@@ -276,6 +285,7 @@ impl<P: Program> Strict<P> {
         round: &Round<Error>,
     ) -> Result<Vec<Outcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
+        let lumping = self.lumping.in_superstep(superstep.number);
         let mut to_read = self.pages_to_compute().into_iter();
         to_read.next().iter().flatten().for_each(|page| _ = page.read_ahead());
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).enumerate();
@@ -296,7 +306,7 @@ impl<P: Program> Strict<P> {
                 let stint =
                     Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
                 let computed = stint.run(|caller| {
-                    state.compute(program, superstep, shard, broadcast, &mut outbox, caller)
+                    state.compute(program, superstep, (shard, lumping), broadcast, &mut outbox, caller)
                 })??;
                 state.inbox.close(&self.trays);
                 let mut sent = outbox.finish()?;
@@ -334,7 +344,13 @@ impl<P: Program> Strict<P> {
         .map(drop)
     }
 
-    fn send_by_slot(&mut self, shards: &[Outcome<P>], round: &Round<Error>, encoder: Encoder) -> Result<()> {
+    fn send_by_slot(
+        &mut self,
+        shards: &[Outcome<P>],
+        round: &Round<Error>,
+        encoder: Encoder,
+        superstep: u64,
+    ) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
         let by_slot: u64 = shards.iter().map(|outcome| outcome.by_slot).sum();
         if by_slot == 0 {
@@ -353,16 +369,26 @@ impl<P: Program> Strict<P> {
             })?;
         }
         let sending = Sending { program, broadcasts: &self.broadcasts, round, encoder };
-        match all_sent {
-            true => wave::run_all::<P, All>(&plan.waves, &sending, self.bins.plain(), |stripe, totals| {
-                stripe.send_all(&sending, totals)
-            }),
-            false => {
-                wave::run_all::<P, Masked>(&plan.waves, &sending, self.bins.counted()?, |stripe, totals| {
-                    stripe.send_masked(&sending, totals)
-                })
-            }
+        if !all_sent {
+            return wave::run_all::<P, Masked>(
+                &plan.waves,
+                &sending,
+                self.bins.counted()?,
+                |stripe, totals| stripe.send_masked(&sending, totals),
+            );
         }
+        let lumps = self.lumping.lumps_messages_of(superstep);
+        let waves = if lumps { &plan.waves[..plan.main_waves] } else { &plan.waves };
+        wave::run_all::<P, All>(waves, &sending, self.bins.plain(), |stripe, totals| {
+            stripe.send_all(&sending, totals)
+        })?;
+        let lumped = plan.shards.iter().zip(&self.broadcasts).filter(|_| lumps);
+        let lumped =
+            lumped.filter_map(|(shard, broadcast)| Some((shard.sinks.as_ref()?, &broadcast.messages)));
+        parallel_chores(lumped, |buffer, (sinks, messages)| {
+            sinks::send_lump::<P>(plan, sinks, messages, round, buffer)
+        })
+        .map(drop)
     }
 
     /// Roughly what the superstep took, in edges. A shard that goes by slot passes over all its edges,

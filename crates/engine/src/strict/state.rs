@@ -1,12 +1,14 @@
 //! A shard's vertices from one superstep to the next, and the loop that calls the program for them.
 
 use lockstep_program::host::{Call, Outcome, Superstep};
-use lockstep_program::{Aggregate, Combiner, Edge, Fold, Program};
+use lockstep_program::{Combiner, Edge, Fold, Program};
 use multiversion::multiversion;
 
+use super::computed::{Active, Computed};
 use super::inbox::{Inbox, Waiting};
 use super::outbox::Outbox;
 use super::requests::Responses;
+use super::sinks::{self, Lumping};
 use crate::bits::Set;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::in_edges::InEdgeOutbox;
@@ -26,15 +28,6 @@ pub(super) struct State<P: Program> {
     pub awake: Set,
     pub inbox: Inbox<P::Message>,
     pub responses: Responses<P::Value>,
-}
-
-/// What computing one shard came to.
-pub(super) struct Computed<P: Program> {
-    pub aggregate: Aggregate<P>,
-    pub calls: u64,
-    pub any_awake: bool,
-    /// How many messages those left in the broadcast will be, but for the hubs'.
-    pub to_neighbours: u64,
 }
 
 impl<P: Program> State<P> {
@@ -59,37 +52,38 @@ impl<P: Program> State<P> {
         &mut self,
         program: &P,
         superstep: &Superstep<P>,
-        shard: &Shard,
+        (shard, lumping): (&Shard, Option<Lumping>),
         broadcast: &mut Broadcast<P::Message>,
         outbox: &mut Outbox<P>,
         caller: &Caller,
     ) -> Result<Computed<P>> {
         broadcast.senders.clear();
-        let vertices = Vertices {
-            values: &mut self.values,
-            active: &self.awake.drain_with(&mut self.inbox.mail),
-            awake: &mut self.awake,
-            senders: &mut broadcast.senders,
-            outgoing: &mut broadcast.messages,
-            caller,
-        };
+        let active = self.awake.drain_with(&mut self.inbox.mail);
+        let (values, Broadcast { senders, messages: outgoing, .. }) = (&mut self.values, broadcast);
         match &mut self.inbox.messages {
             Waiting::Combined(combined) => {
-                let combined = &mut combined[..];
-                Ok(call_active(
-                    program,
-                    superstep,
-                    shard,
-                    vertices,
-                    outbox,
-                    #[inline(always)]
-                    move |program, call, has_mail| {
-                        let message = std::mem::replace(&mut combined[call.vertex], P::Combiner::empty());
-                        call.run_combined(program, message, has_mail)
-                    },
-                ))
+                let mut call = |active: &[Active], combined: &mut [P::Message], awake: &mut Set| {
+                    call_active(
+                        program,
+                        superstep,
+                        shard,
+                        Vertices { values, active, awake, senders, outgoing, caller },
+                        outbox,
+                        #[inline(always)]
+                        move |program, call, has_mail| {
+                            let message = std::mem::replace(&mut combined[call.vertex], P::Combiner::empty());
+                            call.run_combined(program, message, has_mail)
+                        },
+                    )
+                };
+                match shard.sinks.as_ref().map(|sinks| &sinks.vertices[..]).zip(lumping) {
+                    Some(lumped) => sinks::compute(lumped, active, combined, &mut self.awake, &mut call),
+                    None => Ok(call(&active, combined, &mut self.awake)),
+                }
             }
             Waiting::Singly(runs) => {
+                let vertices =
+                    Vertices { values, active: &active, awake: &mut self.awake, senders, outgoing, caller };
                 let mut merge = Merge::new(std::mem::take(runs));
                 let computed =
                     call_active(program, superstep, shard, vertices, outbox, |program, call, _| {
@@ -106,9 +100,8 @@ impl<P: Program> State<P> {
 
 struct Vertices<'a, P: Program> {
     values: &'a mut [P::Value],
-    /// For each word that has any: its number, those that are awake, and those that have mail.
-    active: &'a [(usize, u64, u64)],
-    /// Both empty at first.
+    active: &'a [Active],
+    /// The calls add to these two.
     awake: &'a mut Set,
     senders: &'a mut Set,
     outgoing: &'a mut [P::Message],

@@ -28,6 +28,7 @@ pub struct Cluster<'a> {
     pub threads: usize,
     pub combine: bool,
     pub strict: bool,
+    pub sets_sinks_apart: bool,
     pub compression: Compression,
     pub index: Result<(), Footprint>,
     pub wave_rows: u64,
@@ -49,6 +50,7 @@ pub const THREE: Cluster = Cluster {
     threads: 1,
     combine: true,
     strict: true,
+    sets_sinks_apart: false,
     compression: Compression::NONE,
     index: Ok(()),
     wave_rows: u64::MAX,
@@ -103,12 +105,14 @@ impl Cluster<'_> {
             let own = paged(std::mem::take(&mut *by_rank[mesh.rank().index()].lock()), &pager);
             let room = PlanRoom { pager, working_bytes: 1 << 30, wave_rows: self.wave_rows };
             let (cuts, owners) = (cuts.clone(), owners.clone());
-            let plan = Arc::new(match self.known_vertices {
+            let mut plan = match self.known_vertices {
                 None => Plan::agree(mesh, cuts, owners, own, combine && !settle, &room)?,
                 Some(known) => {
                     Plan::agree_on_vertices(mesh, cuts, owners, own, &known[mesh.rank().index()], &room)?
                 }
-            });
+            };
+            plan.set_sinks_apart(mesh, if self.sets_sinks_apart { u64::MAX } else { 0 })?;
+            let plan = Arc::new(plan);
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);
             let values_of = |shard: &Shard| shard.names().iter().map(self.initial).collect();

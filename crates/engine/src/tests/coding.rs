@@ -23,7 +23,7 @@ fn chain_below_a_hub() -> Vec<Edge> {
     to_hub.chain(chain).map(|(source, target)| (id(source), id(target), 1.0)).collect()
 }
 
-fn worst_error(outcome: &Outcome, exact: impl IntoIterator<Item = (u64, u64)>) -> f64 {
+pub fn worst_error(outcome: &Outcome, exact: impl IntoIterator<Item = (u64, u64)>) -> f64 {
     let error = |(id, bits)| match (f64::from_bits(outcome.values[&id]), f64::from_bits(bits)) {
         (got, exact) if got == exact => 0.0,
         (got, exact) => (got / exact - 1.0).abs(),

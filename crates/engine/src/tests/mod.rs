@@ -15,6 +15,7 @@ mod requests;
 mod resending;
 mod serial;
 mod settling;
+mod sinks;
 mod snapshot;
 mod unknown_ids;
 

@@ -300,8 +300,8 @@ impl Loader {
 
 /// What a plan is for.
 pub enum Purpose<'a> {
-    /// See [`Plan::agree`].
-    Supersteps { by_slot: bool },
+    /// See [`Plan::agree`] and [`Plan::set_sinks_apart`].
+    Supersteps { by_slot: bool, lumps_sinks_for: u64 },
     /// See [`Plan::agree_on_vertices`].
     Writing(&'a KnownVertices),
 }
@@ -321,7 +321,10 @@ pub fn agree_on_plan(
     mesh.all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
         .ok_or_else(Error::input_changed)?;
     let mut plan = budget.returning_holes(|| match purpose {
-        Purpose::Supersteps { by_slot } => Plan::agree(mesh, cuts, owners, partitions, by_slot, &room),
+        Purpose::Supersteps { by_slot, lumps_sinks_for } => {
+            let mut plan = Plan::agree(mesh, cuts, owners, partitions, by_slot, &room)?;
+            plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| plan)
+        }
         Purpose::Writing(known) => Plan::agree_on_vertices(mesh, cuts, owners, partitions, known, &room),
     })?;
     plan.signedness = survey.ids.signedness();
@@ -379,8 +382,13 @@ mod tests {
             let (assignment, budget) =
                 (Assignment::new(plan, mesh, line), Budget::for_preparing(&resources, false));
             let own = vec![(PartitionId(rank as u32), partitions[rank].clone())];
-            let plan =
-                agree_on_plan(&assignment, &budget, &survey, own, Purpose::Supersteps { by_slot: false });
+            let plan = agree_on_plan(
+                &assignment,
+                &budget,
+                &survey,
+                own,
+                Purpose::Supersteps { by_slot: false, lumps_sinks_for: 0 },
+            );
             // Its links must stay up until the other member has its answer too.
             (assignment, plan.map(|plan| plan.vertices).map_err(|error| format!("{error:?}")))
         };

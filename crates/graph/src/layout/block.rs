@@ -5,6 +5,7 @@
 //! length, so that the loop over a row's edges has no surprises for the branch predictor, and within
 //! a class their targets ascend, so that the rows for any range of ids are one run in each class.
 
+use std::hint::select_unpredictable;
 use std::iter::{empty, once};
 use std::ops::Range;
 
@@ -124,20 +125,68 @@ impl Block {
         assert!(runs.is_sorted_by_key(|run| run.class));
         let mut class_rows = [0; LONG + 2];
         runs.iter().for_each(|run| class_rows[run.class as usize + 1] += run.range().len() as u32);
-        (0..=LONG).for_each(|class| class_rows[class + 1] += class_rows[class]);
-        let class_edges = class_edges(&class_rows).expect("a selection has no more edges than its block");
         let long_runs = runs.iter().filter(|run| run.class as usize == LONG);
-        let mut long_edges = vec![class_edges[LONG]];
-        for length in long_runs.flat_map(|&run| whole.lengths(run)) {
-            long_edges.push(long_edges[long_edges.len() - 1] + length as u32);
+        let long_lengths = long_runs.flat_map(|&run| whole.lengths(run)).map(|length| length as u32);
+        Block::with_rows(whole, class_rows, long_lengths, runs.iter().map(|&run| whole.edges(run)))
+    }
+
+    /// Returns a block with the rows of a `whole` one that are not `chosen`, and one with those that are. Neither has targets or
+    /// weights. Rows keep their order and their edges. `senders` is working memory.
+    pub fn divide(whole: BlockView, chosen: &[bool], senders: &mut Vec<u16>) -> [Block; 2] {
+        assert_eq!(chosen.len(), whole.row_count());
+        // A short row is copied with what follows it, because a copy of fixed length is much the quickest.
+        let room = whole.senders.len() + LONG;
+        senders.resize(senders.len().max(2 * room), 0);
+        let (mut ends, mut class_rows) = ([0, room], [[0; LONG + 2]; 2]);
+        let mut long_lengths = [Vec::new(), Vec::new()];
+        for rows in whole.classes() {
+            let (chosen, mut rest) = (&chosen[rows.range()], &whole.senders[whole.edges(rows).start..]);
+            let count = chosen.iter().filter(|&&is_chosen| is_chosen).count();
+            class_rows[0][rows.class as usize + 1] = (chosen.len() - count) as u32;
+            class_rows[1][rows.class as usize + 1] = count as u32;
+            for (&is_chosen, length) in chosen.iter().zip(whole.lengths(rows)) {
+                let into = &mut senders[select_unpredictable(is_chosen, ends[1], ends[0])..];
+                match rest.first_chunk::<LONG>() {
+                    Some(padded) if length <= LONG => into[..LONG].copy_from_slice(padded),
+                    _ => {
+                        into[..length].copy_from_slice(&rest[..length]);
+                        long_lengths[usize::from(is_chosen)].extend((length > LONG).then_some(length as u32));
+                    }
+                }
+                let chosen_length = length * usize::from(is_chosen);
+                (ends, rest) = ([ends[0] + length - chosen_length, ends[1] + chosen_length], &rest[length..]);
+            }
         }
-        let head = BlockView {
-            class_rows: &class_rows,
-            class_edges: &class_edges,
-            long_edges: &long_edges,
-            ..whole
-        };
-        Block::from_parts(head, runs.iter().map(|&run| whole.edges(run)), empty())
+        [0, 1].map(|part| {
+            let senders = &senders[part * room..ends[part]];
+            let mut view = whole;
+            (view.senders, view.weights) = (senders, &[]);
+            Block::with_rows(
+                view,
+                class_rows[part],
+                long_lengths[part].iter().copied(),
+                once(0..senders.len()),
+            )
+        })
+    }
+
+    /// Returns a block without targets that has some ranges of the view's `edges`. `class_rows` has the size of each class,
+    /// after a 0.
+    fn with_rows(
+        view: BlockView,
+        mut class_rows: [u32; LONG + 2],
+        long_lengths: impl Iterator<Item = u32>,
+        edges: impl Iterator<Item = Range<usize>> + Clone,
+    ) -> Block {
+        (0..=LONG).for_each(|class| class_rows[class + 1] += class_rows[class]);
+        let class_edges = class_edges(&class_rows).expect("a part has no more edges than its block");
+        let mut long_edges = vec![class_edges[LONG]];
+        for length in long_lengths {
+            long_edges.push(long_edges[long_edges.len() - 1] + length);
+        }
+        let head =
+            BlockView { class_rows: &class_rows, class_edges: &class_edges, long_edges: &long_edges, ..view };
+        Block::from_parts(head, edges, empty())
     }
 
     /// Takes only some ranges of the view's edges and targets.

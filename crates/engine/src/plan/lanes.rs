@@ -1,0 +1,204 @@
+//! Divides a wave of the tape into one for each [`Lane`].
+//!
+//! Invariant: a slot keeps its rows and their order, so its total has the same bits as in the undivided wave.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use lockstep_graph::Block;
+use lockstep_protocol::PartitionId;
+
+use crate::frames::Lane;
+use crate::partition::BlockPage;
+use crate::slots::lane::Division;
+use crate::slots::rows::{Piece, RowMap};
+use crate::slots::stripe::{Outflow, Stripe, Tile};
+use crate::slots::wave::Wave;
+use crate::{Error, PageBuffer, PageKind, Pager, Result, bits, parallel_map};
+
+/// For each partition, this has a bit for each of the member's slots there that leads to a sink.
+pub(super) type Masks = BTreeMap<PartitionId, Vec<u64>>;
+
+/// Returns the mask for a run of so many `slots`, which a peer must have sent.
+pub(super) fn mask_of(masks: &Masks, partition: PartitionId, slots: usize) -> Result<&[u64]> {
+    let mask = masks.get(&partition).filter(|mask| mask.len() == slots.div_ceil(64));
+    mask.map(Vec::as_slice).ok_or_else(Error::malformed_frame)
+}
+
+/// A stripe whose slots are divided, but whose tiles are not yet. Each pair has an item for each lane.
+struct DividedStripe {
+    slots: Division,
+    outflows: Vec<Outflow>,
+    /// These are the numbers of its own tiles among all of the wave's.
+    tiles: Range<usize>,
+    spans: Vec<DividedSpan>,
+    /// These have an entry for each row, span after span.
+    leads_to_sink: Vec<bool>,
+    row_slots: [Vec<u32>; 2],
+}
+
+struct DividedSpan {
+    source: usize,
+    /// This is the number of its tile among all of the wave's.
+    tile: usize,
+    first_row: usize,
+    /// These are its entries in [`DividedStripe::leads_to_sink`].
+    entries: Range<usize>,
+    /// These are its rows in the divided tiles. They count from 0 until the tile is divided.
+    rows: [Range<usize>; 2],
+}
+
+/// Each page of the `wave` is dropped as soon as it has been read, so the two new waves take its memory.
+pub(super) fn divide(wave: Wave, masks: &Masks, pager: &Arc<Pager>) -> Result<[Wave; 2]> {
+    let (mut tiles, mut stripes) = wave.into_parts();
+    let sparse_tiles = tiles.len();
+    let gather = |stripe: &mut Stripe| {
+        let first = tiles.len();
+        tiles.append(&mut stripe.tiles);
+        first..tiles.len()
+    };
+    let dense_tiles = Vec::from_iter(stripes.iter_mut().map(gather));
+    let mut stripes = parallel_map(stripes.into_iter().zip(dense_tiles), |buffer, (stripe, tiles)| {
+        DividedStripe::new(stripe, (sparse_tiles, tiles), masks, buffer)
+    })?;
+
+    let mut by_tile = Vec::from_iter(tiles.into_iter().map(|tile| (tile, Vec::new())));
+    for DividedStripe { spans, leads_to_sink, .. } in &mut stripes {
+        for span in spans {
+            by_tile[span.tile].1.push((&leads_to_sink[span.entries.clone()], span));
+        }
+    }
+    let tiles = parallel_map(by_tile, |memory, (tile, spans)| divide_tile(tile, spans, pager, memory))?;
+
+    let tiles: [Vec<Tile>; 2] = tiles.into_iter().unzip().into();
+    let stripes = parallel_map(stripes, |buffer, stripe| {
+        let sink_edges = stripe.count_sink_edges(&tiles[Lane::Sinks as usize], buffer)?;
+        let write = |lane: Lane| stripe.write(lane, &tiles[lane as usize], &sink_edges, pager);
+        Ok((write(Lane::Main)?, write(Lane::Sinks)?))
+    })?;
+    let (main, to_sinks) = stripes.into_iter().unzip();
+    let wave_of = |lane: Lane, mut stripes: Vec<Stripe>| {
+        stripes.retain(|stripe| stripe.slots > 0);
+        Wave::new(tiles[lane as usize][..sparse_tiles].to_vec(), stripes)
+    };
+    Ok([wave_of(Lane::Main, main), wave_of(Lane::Sinks, to_sinks)])
+}
+
+/// The `spans` have all rows of the tile between them. They learn where their rows lie in the two new tiles.
+fn divide_tile(
+    tile: Tile,
+    mut spans: Vec<(&[bool], &mut DividedSpan)>,
+    pager: &Arc<Pager>,
+    (buffer, leads_to_sink, senders): &mut (PageBuffer, Vec<bool>, Vec<u16>),
+) -> Result<(Tile, Tile)> {
+    spans.sort_unstable_by_key(|(_, span)| span.first_row);
+    leads_to_sink.clear();
+    let mut ends = [0; 2];
+    for (entries, span) in spans {
+        leads_to_sink.extend(entries);
+        for (rows, end) in span.rows.iter_mut().zip(&mut ends) {
+            *rows = *end..*end + rows.len();
+            *end = rows.end;
+        }
+    }
+    let keep = |part| {
+        BlockPage::new(part, pager, PageKind::Tape).map(|edges| Tile {
+            shard: tile.shard,
+            block: tile.block,
+            edges,
+        })
+    };
+    let [main, to_sinks] = Block::divide(tile.edges.read(buffer)?, leads_to_sink, senders);
+    Ok((keep(main)?, keep(to_sinks)?))
+}
+
+impl DividedStripe {
+    fn new(
+        stripe: Stripe,
+        (sparse_tiles, tiles): (usize, Range<usize>),
+        masks: &Masks,
+        buffer: &mut PageBuffer,
+    ) -> Result<DividedStripe> {
+        let mut is_sink = vec![false; stripe.slots];
+        for outflow in &stripe.outflows {
+            let mask = mask_of(masks, outflow.partition, outflow.slots.len())?;
+            (0..)
+                .zip(&mut is_sink[outflow.slots.clone()])
+                .for_each(|(nth, it)| *it = bits::contains(mask, nth));
+        }
+        let (slots, map) = (Division::new(is_sink), RowMap::read(&stripe.rows, buffer)?);
+        let rows = map.iter().map(|(_, slots)| slots.len()).sum();
+        let (mut leads_to_sink, mut main, mut to_sinks) = (vec![false; rows], vec![0; rows], vec![0; rows]);
+        let (mut spans, mut entry, mut sinks) = (Vec::new(), 0, 0);
+        for (span, old_slots) in map.iter() {
+            let (entries, sinks_before) = (entry..entry + old_slots.len(), sinks);
+            // No pattern says which lane a row has. It is written to both, and the next row overwrites the wrong copy.
+            for &old_slot in old_slots {
+                let (is_sink, slot) = slots.place_of(span.first_slot() + usize::from(old_slot));
+                (leads_to_sink[entry], main[entry - sinks], to_sinks[sinks]) = (is_sink, slot, slot);
+                (entry, sinks) = (entry + 1, sinks + usize::from(is_sink));
+            }
+            let rows = [0..entries.len() - (sinks - sinks_before), 0..sinks - sinks_before];
+            let source = span.source();
+            let tile = source.checked_sub(sparse_tiles).map_or(source, |nth| tiles.start + nth);
+            spans.push(DividedSpan { source, tile, first_row: span.rows().start, entries, rows });
+        }
+        main.truncate(rows - sinks);
+        to_sinks.truncate(sinks);
+        to_sinks.shrink_to_fit();
+        Ok(DividedStripe {
+            slots,
+            outflows: stripe.outflows,
+            tiles,
+            spans,
+            leads_to_sink,
+            row_slots: [main, to_sinks],
+        })
+    }
+
+    /// Returns the edges to sinks of each outflow that has any, by the end of its slots in their lane. The `tiles` are that lane's.
+    fn count_sink_edges(&self, tiles: &[Tile], buffer: &mut PageBuffer) -> Result<BTreeMap<usize, u64>> {
+        let end_of = |outflow: &Outflow| self.slots.range_in(Lane::Sinks, &outflow.slots).end;
+        let mut edges = BTreeMap::from_iter(self.outflows.iter().map(|outflow| (end_of(outflow), 0)));
+        let mut later_slots = &self.row_slots[Lane::Sinks as usize][..];
+        for spans in self.spans.chunk_by(|a, b| a.tile == b.tile) {
+            let block = tiles[spans[0].tile].edges.read(buffer)?;
+            for mut rows in spans.iter().map(|span| span.rows[Lane::Sinks as usize].clone()) {
+                while !rows.is_empty() {
+                    let (&end, edges) =
+                        edges.range_mut(later_slots[0] as usize + 1..).next().expect("a slot has an outflow");
+                    let count = later_slots[..rows.len()].partition_point(|&slot| (slot as usize) < end);
+                    *edges += block.edges(block.rows(rows.start..rows.start + count)).len() as u64;
+                    (rows.start, later_slots) = (rows.start + count, &later_slots[count..]);
+                }
+            }
+        }
+        Ok(edges)
+    }
+
+    /// The `tiles` are all that the wave has in the `lane`.
+    fn write(
+        &self,
+        lane: Lane,
+        tiles: &[Tile],
+        sink_edges: &BTreeMap<usize, u64>,
+        pager: &Arc<Pager>,
+    ) -> Result<Stripe> {
+        let piece =
+            |span: &DividedSpan| Piece { source: span.source as u32, rows: span.rows[lane as usize].clone() };
+        let pieces = self.spans.iter().map(piece).collect();
+        let part = |whole: &Outflow| {
+            let sink_slots = self.slots.range_in(Lane::Sinks, &whole.slots);
+            let to_sinks = if sink_slots.is_empty() { 0 } else { sink_edges[&sink_slots.end] };
+            let edges = if lane == Lane::Sinks { to_sinks } else { whole.edges - to_sinks };
+            Outflow::new(whole.relay, (whole.partition, lane), self.slots.range_in(lane, &whole.slots), edges)
+        };
+        Ok(Stripe {
+            rows: RowMap::write(pieces, &self.row_slots[lane as usize], pager, PageKind::Tape)?,
+            tiles: tiles[self.tiles.clone()].to_vec(),
+            slots: self.slots.len_of(lane),
+            outflows: self.outflows.iter().map(part).filter(|outflow| !outflow.slots.is_empty()).collect(),
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! Moves the rows and slots that lead to *sinks*, the vertices without out-edges, to a [`Lane`] of their own. Supersteps
+//! can then [skip that lane](crate::strict).
+//!
+//! Only a vertex's owner knows whether it is a sink. So this refines a finished plan: owners send a bit for each slot to
+//! the relays, and relays to their rows. Both ends of a run of slots divide it by the same bits, and keep the order
+//! within each lane. Every row is in exactly one lane, so the tape does not grow.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lockstep_graph::BLOCK_SENDERS;
+use lockstep_net::Mesh;
+use lockstep_protocol::{PartitionId, Rank};
+use parking_lot::Mutex;
+
+use super::lanes;
+use super::shard::{SinkDegrees, Sinks};
+use crate::slots::inflow::Inflows;
+use crate::slots::stripe::Tile;
+use crate::{Error, PageBuffer, PageKind, Pager, Plan, Result, Shard, bits, frames, parallel_map};
+
+/// Dividing a plan takes about as long as two busy supersteps. It is done if it saves the work of this many.
+const LEAST_SAVED_SUPERSTEPS: f64 = 3.0;
+
+/// For some runs of slots, this has the member that sends them, their partition, and a bit for each that leads to a sink.
+type Replies = Vec<(Rank, PartitionId, Vec<u64>)>;
+
+impl Plan {
+    /// Gives sinks their own lane if that pays for a program that [lumps them](lockstep_program::Program::lumps_sinks_until)
+    /// in all but the last two of so many `supersteps`. All members call this together, with the same number and on a plan that has slots.
+    pub fn set_sinks_apart(&mut self, mesh: &Mesh, supersteps: u64) -> Result<()> {
+        let skipped = supersteps.saturating_sub(2);
+        if skipped as f64 <= LEAST_SAVED_SUPERSTEPS {
+            return Ok(());
+        }
+        let found = parallel_map(&self.shards, |buffer, shard| {
+            let outlets = shard.read_outlets(buffer)?;
+            let vertices = bits::such_that(outlets, |outlet| outlet.degree == 0);
+            Ok((replies(shard.id, &shard.inflows, &vertices)?, vertices))
+        })?;
+        let (to_senders, sinks): (Vec<Replies>, Vec<Vec<u64>>) = found.into_iter().unzip();
+        let first_of =
+            |(shard, sinks): (&Shard, &Vec<u64>)| Some(shard.ids.get(bits::members(sinks).next()?));
+        let firsts = Vec::from_iter(self.shards.iter().zip(&sinks).map(first_of));
+        let Some(any_sink) = self.agree_to_divide(mesh, skipped, &to_senders, &firsts)? else {
+            return Ok(());
+        };
+
+        let mut masks = exchange(mesh, to_senders)?;
+        let to_row = parallel_map(self.junctions.inflows(), |(), (partition, slots, inflows)| {
+            replies(partition, inflows, lanes::mask_of(&masks, partition, slots)?)
+        })?;
+        self.junctions.divide(&masks, &self.pager)?;
+        masks.extend(exchange(mesh, to_row)?);
+        let mut sink_waves = Vec::new();
+        for wave in std::mem::take(&mut self.waves) {
+            mesh.interrupt().check()?;
+            let [main, to_sinks] = lanes::divide(wave, &masks, &self.pager)?;
+            self.waves.push(main);
+            sink_waves.push(to_sinks);
+        }
+        self.main_waves = self.waves.len();
+        self.waves.extend(sink_waves);
+
+        let mut tiles = vec![Vec::new(); self.shards.len()];
+        self.waves[self.main_waves..]
+            .iter()
+            .flat_map(|wave| wave.all_tiles())
+            .for_each(|tile| tiles[tile.shard as usize].push(tile));
+        let shards = self.shards.iter_mut().zip(tiles).zip(sinks.into_iter().zip(firsts));
+        parallel_map(shards, |(), ((shard, tiles), (vertices, first))| {
+            let lane_of = |vertex| (bits::contains(&vertices, vertex as usize), vertex);
+            let [main, inflows] = shard.inflows.divide(lane_of, &self.pager)?;
+            let reached = Vec::from_iter(shard.reached.iter().zip(&vertices).map(|(all, sinks)| all & sinks));
+            shard.reached.iter_mut().zip(&vertices).for_each(|(all, sinks)| *all &= !sinks);
+            let degrees = SinkDegrees::count(shard, &tiles, &self.pager)?;
+            let addressee = first.unwrap_or(any_sink);
+            (shard.inflows, shard.sinks) =
+                (main, Some(Sinks { vertices, inflows, reached, degrees, addressee }));
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// Returns the graph's first sink if all members are to divide their plans. A tape that is on scratch is left whole,
+    /// since it would be written again and would meanwhile need its space twice.
+    fn agree_to_divide(
+        &self,
+        mesh: &Mesh,
+        skipped: u64,
+        replies: &[Replies],
+        firsts: &[Option<u64>],
+    ) -> Result<Option<u64>> {
+        let sink_slots: u64 = replies.iter().flatten().map(|(.., mask)| bits::count(mask)).sum();
+        let slots: usize = self.shards.iter().flat_map(|shard| shard.inflows.slots()).map(|(_, it)| it).sum();
+        let is_paged =
+            self.waves.iter().flat_map(|wave| wave.all_tiles()).any(|it| it.edges.page().is_on_scratch());
+        let skipped = if is_paged { 0 } else { skipped };
+        let own = (sink_slots, slots as u64, skipped, firsts.iter().flatten().copied().min());
+        let (sink_slots, slots, skipped, first) = mesh
+            .all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2.min(b.2), a.3.into_iter().chain(b.3).min()))?;
+        Ok(first.filter(|_| sink_slots as f64 * skipped as f64 > LEAST_SAVED_SUPERSTEPS * slots as f64))
+    }
+}
+
+/// `sinks` has a bit for each place of the `inflows`.
+fn replies(partition: PartitionId, inflows: &Inflows, sinks: &[u64]) -> Result<Replies> {
+    let mut replies = Vec::new();
+    inflows.visit(|from, places| {
+        replies.push((
+            from,
+            partition,
+            bits::such_that(places, |&place| bits::contains(sinks, place as usize)),
+        ));
+    })?;
+    Ok(replies)
+}
+
+/// Runs one round, and returns the replies that this member has received.
+fn exchange(mesh: &Mesh, replies: Vec<Replies>) -> Result<lanes::Masks> {
+    let (masks, mut by_member) = (Mutex::new(BTreeMap::new()), BTreeMap::<Rank, Vec<u8>>::new());
+    for (to, partition, mask) in replies.into_iter().flatten() {
+        frames::put_sink_mask(by_member.entry(to).or_default(), partition, &mask);
+    }
+    let receive = |_, _, frame: Vec<u8>| {
+        let mut input = &frame[..];
+        while !input.is_empty() {
+            masks.lock().extend([frames::take_sink_mask(&mut input).ok_or_else(Error::malformed_frame)?]);
+        }
+        Result::<()>::Ok(())
+    };
+    let round = mesh.round(&receive);
+    by_member.into_iter().try_for_each(|(to, frame)| round.send(to, 0, frame))?;
+    round.finish()?;
+    Ok(masks.into_inner())
+}
+
+impl SinkDegrees {
+    /// The `tiles` have all of the shard's edges to sinks.
+    fn count(shard: &Shard, tiles: &[&Tile], pager: &Arc<Pager>) -> Result<SinkDegrees> {
+        let (mut degrees, mut buffer, mut sum) =
+            (vec![0u32; shard.partition.sender_count], PageBuffer::default(), 0);
+        for tile in tiles {
+            let (degrees, senders) = (
+                &mut degrees[tile.block as usize * BLOCK_SENDERS..],
+                tile.edges.read(&mut buffer)?.senders(),
+            );
+            senders.iter().for_each(|&sender| degrees[usize::from(sender)] += 1);
+            sum += senders.len() as u64;
+        }
+        let small = Vec::from_iter(degrees.iter().map(|&degree| u8::try_from(degree).unwrap_or(0)));
+        let large = (0..).zip(degrees).filter(|&(_, degree)| degree > u8::MAX.into()).collect();
+        Ok(SinkDegrees { small: pager.keep(PageKind::Vertices, small)?, large, sum })
+    }
+}
