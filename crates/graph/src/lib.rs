@@ -30,9 +30,9 @@ pub use layout::partition::Partition;
 pub use layout::view::{BlockView, RowShape, Rows};
 pub use prefetch::prefetch_past;
 pub use route::chunk::Chunk;
+pub use route::coding::{Encoder, Record};
 pub use route::demand::{Demand, SourceBounds};
 pub use route::router::{Bin, Emit, Router};
-pub use route::spooling::SpoolCoder;
 
 #[cfg(test)]
 mod tests;

@@ -14,6 +14,28 @@ fn ids() -> impl Strategy<Value = Vec<u64>> {
         .prop_map(|(high, shift, ids)| ids.iter().map(|id| high ^ (id >> shift)).collect())
 }
 
+/// The sources come singly or in runs, sorted or not, and the targets lie at any distance from them.
+fn any_chunk() -> impl Strategy<Value = Chunk> {
+    let shape = (1..12u64, 0..64u32, any::<[bool; 2]>());
+    (ids(), id(), ids(), shape).prop_map(
+        |(ids, first, vertices, (longest_run, shift, [is_sorted, is_weighted]))| {
+            let runs = ids.iter().map(|id| vec![id ^ ids[0] ^ first; (1 + id % longest_run) as usize]);
+            let mut sources = Vec::from_iter(runs.flatten());
+            if is_sorted {
+                sources.sort_unstable();
+            }
+            let step = |nth: u64| {
+                nth.wrapping_mul(0xd6e8_feb8_6659_fd93).cast_signed() >> if nth % 5 == 1 { 0 } else { shift }
+            };
+            let targets =
+                (0..).zip(&sources).map(|(nth, source)| source.wrapping_add_signed(step(nth))).collect();
+            let weights =
+                sources.iter().filter(|_| is_weighted).map(|&source| (source >> shift) as f64).collect();
+            Chunk { sources, targets, weights, vertices }
+        },
+    )
+}
+
 fn chunk_of(edges: &[(u64, u64, f64)]) -> Chunk {
     let (sources, targets, weights) = edges.iter().copied().collect();
     Chunk { sources, targets, weights, vertices: Vec::new() }
@@ -93,6 +115,16 @@ proptest! {
         let mut input = &bytes[..];
         lists.iter().for_each(|list| Widths::take(&mut input, list.len(), &mut read).unwrap());
         prop_assert_eq!((read, input.len()), (lists.concat(), 0));
+    }
+
+    #[test]
+    fn any_chunk_reads_back_in_order_and_is_refused_if_cut_short(chunks in prop::collection::vec(any_chunk(), 1..4)) {
+        let (mut encoder, mut record) = (Encoder::default(), Record::default());
+        for chunk in chunks {
+            let coded = encoder.chunk(&chunk);
+            prop_assert_eq!(&*record.decode(coded).unwrap(), &chunk);
+            prop_assert!(record.decode(&coded[..coded.len() - 1]).is_none());
+        }
     }
 
     #[test]
@@ -236,18 +268,27 @@ fn partitions_do_not_depend_on_batches_or_on_the_order_of_arrival() {
 #[test]
 fn a_spooled_chunk_keeps_its_order_and_is_smaller_if_its_targets_are_near() {
     let source = |nth: u64| nth.wrapping_mul(0xd6e8_feb8_6659_fd93);
-    let (mut coder, mut read) = (SpoolCoder::default(), Chunk::default());
+    let (mut encoder, mut record) = (Encoder::default(), Record::default());
     for (far_every, is_smaller) in [(5, true), (1, false)] {
         let target =
             |nth: u64| if nth.is_multiple_of(far_every) { source(nth + 7) } else { source(nth) ^ (nth % 99) };
-        let edges = Vec::from_iter((0..1001).map(|nth| (source(nth), target(nth), nth as f64)));
-        let (chunk, mut plain, mut coded) =
-            (Chunk { vertices: vec![5, 3], ..chunk_of(&edges) }, vec![], vec![]);
+        let edges = Vec::from_iter((0..1001).map(|nth| (source(nth), target(nth), nth as f64 / 2.0)));
+        let (chunk, mut plain) = (Chunk { vertices: vec![5, 3], ..chunk_of(&edges) }, vec![]);
         chunk.put(&mut plain);
-        coder.put(&chunk, &mut coded);
-        SpoolCoder::take(&coded, &mut read).unwrap();
-        assert_eq!((&read, coded.len() < plain.len()), (&chunk, is_smaller));
+        let coded = encoder.chunk(&chunk);
+        assert_eq!((&*record.decode(coded).unwrap(), coded.len() < plain.len()), (&chunk, is_smaller));
     }
+}
+
+#[test]
+fn a_source_is_coded_once_for_all_its_edges_and_a_near_target_in_two_bytes() {
+    let hash = |id: u64| id.wrapping_mul(0xd6e8_feb8_6659_fd93);
+    let target = |edge: u64| if edge.is_multiple_of(5) { hash(edge) >> 32 } else { edge / 16 + edge % 999 };
+    let bytes_an_edge = |id: &dyn Fn(u64) -> u64| {
+        let (sources, targets) = (0..16_000).map(|edge| (id(edge / 16), id(target(edge)))).collect();
+        Encoder::default().chunk(&Chunk { sources, targets, ..Chunk::default() }).len() as f64 / 16_000.0
+    };
+    assert!(bytes_an_edge(&|id| id) < 2.6 && bytes_an_edge(&hash) < 8.6);
 }
 
 #[test]

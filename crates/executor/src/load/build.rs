@@ -1,4 +1,4 @@
-//! The last stage of loading: lays each partition out from the pages that the shuffle brought.
+//! The last stage of loading: lays each partition out from the records that the shuffle brought or left in the spools.
 //!
 //! It is not interrupted: the edges are here now, and the next attempt will want them too.
 
@@ -9,8 +9,9 @@ use lockstep_graph::{BuildError, Builder, Cuts, Names, Pages, Partition, Strings
 use lockstep_protocol::PartitionId;
 
 use super::progress::{BUILDING, Stretch};
+use super::read::Spools;
+use super::shuffle::Shuffled;
 use crate::member::Assignment;
-use crate::memory::PagedRecords;
 
 /// What some partitions keep so that the output has the user's ids.
 pub struct UsersIds {
@@ -20,33 +21,35 @@ pub struct UsersIds {
     pub strings: BTreeMap<PartitionId, Strings>,
 }
 
-/// Why a partition could not be built.
-pub enum Unbuilt {
-    Edges(BuildError),
-    Scratch(Error),
-}
+/// Lets the builder's errors and those of scratch pass through the same calls.
+struct Unbuilt(Error);
 
 impl From<BuildError> for Unbuilt {
     fn from(error: BuildError) -> Unbuilt {
-        Unbuilt::Edges(error)
+        Unbuilt(match error {
+            BuildError::Malformed => Error::malformed_frame(),
+            BuildError::TooManyEdges => Error::fatal("a partition has 2^32 edges or more; use more workers"),
+        })
     }
 }
 
-impl From<Error> for Unbuilt {
-    fn from(error: Error) -> Unbuilt {
-        Unbuilt::Scratch(error)
-    }
+struct BinPages<'a> {
+    assignment: &'a Assignment,
+    spools: &'a Spools,
+    records: Shuffled,
 }
 
-impl Pages for PagedRecords {
+impl Pages for BinPages<'_> {
     type Error = Unbuilt;
 
     fn bytes(&self) -> u64 {
-        self.bytes()
+        self.records.received.bytes() + self.records.adopted.bytes()
     }
 
     fn drain(self, mut take: impl FnMut(&[u8]) -> Result<(), BuildError>) -> Result<(), Unbuilt> {
-        self.drain(|page| Ok(take(page)?))
+        let mut take = |page: &[u8]| take(page).map_err(|error| Unbuilt::from(error).0);
+        self.records.received.drain(&mut take).map_err(Unbuilt)?;
+        self.spools.drain(self.assignment, self.records.adopted, take).map_err(Unbuilt)
     }
 }
 
@@ -55,20 +58,16 @@ pub fn run(
     assignment: &Assignment,
     cuts: &Cuts,
     builders: usize,
-    pages: Vec<(PartitionId, [PagedRecords; 2])>,
+    spools: &Spools,
+    shuffled: Vec<(PartitionId, [Shuffled; 2])>,
     UsersIds { mut names, mut strings }: UsersIds,
     keep: impl Fn(PartitionId, Partition) -> Result<()> + Sync,
 ) -> Result<()> {
-    let stretch = Stretch::new(assignment, BUILDING, pages.len());
-    let parts = pages.into_iter().map(|(id, pages)| (id, pages, names.remove(&id), strings.remove(&id)));
-    parallel_map_on(builders, parts, |builder: &mut Builder, (id, pages, names, strings)| {
-        let mut partition = builder.build(cuts, pages).map_err(|error| match error {
-            Unbuilt::Scratch(error) => error,
-            Unbuilt::Edges(BuildError::Malformed) => Error::malformed_frame(),
-            Unbuilt::Edges(BuildError::TooManyEdges) => {
-                Error::fatal(format!("partition {id} has 2^32 edges or more; use more workers"))
-            }
-        })?;
+    let stretch = Stretch::new(assignment, BUILDING, shuffled.len());
+    let parts = shuffled.into_iter().map(|(id, bins)| (id, bins, names.remove(&id), strings.remove(&id)));
+    parallel_map_on(builders, parts, |builder: &mut Builder, (id, bins, names, strings)| {
+        let pages = bins.map(|records| BinPages { assignment, spools, records });
+        let mut partition = builder.build(cuts, pages).map_err(|Unbuilt(error)| error)?;
         (partition.names, partition.strings) = (names, strings.unwrap_or_default());
         keep(id, partition)?;
         stretch.step();

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use lockstep_engine::{Error, KnownVertices, PagedPartition, Plan, Result};
-use lockstep_graph::{Demand, Names, Partition};
+use lockstep_graph::{Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Resources};
 use lockstep_recovery::Item;
@@ -36,6 +36,7 @@ pub use self::read::StringNumbers;
 pub use self::read::{SpoolMap, evict_spool};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
+use self::shuffle::Outgoing;
 use self::survey::Surveyor;
 pub use self::survey::{Grouping, Survey};
 use crate::member::{Assignment, Event, Task};
@@ -202,7 +203,7 @@ impl Loader {
         let (numbers, strings) = StringNumbers::agree(assignment, budget, spools, &splits)?;
         let replay = |split, take: TakeChunk| {
             let numbers = numbers.of(split)?;
-            spools.replay(assignment, split, None, &mut |chunk| take(numbers.apply(chunk)))
+            spools.replay(assignment, split, &mut |chunk| take(numbers.apply(chunk)))
         };
         let share = Share { splits: &splits, replay: &replay };
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
@@ -218,19 +219,13 @@ impl Loader {
         assignment.begin(Activity::Shuffle);
         let shuffle_begun = Instant::now();
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
-        let demand = Demand::new(&survey.cuts, &wanted);
-        // The spools' bounds say nothing of the ids that strings or a renumbering have been given since.
-        let replay = move |split, take: TakeChunk| {
-            match &renumbered {
-                Some(renumbered) => renumbered.replay(split, take),
-                None if spools.input().has_string_ids => (share.replay)(split, take),
-                None => spools.replay(assignment, split, Some(&demand), &mut |chunk| take(chunk)),
-            }
-            .inspect(|()| spools.mark_shuffled(split))
+        let has_new_ids = renumbered.is_some() || spools.input().has_string_ids;
+        let replay = move |split, take: TakeChunk| match &renumbered {
+            Some(renumbered) => renumbered.replay(split, take),
+            None => (share.replay)(split, take),
         };
-        let share = Share { replay: &replay, ..share };
-        let missing: Vec<PartitionId> = assignment.partitions().filter(|id| wanted[id.index()]).collect();
-        let pages = shuffle::run(assignment, budget.pager, &room, share, &survey.cuts, &wanted, &missing)?;
+        let outgoing = Outgoing { spools, share: Share { replay: &replay, ..share }, has_new_ids };
+        let shuffled = shuffle::run(assignment, budget.pager, &room, outgoing, &survey.cuts, &wanted)?;
         // Building needs their memory.
         drop(replay);
         drop(numbers);
@@ -241,7 +236,8 @@ impl Loader {
             assignment,
             &survey.cuts,
             room.builders,
-            pages,
+            spools,
+            shuffled,
             UsersIds { names, strings },
             |id, partition| {
                 assignment.tell(Event::PartitionBuilt(

@@ -1,55 +1,87 @@
 //! Sends each spooled edge of a wanted partition to that partition's owner.
 //!
-//! A frame is a series of `bin, length, chunk`. The receiver keeps the chunks coded as they come, in pages that
-//! go to scratch if memory is short.
+//! A frame is a series of `bin, length, record`. The receiver keeps the records as they come, in pages that go to scratch if
+//! memory is short. A spooled chunk that lies in one partition is sent as it is, or stays in its spool if the partition is
+//! this member's. So a sorted input is hardly shuffled at all.
 
 use std::sync::Arc;
 
 use lockstep_engine::{Error, Pager, Result, parallel_map};
 use lockstep_graph::bytes::{take_bytes, take_count};
-use lockstep_graph::{Bin, Cuts, Router};
+use lockstep_graph::{Bin, Cuts, Demand, Router};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
 use super::Share;
 use super::progress::{SHUFFLING, Stretch};
+use super::read::{Adopted, Replayed, Spools};
 use crate::member::Assignment;
 use crate::memory::{LoadingRoom, PagedRecords};
 use crate::post::Frames;
 
-/// Returns the edges of each of this member's `missing` partitions.
+/// The edges that one member sends.
+#[derive(Clone, Copy)]
+pub struct Outgoing<'a> {
+    pub spools: &'a Spools,
+    pub share: Share<'a>,
+    /// Whether the share has other ids than its spools, because of strings or a renumbering.
+    pub has_new_ids: bool,
+}
+
+/// The records of one [bin](Bin).
+#[derive(Default)]
+pub struct Shuffled {
+    pub received: PagedRecords,
+    pub adopted: Adopted,
+}
+
+/// Returns the edges of each `wanted` partition of this member.
 pub fn run(
     assignment: &Assignment,
     pager: &Arc<Pager>,
     room: &LoadingRoom,
-    Share { splits, replay }: Share,
+    Outgoing { spools, share: Share { splits, replay }, has_new_ids }: Outgoing,
     cuts: &Cuts,
     wanted: &[bool],
-    missing: &[PartitionId],
-) -> Result<Vec<(PartitionId, [PagedRecords; 2])>> {
-    let received: Vec<Mutex<[PagedRecords; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
+) -> Result<Vec<(PartitionId, [Shuffled; 2])>> {
+    let missing = Vec::from_iter(assignment.partitions().filter(|id| wanted[id.index()]));
+    let shuffled: Vec<Mutex<[Shuffled; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
+    let bins_of = |partition| match missing.binary_search(&partition) {
+        Ok(index) => Ok(shuffled[index].lock()),
+        Err(_) => Err(Error::malformed_frame()),
+    };
     let receive = |_, _, frame: Vec<u8>| -> Result<()> {
         let mut input = &frame[..];
         while !input.is_empty() {
-            let (bin, chunk) = take_chunk(&mut input).ok_or_else(Error::malformed_frame)?;
-            let index = missing.binary_search(&bin.partition()).map_err(|_| Error::malformed_frame())?;
-            received[index].lock()[bin.side()].append(chunk, pager, room.page_bytes)?;
+            let (bin, record) = take_record(&mut input).ok_or_else(Error::malformed_frame)?;
+            bins_of(bin.partition())?[bin.side()].received.append(record, pager, room.page_bytes)?;
         }
         Ok(())
     };
     let round = assignment.mesh.round(&receive);
 
     let (queue, stretch) = (Mutex::new(splits.iter()), Stretch::new(assignment, SHUFFLING, splits.len()));
-    let next_split = || queue.lock().next().copied();
+    let (next_split, demand) = (|| queue.lock().next().copied(), Demand::new(cuts, wanted));
     parallel_map(0..rayon::current_num_threads(), |(), _| {
         let mut router = Router::new(cuts, wanted, room.router_bytes);
         let mut frames = Frames::new(&round, assignment.mesh.members());
-        let mut send = |bin: Bin, chunk: &[u8], records: usize| {
-            frames.add(assignment.plan.owners[bin.partition().index()], &[bin.0], chunk, records as u64)
+        let mut send = |bin: Bin, record: &[u8], count: usize| {
+            frames.add(assignment.plan.owners[bin.partition().index()], &[bin.0], record, count as u64)
         };
         while let Some(split) = next_split() {
             assignment.check()?;
-            replay(split, &mut |chunk| router.route(chunk, &mut send))?;
+            if has_new_ids {
+                replay(split, &mut |chunk| router.route(chunk, &mut send))?;
+            } else {
+                spools.replay_for(assignment, split, &demand, &mut |replayed| match replayed {
+                    Replayed::Decoded(chunk) => router.route(chunk, &mut send),
+                    Replayed::Coded(partition, record) => send(Bin::new(partition, false), record, 1),
+                    Replayed::Unread(partition, chunk) => {
+                        bins_of(partition).map(|mut bins| bins[0].adopted.push(chunk))
+                    }
+                })?;
+            }
+            spools.mark_shuffled(split);
             stretch.step();
         }
         // Each member starts with its own range, so that they do not all send to the same one first.
@@ -57,13 +89,13 @@ pub fn run(
         frames.finish()
     })?;
     round.finish()?;
-    for bins in &received {
-        bins.lock().iter_mut().try_for_each(|bin| bin.close_page(pager))?;
+    for bins in &shuffled {
+        bins.lock().iter_mut().try_for_each(|bin| bin.received.close_page(pager))?;
     }
-    Ok(missing.iter().copied().zip(received.into_iter().map(Mutex::into_inner)).collect())
+    Ok(missing.iter().copied().zip(shuffled.into_iter().map(Mutex::into_inner)).collect())
 }
 
-fn take_chunk<'a>(input: &mut &'a [u8]) -> Option<(Bin, &'a [u8])> {
+fn take_record<'a>(input: &mut &'a [u8]) -> Option<(Bin, &'a [u8])> {
     let (bin, length) = (Bin(take_count(input)?), take_count(input)? as usize);
     Some((bin, take_bytes(input, length)?))
 }

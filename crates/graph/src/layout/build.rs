@@ -9,8 +9,7 @@ use super::block;
 use super::partition::bounds_of;
 use super::places::Places;
 use crate::prefetch::prefetch_for_sort;
-use crate::route::coding;
-use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, Numbering, Packed, Partition};
+use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, Numbering, Packed, Partition, Record};
 
 const LONGEST_WINDOW: u64 = 1 << 22;
 /// With the ids of a window, their places still fit in 32 bits.
@@ -48,8 +47,8 @@ impl Pages for Vec<Vec<u8>> {
 #[derive(Default)]
 pub struct Builder {
     /// Chunks are decoded one at a time, so that each stays in cache.
+    record: Record,
     chunk: Chunk,
-    chunk_run_lengths: Vec<u32>,
     /// For each *run*: consecutive edges of one source. Most inputs list a vertex's edges together.
     senders: Places,
     run_lengths: Vec<u32>,
@@ -100,7 +99,7 @@ impl Builder {
         self.begin(cuts, 0..0, from_hubs);
         pages.drain(|page| {
             if std::mem::take(&mut is_first) {
-                self.begin(cuts, window_of(cuts, page, bytes), from_hubs);
+                self.begin(cuts, window_of(cuts, page, from_hubs, bytes), from_hubs);
             }
             self.add(page, from_hubs)
         })?;
@@ -118,14 +117,20 @@ impl Builder {
 
     fn add(&mut self, mut page: &[u8], from_hubs: bool) -> Result<(), BuildError> {
         while !page.is_empty() {
-            self.chunk.clear();
-            coding::decode(&mut page, from_hubs, &mut self.chunk).ok_or(BuildError::Malformed)?;
-            if self.targets.places.len() + self.vertices.len() + self.chunk.len() > MOST_EDGES {
+            self.record.take(&mut page, from_hubs).ok_or(BuildError::Malformed)?;
+            self.record.merge_near();
+            std::mem::swap(&mut self.chunk, &mut self.record.rest);
+            if self.targets.places.len()
+                + self.vertices.len()
+                + self.chunk.targets.len()
+                + self.chunk.vertices.len()
+                > MOST_EDGES
+            {
                 return Err(BuildError::TooManyEdges);
             }
-            collapse_runs(&mut self.chunk.sources, &mut self.chunk_run_lengths);
             self.senders.add(&self.chunk.sources);
-            self.run_lengths.extend_from_slice(&self.chunk_run_lengths);
+            self.run_lengths.extend(self.record.run_lengths.iter().map(|&length| length as u32));
+            self.run_lengths.resize(self.senders.places.len(), 1);
             self.targets.add(&self.chunk.targets);
             self.weights.extend_from_slice(&self.chunk.weights);
             self.vertices.extend_from_slice(&self.chunk.vertices);
@@ -211,32 +216,15 @@ impl Builder {
 
 /// Returns the range of the partition that a `page` is for, if it has few ids beside its edges, which take so many
 /// `bytes` in all. Otherwise the range is empty.
-fn window_of(cuts: &Cuts, page: &[u8], bytes: u64) -> Range<u64> {
-    let range = || {
-        let partition = cuts.partition_of(coding::least_holder(page)?);
+fn window_of(cuts: &Cuts, mut page: &[u8], from_hubs: bool, bytes: u64) -> Range<u64> {
+    let mut range = || {
+        let mut record = Record::default();
+        record.take(&mut page, from_hubs)?;
+        let holders = if from_hubs { record.rest.targets } else { record.rest.sources };
+        let partition = cuts.partition_of(*holders.first()?);
         let (range, edges) =
             (cuts.start_of(partition)..cuts.end_of(partition)?, cuts.edges()[partition.index()]);
         (range.end - range.start <= edges.min(bytes).min(LONGEST_WINDOW)).then_some(range)
     };
     range().unwrap_or_default()
-}
-
-/// Keeps one of each run of equal `ids`, and gives the runs' `lengths`. No branch depends on an id.
-/// If the runs are short, each id stays as a run of its own, since loops over them would be mispredicted.
-fn collapse_runs(ids: &mut Vec<u64>, lengths: &mut Vec<u32>) {
-    lengths.clear();
-    lengths.resize(ids.len(), 1);
-    let first_ids = &ids[..ids.len().min(256)];
-    if first_ids.windows(2).filter(|pair| pair[0] != pair[1]).count() * 3 >= first_ids.len() {
-        return;
-    }
-    let (mut last, mut run, mut length) = (ids[0], 0, 0);
-    for index in 0..ids.len() {
-        let id = ids[index];
-        run += usize::from(id != last);
-        length = std::hint::select_unpredictable(id == last, length + 1, 1);
-        (ids[run], lengths[run], last) = (id, length, id);
-    }
-    ids.truncate(run + 1);
-    lengths.truncate(run + 1);
 }

@@ -1,9 +1,10 @@
-//! Tells which chunks a rebuild of some partitions can skip without decoding them.
+//! Tells which chunks can be skipped, or sent on whole, without decoding them.
 //!
 //! An edge belongs to the partition of its source, unless that is a hub. So a chunk is of no use if the ids from its
 //! least source to its greatest include neither a hub nor any id of a wanted partition. This is a zone map, as in a
 //! column store, and like one it helps only if the rows are roughly sorted.
 
+use lockstep_protocol::PartitionId;
 use multiversion::multiversion;
 
 use crate::{Chunk, Cuts};
@@ -18,6 +19,14 @@ pub struct SourceBounds {
 impl SourceBounds {
     pub fn of(chunk: &Chunk) -> SourceBounds {
         widen(widen(SourceBounds { least: u64::MAX, most: 0 }, &chunk.sources), &chunk.vertices)
+    }
+
+    /// Returns the partition that all of the chunk belongs to, if there is one. Input that is sorted by source, as crawls
+    /// are, mostly comes in such chunks.
+    pub fn only_partition(self, cuts: &Cuts) -> Option<PartitionId> {
+        let (SourceBounds { least, most }, partition) = (self, cuts.partition_of(self.least));
+        let has_hub = any_between(cuts.hubs().ids(), least, most);
+        (least <= most && partition == cuts.partition_of(most) && !has_hub).then_some(partition)
     }
 }
 
@@ -41,6 +50,10 @@ impl<'a> Demand<'a> {
     pub fn new(cuts: &'a Cuts, wanted: &[bool]) -> Demand<'a> {
         let is_wanted = |&range: &usize| wanted[cuts.in_id_order()[range].index()];
         Demand { cuts, ranges: (0..cuts.partitions()).filter(is_wanted).collect() }
+    }
+
+    pub fn cuts(&self) -> &'a Cuts {
+        self.cuts
     }
 
     /// Returns false only if a chunk with these bounds has nothing for a wanted partition.

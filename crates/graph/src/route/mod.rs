@@ -3,5 +3,5 @@
 pub mod chunk;
 pub mod coding;
 pub mod demand;
+pub mod near;
 pub mod router;
-pub mod spooling;

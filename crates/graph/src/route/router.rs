@@ -14,7 +14,7 @@ use super::coding::{Encoder, distance};
 use crate::compact::ascending::Scale;
 use crate::cut::ranges::Ranges;
 use crate::prefetch::prefetch_at;
-use crate::{Chunk, Cuts, Hubs};
+use crate::{Chunk, Cuts, Hubs, SourceBounds};
 
 /// The cache and the address translation keep up with writing to this many places in turn.
 const MOST_GROUPS: usize = 256;
@@ -32,7 +32,7 @@ const EDGE_BYTES: usize = 26;
 pub struct Bin(pub u64);
 
 impl Bin {
-    fn new(partition: PartitionId, from_hubs: bool) -> Bin {
+    pub fn new(partition: PartitionId, from_hubs: bool) -> Bin {
         Bin(u64::from(partition.0) * 2 + u64::from(from_hubs))
     }
 
@@ -128,11 +128,11 @@ impl<'a> Router<'a> {
 
     /// Calls `emit` with whatever is ready.
     pub fn route<E>(&mut self, input: &Chunk, mut emit: impl Emit<E>) -> Result<(), E> {
-        match self.only_partition(input) {
+        match SourceBounds::of(input).only_partition(self.cuts) {
             Some(partition) if self.wanted[partition.index()] => {
-                emit(Bin::new(partition, false), self.encode_sorted(input), input.sources.len())?
+                return emit(Bin::new(partition, false), self.encoder.chunk(input), input.len());
             }
-            Some(_) => {}
+            Some(_) => return Ok(()),
             None => self.deal(input, &mut emit)?,
         }
 
@@ -142,7 +142,8 @@ impl<'a> Router<'a> {
         for ids in vertices.chunk_by(|&a, &b| self.cuts.partition_of(a) == self.cuts.partition_of(b)) {
             let partition = self.cuts.partition_of(ids[0]);
             if self.wanted[partition.index()] {
-                emit(Bin::new(partition, false), self.encoder.vertices(ids), ids.len())?;
+                let listed = Chunk { vertices: ids.to_vec(), ..Chunk::default() };
+                emit(Bin::new(partition, false), self.encoder.chunk(&listed), ids.len())?;
             }
         }
         Ok(())
@@ -152,24 +153,6 @@ impl<'a> Router<'a> {
     pub fn finish<E>(mut self, first: PartitionId, mut emit: impl Emit<E>) -> Result<(), E> {
         let first = 2 * self.coarse_ranges.of(self.cuts.start_of(first));
         (first..self.filled.len()).chain(0..first).try_for_each(|group| self.empty(group, &mut emit))
-    }
-
-    /// Input that is sorted by source, as crawls are, mostly comes in chunks for a single partition.
-    fn only_partition(&self, input: &Chunk) -> Option<PartitionId> {
-        let partition = self.cuts.partition_of(*input.sources.first()?);
-        let is_only = partition == self.cuts.partition_of(*input.sources.last()?)
-            && self.cuts.hubs_in(partition).is_empty()
-            && input.sources.is_sorted();
-        is_only.then_some(partition)
-    }
-
-    /// The chunk must have at least one edge, and its sources must ascend and not be hubs.
-    fn encode_sorted(&mut self, Chunk { sources, targets, weights, .. }: &Chunk) -> &[u8] {
-        let distances = &mut self.sorter.other_ends;
-        distances.clear();
-        distances.extend(sources.iter().zip(targets).map(|(&source, &target)| distance(source, target)));
-        let scale = Scale::new(sources.len(), sources[0], sources[sources.len() - 1]);
-        self.encoder.edges(0, scale, sources, distances, weights)
     }
 
     fn deal<E>(&mut self, input: &Chunk, emit: &mut impl Emit<E>) -> Result<(), E> {
@@ -214,7 +197,7 @@ impl<'a> Router<'a> {
             if span.edges > 0 && self.wanted[partition.index()] {
                 let (holders, other_ends) = (&holders[places.clone()], &other_ends[places.clone()]);
                 let weights = weights.get(places).unwrap_or_default();
-                let coded = self.encoder.edges(side, span.scale(), holders, other_ends, weights);
+                let coded = self.encoder.routed(side, (span.least, span.most), holders, other_ends, weights);
                 emit(Bin::new(partition, side == 1), coded, span.edges)?;
             }
         }

@@ -1,13 +1,15 @@
 //! The first stage of loading: the input's splits are dealt to members (`deal.rs`), and each parses its own
 //! once (`input.rs`) into spools (`spool.rs`), from which all later stages replay them.
 
+mod adopted;
 mod deal;
 mod digest;
 mod input;
 mod spool;
 mod string_ids;
 
+pub use self::adopted::Adopted;
 pub use self::deal::splits_for;
 pub use self::input::{has_undirected_program, read_listing};
-pub use self::spool::{Counts, SpoolMap, Spools, evict_spool};
+pub use self::spool::{Counts, Replayed, SpoolMap, Spools, evict_spool};
 pub use self::string_ids::StringNumbers;

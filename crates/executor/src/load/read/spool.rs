@@ -12,13 +12,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
-use lockstep_graph::{Chunk, Demand, Sample, Sampler, SourceBounds, SpoolCoder};
+use lockstep_graph::{Chunk, Demand, Encoder, Record, Sample, Sampler, SourceBounds};
 use lockstep_program::Weights;
-use lockstep_protocol::{InputWeights, JobSetup};
+use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::adopted::{Adopted, SpooledChunk, free_unshared};
 use super::deal;
 use super::input::{Input, UseChunk};
 use super::string_ids::SpooledStrings;
@@ -56,11 +57,28 @@ pub struct Spool {
     /// At the guessed stride, unless that took too much.
     sample: Option<Sample>,
     /// The first chunks of the split: all of them, unless scratch ran out.
-    extents: Mutex<Vec<(Extent, SourceBounds)>>,
+    extents: Mutex<Vec<Stored>>,
     /// Whether the latest shuffle has sent its edges.
     is_shuffled: AtomicBool,
     chunks: usize,
     pub strings: SpooledStrings,
+}
+
+/// A chunk's record on scratch, and what the shuffle can know of it without reading it.
+struct Stored {
+    extent: Arc<Extent>,
+    bounds: SourceBounds,
+    bytes: u32,
+    is_weighted: bool,
+}
+
+/// A chunk as the shuffle gets it.
+pub enum Replayed<'a> {
+    Decoded(&'a mut Chunk),
+    /// The record of a chunk that lies in one partition of another member.
+    Coded(PartitionId, &'a [u8]),
+    /// A chunk that lies in one partition of this member.
+    Unread(PartitionId, SpooledChunk),
 }
 
 /// Of some splits.
@@ -95,7 +113,12 @@ impl Spool {
         let extents = self.extents.get_mut();
         if extents.len() == self.chunks {
             let extent = scratch.and_then(|scratch| scratch.append(bytes).ok());
-            extents.extend(extent.map(|extent| (extent, SourceBounds::of(chunk))));
+            extents.extend(extent.map(|extent| Stored {
+                extent: Arc::new(extent),
+                bounds: SourceBounds::of(chunk),
+                bytes: bytes.len() as u32,
+                is_weighted: chunk.weights.len() == chunk.sources.len(),
+            }));
         }
         self.chunks += 1;
     }
@@ -108,7 +131,7 @@ pub fn evict_spool(spools: &SpoolMap) -> bool {
     let on_scratch = all.into_iter().filter(|spool| !spool.extents.lock().is_empty());
     let victim = on_scratch.max_by_key(|spool| spool.is_shuffled.load(Ordering::Relaxed));
     let extents = victim.map(|spool| std::mem::take(&mut *spool.extents.lock()));
-    extents.map(|extents| Extent::free_all(extents.into_iter().map(|(extent, _)| extent).collect())).is_some()
+    extents.map(|extents| free_unshared(extents.into_iter().map(|stored| stored.extent))).is_some()
 }
 
 impl Spools {
@@ -189,24 +212,23 @@ impl Spools {
     fn read_all(&self, assignment: &Assignment, unread: Vec<usize>) -> Result<()> {
         let (input, stretch) = (self.input(), Stretch::new(assignment, READING, unread.len()));
         let sampled = AtomicUsize::new(0);
-        parallel_map(unread, |(scratch, bytes): &mut (Option<Scratch>, Vec<u8>), split| {
+        parallel_map(unread, |(scratch, encoder): &mut (Option<Scratch>, Encoder), split| {
             assignment.check()?;
             if scratch.is_none() {
                 *scratch = Scratch::create(&self.scratch).ok();
             }
             let mut sampler = (!input.has_string_ids).then(|| Sampler::new(input.guessed_stride, split));
-            let (mut spool, mut coder) = (Spool::default(), SpoolCoder::default());
+            let mut spool = Spool::default();
+            encoder.forget();
             let table =
                 input.read(assignment, &self.budget.for_string_ids(assignment), split, 0, &mut |chunk| {
                     sampler.take_if(|sampler| {
                         sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
                     });
-                    bytes.clear();
-                    coder.put(chunk, bytes);
                     spool.append(
                         chunk,
                         scratch.as_mut().filter(|_| has_room_for_spools(&self.scratch)),
-                        bytes,
+                        encoder.chunk(chunk),
                     );
                     Ok(())
                 })?;
@@ -258,29 +280,57 @@ impl Spools {
         self.of(split).sample.as_ref().filter(|_| stride == self.input().guessed_stride).cloned()
     }
 
-    /// Hands each chunk of a spooled split to `take`, but may skip those that have nothing for a `demand`.
-    pub fn replay(
-        &self,
-        assignment: &Assignment,
-        split: usize,
-        demand: Option<&Demand>,
-        take: UseChunk,
-    ) -> Result<()> {
-        self.replay_as_spooled(assignment, split, demand, &mut |chunk| {
-            if self.keep_weights() {
-                chunk.weights.resize(chunk.sources.len(), 1.0);
+    /// Hands each chunk of a spooled split to `take`.
+    pub fn replay(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
+        self.replay_decoded(assignment, split, &mut |chunk| take(self.with_weights(chunk)))
+    }
+
+    /// As [`Self::replay`], without the reversed copies and the weights of 1 that loading adds.
+    pub fn replay_as_read(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
+        self.replay_decoded(assignment, split, &mut |chunk| {
+            if self.both_ways {
+                chunk.remove_reversed();
             }
             take(chunk)
         })
     }
 
-    /// As [`Self::replay`], without the reversed copies and the weights of 1 that loading adds.
-    pub fn replay_as_read(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
-        self.replay_as_spooled(assignment, split, None, &mut |chunk| {
-            if self.both_ways {
-                chunk.remove_reversed();
-            }
-            take(chunk)
+    /// As [`Self::replay`], but may skip the chunks that have nothing for the `demand`, and need not decode those that lie in one
+    /// partition.
+    pub fn replay_for(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        demand: &Demand,
+        take: &mut dyn FnMut(Replayed) -> Result<()>,
+    ) -> Result<()> {
+        self.replay_as_spooled(assignment, split, Some(demand), &mut |replayed| match replayed {
+            Replayed::Decoded(chunk) => take(Replayed::Decoded(self.with_weights(chunk))),
+            whole => take(whole),
+        })
+    }
+
+    /// Hands the records of some `adopted` chunks to `take`.
+    pub fn drain(
+        &self,
+        assignment: &Assignment,
+        adopted: Adopted,
+        take: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        adopted.drain(|split, first, take| self.read_again(assignment, split, first, take), take)
+    }
+
+    fn with_weights<'a>(&self, chunk: &'a mut Chunk) -> &'a mut Chunk {
+        if self.keep_weights() {
+            chunk.weights.resize(chunk.sources.len(), 1.0);
+        }
+        chunk
+    }
+
+    fn replay_decoded(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
+        self.replay_as_spooled(assignment, split, None, &mut |replayed| match replayed {
+            Replayed::Decoded(chunk) => take(chunk),
+            _ => unreachable!("only a demand tells a chunk's partition"),
         })
     }
 
@@ -289,27 +339,46 @@ impl Spools {
         assignment: &Assignment,
         split: usize,
         demand: Option<&Demand>,
-        take: UseChunk,
+        take: &mut dyn FnMut(Replayed) -> Result<()>,
     ) -> Result<()> {
         let spool = self.of(split);
-        let (mut bytes, mut chunk, mut replayed) = (Vec::new(), Chunk::default(), 0);
-        loop {
-            // The lock is not held while a chunk is used, since that may need the spool's room.
+        let (mut bytes, mut record) = (Vec::new(), Record::default());
+        for number in 0..spool.chunks {
             let extents = spool.extents.lock();
-            let Some((extent, bounds)) = extents.get(replayed) else { break };
-            if demand.is_none_or(|demand| demand.may_need(*bounds)) {
-                if extent.read(&mut bytes).is_err() || SpoolCoder::take(&bytes, &mut chunk).is_none() {
-                    break;
-                }
-                drop(extents);
-                take(&mut chunk)?;
+            let stored = extents.get(number);
+            if stored.zip(demand).is_some_and(|(stored, demand)| !demand.may_need(stored.bounds)) {
+                continue;
             }
-            replayed += 1;
+            let replayed = stored.and_then(|stored| {
+                let demand = demand.filter(|_| stored.is_weighted || !self.keep_weights());
+                let extent = stored.extent.clone();
+                match demand.and_then(|demand| stored.bounds.only_partition(demand.cuts())) {
+                    Some(id) if assignment.plan.owners[id.index()] == assignment.mesh.rank() => {
+                        Some(Replayed::Unread(
+                            id,
+                            SpooledChunk { split, number, extent, bytes: stored.bytes.into() },
+                        ))
+                    }
+                    _ if extent.read(&mut bytes).is_err() => None,
+                    Some(id) => Some(Replayed::Coded(id, &bytes)),
+                    None => record.decode(&bytes).map(Replayed::Decoded),
+                }
+            });
+            // The lock is not held while a chunk is used, since that may need the spool's room.
+            drop(extents);
+            match replayed {
+                Some(replayed) => take(replayed)?,
+                None => {
+                    return self
+                        .read_again(assignment, split, number, &mut |chunk| take(Replayed::Decoded(chunk)));
+                }
+            }
         }
-        if replayed < spool.chunks {
-            self.input().read(assignment, &self.budget, split, replayed, take).map(drop)
-        } else {
-            Ok(())
-        }
+        Ok(())
+    }
+
+    /// Hands over the chunks of a split from number `first` on, from the input.
+    fn read_again(&self, assignment: &Assignment, split: usize, first: usize, take: UseChunk) -> Result<()> {
+        self.input().read(assignment, &self.budget, split, first, take).map(drop)
     }
 }
