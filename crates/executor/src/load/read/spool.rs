@@ -171,7 +171,8 @@ impl Spools {
             self.input = Some(assignment.retry(Need::Essential, open)?);
         }
         self.by_split.lock().values().for_each(|spool| spool.is_shuffled.store(false, Ordering::Relaxed));
-        let splits = deal::splits_for(assignment.mesh.rank(), &self.input().split_costs(), spooled);
+        let costs = self.input().split_costs();
+        let splits = deal::splits_for(assignment.mesh.rank(), &costs, spooled, &assignment.plan.owners);
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
         match self.input().is_remote() {

@@ -51,7 +51,7 @@ impl<'a> Rows<'a> {
     pub fn own_splits(&self) -> Vec<usize> {
         let (mesh, costs) =
             (&self.tables.assignment.mesh, Vec::from_iter(self.splits.iter().map(TableSplit::bytes)));
-        splits_for(mesh.rank(), &costs, &vec![&[][..]; mesh.members()])
+        splits_for(mesh.rank(), &costs, &vec![&[][..]; mesh.members()], &self.tables.assignment.plan.owners)
     }
 
     /// Returns the ids that no vertex of such a graph can have, as a negative one cannot in a graph of unsigned ids.
