@@ -28,6 +28,7 @@ mod text;
 
 pub use error::{Error, Result};
 pub use file::input_bytes_read;
+pub use file::read_ahead::ReadAhead;
 pub use file::room::Room;
 pub use id_type::{IdType, IdsSeen, Integer};
 pub use listing::glob::GLOB_CHARACTERS;

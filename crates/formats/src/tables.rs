@@ -244,6 +244,7 @@ impl TableReader {
             object,
             is_glance: false,
             room: self.room.clone(),
+            read_ahead: Default::default(),
         };
         file.read(0..GLANCE_BYTES, &mut first_bytes)?;
         let named = Encoding::from_name(&file.object.path);

@@ -47,7 +47,7 @@ fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests()
                 let cost =
                     format!("{path}, {file_bytes} bytes in {splits} splits: {requests} GETs, {bytes} bytes");
                 let to_open = if splits == 1 && file_bytes < 1 << 20 { 0 } else { 2 };
-                assert!(requests <= to_open + file_bytes.div_ceil(2 << 20), "{cost}");
+                assert!(requests <= to_open + file_bytes.div_ceil(8 << 20), "{cost}");
                 assert!(bytes <= file_bytes + file_bytes / 100 + (96 << 10), "{cost}");
             }
         }

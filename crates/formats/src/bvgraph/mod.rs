@@ -129,6 +129,7 @@ fn open(set: &FileSet) -> Result<InputFile> {
         url: set.url.clone(),
         is_glance: false,
         room: Room::default(),
+        read_ahead: Default::default(),
     })
 }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod encoding;
 pub(crate) mod panics;
+pub(crate) mod read_ahead;
 pub(crate) mod room;
 
 use std::fmt::Display;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use lockstep_store::{Object, Store};
 
 use self::encoding::Encoding;
-use crate::{Error, Result, Room};
+use crate::{Error, ReadAhead, Result, Room};
 
 /// A read from a folder should still be in the cache when it is parsed.
 pub(crate) const FOLDER_READ_BYTES: u64 = 256 << 10;
@@ -45,24 +46,22 @@ pub(crate) struct InputFile {
     /// Whether only the first rows are wanted, so that large reads would be wasted.
     pub(crate) is_glance: bool,
     pub(crate) room: Room,
+    pub(crate) read_ahead: ReadAhead,
 }
 
 impl InputFile {
     /// Appends the part of `range` that lies within the file, and returns its length.
     pub(crate) fn read(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<u64> {
-        self.read_with_pauses(range, into, || thread::sleep(LOOK_INTERVAL))
-    }
-
-    fn read_with_pauses(
-        &self,
-        range: Range<u64>,
-        into: &mut Vec<u8>,
-        mut pause: impl FnMut(),
-    ) -> Result<u64> {
         let range = range.start..range.end.min(self.object.bytes);
         if range.is_empty() {
             return Ok(0);
         }
+        let fetch = |range, into: &mut _| self.fetch(range, into, || thread::sleep(LOOK_INTERVAL));
+        self.read_ahead.read(range.clone(), self.object.bytes, into, fetch)?;
+        Ok(range.end - range.start)
+    }
+
+    fn fetch(&self, range: Range<u64>, into: &mut Vec<u8>, mut pause: impl FnMut()) -> Result<()> {
         let mut looks_left = if self.store.is_local() { MORE_LOOKS } else { 0 };
         while let Err(error) = self.store.read_range(&self.object, range.clone(), into) {
             if looks_left == 0 || !matches!(error, lockstep_store::Error::NotFound(_)) {
@@ -72,7 +71,7 @@ impl InputFile {
             pause();
         }
         BYTES_READ.fetch_add(range.end - range.start, Relaxed);
-        Ok(range.end - range.start)
+        Ok(())
     }
 
     /// Whether it pays to read much more than is needed just now, to make fewer requests.
@@ -118,11 +117,18 @@ mod tests {
         let store = Store::open(disk.to_str().unwrap()).unwrap();
         store.put("edges", "1 2".into()).unwrap();
         let object = store.head("edges").unwrap();
-        let file = InputFile { store, object, url: "edges".into(), is_glance: false, room: Room::default() };
+        let file = InputFile {
+            store,
+            object,
+            url: "edges".into(),
+            is_glance: false,
+            room: Room::default(),
+            read_ahead: ReadAhead::default(),
+        };
         let read_while_away = |at_third_pause: &dyn Fn()| {
             let (mut bytes, mut pauses) = (Vec::new(), 1..);
             let pause = || pauses.next().filter(|it| *it == 3).map_or((), |_| at_third_pause());
-            file.read_with_pauses(0..3, &mut bytes, pause).map(|_| bytes).map_err(|it| it.to_string())
+            file.fetch(0..3, &mut bytes, pause).map(|()| bytes).map_err(|it| it.to_string())
         };
         fs::rename(&disk, &away).unwrap();
         assert!(read_while_away(&|| {}).unwrap_err().contains("has vanished"));

@@ -171,6 +171,7 @@ impl Stores {
             url: format!("{}{}", self.url_prefix, listed.path),
             is_glance: false,
             room: Room::default(),
+            read_ahead: Default::default(),
         }
     }
 

@@ -87,14 +87,15 @@ fn first_rows(
     let has_strings = input.ids == Ids::String;
     let (mut has_rows, mut first_edge) = (false, None);
     for (file, _) in listing.wholes().iter().filter(|(file, _)| file.content == content) {
-        let read = reader.read_base(file, has_strings.then_some(&number_of), &mut |batch| {
-            if let Batch::Edges { sources, targets, weights } = batch {
-                let weight = weights.first().map(|weight| format!("{weight:?}"));
-                first_edge = Some((sources[0], targets[0], weight));
-            }
-            has_rows = true;
-            ControlFlow::Break(())
-        });
+        let read =
+            reader.read_base(file, &Default::default(), has_strings.then_some(&number_of), &mut |batch| {
+                if let Batch::Edges { sources, targets, weights } = batch {
+                    let weight = weights.first().map(|weight| format!("{weight:?}"));
+                    first_edge = Some((sources[0], targets[0], weight));
+                }
+                has_rows = true;
+                ControlFlow::Break(())
+            });
         match read {
             Err(Error::NoRoom { .. }) if reader.first_choice(content).is_some() => break,
             read => read?,

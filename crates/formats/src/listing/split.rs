@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::ReadAhead;
 use crate::reader::batch::Content;
 
 /// One of the equal pieces of one file. Of text it holds the lines that start in its bytes, and of
@@ -32,6 +33,16 @@ impl Split {
     pub fn bytes(&self) -> u64 {
         let range = self.share_of(self.file_bytes);
         range.end - range.start
+    }
+
+    /// Returns whether this is the piece of the same file that comes after `other`.
+    pub fn follows(&self, other: &Split) -> bool {
+        *self == Split { piece: other.piece + 1, ..*other }
+    }
+
+    /// Returns the read-ahead for some splits that [follow](Self::follows) each other, of which this is the last.
+    pub fn read_ahead(&self) -> ReadAhead {
+        ReadAhead::up_to(self.share_of(self.file_bytes).end)
     }
 
     /// This split's part of `0..total`. The parts of a file's splits tile it.

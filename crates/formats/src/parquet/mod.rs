@@ -33,7 +33,7 @@ use self::numbers::integer_of;
 pub(crate) use self::pages::CheckedPages;
 use self::schema::{Leaf, choose_columns, choose_fields, column_names, leaf};
 use self::window::Window;
-use crate::file::InputFile;
+use crate::file::{BUCKET_READ_BYTES, InputFile};
 use crate::reader::batch::{NumberOf, Sink};
 use crate::reader::columns::Request;
 use crate::tables::TakeRow;
@@ -79,6 +79,26 @@ impl Footer {
             )));
         }
         Ok(Footer { metadata, first_bytes })
+    }
+
+    /// Returns whether a `request` reads nearly all bytes of the file, and in their order. The columns of a large row group are
+    /// read side by side instead.
+    pub(crate) fn is_read_through(
+        &self,
+        url: &str,
+        request: &Request,
+        strings: Option<NumberOf<'_>>,
+    ) -> bool {
+        let Some(group) = self.metadata.row_groups().first().filter(|_| !self.has_no_rows()) else {
+            return false;
+        };
+        let Ok(chosen) = choose_columns(url, self.metadata.file_metadata(), request, strings) else {
+            return false;
+        };
+        let all_bytes =
+            group.columns().iter().map(|it| it.compressed_size() as u64).fold(0, u64::saturating_add);
+        let wanted_bytes = guarded(|| Ok(chosen.bytes_in(group))).map(|it| it.end.saturating_sub(it.start));
+        wanted_bytes.is_ok_and(|bytes| (all_bytes - all_bytes / 8..=BUCKET_READ_BYTES).contains(&bytes))
     }
 
     pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {

@@ -81,13 +81,13 @@ impl Window {
         if start < *held_start || start + bytes > *held_start + held.len() as u64 {
             let file = &self.shared.file;
             // From a folder, a page is read when its header has told its size.
-            let least_bytes = if file.reads_ahead() { BUCKET_READ_BYTES } else { 0 };
+            let block_bytes = if file.reads_ahead() { BUCKET_READ_BYTES } else { 1 };
             let passed =
                 start.checked_sub(*held_start).map_or(held.len(), |passed| held.len().min(passed as usize));
             let mut buffer = rest_of(std::mem::take(held), passed);
-            let end = start + (bytes + GLANCE_BYTES).max(least_bytes);
+            let end = (start + bytes + GLANCE_BYTES).next_multiple_of(block_bytes);
             // A small remainder is not worth another request.
-            let end = if end + least_bytes / 4 < self.end { end } else { self.end };
+            let end = if end + block_bytes / 4 < self.end { end } else { self.end };
             let unread = start + buffer.len() as u64..end;
             buffer.reserve_exact((unread.end - unread.start) as usize);
             file.read(unread, &mut buffer).map_err(|error| self.fail(error))?;

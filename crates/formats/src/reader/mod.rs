@@ -27,7 +27,9 @@ use crate::listing::Edges;
 use crate::listing::find::{self, FileSet, Stores};
 use crate::recognise::Format;
 use crate::text::declared::Wanted;
-use crate::{Error, IdsSeen, Integer, Listing, Result, Room, Split, generated, parquet, prepared, text};
+use crate::{
+    Error, IdsSeen, Integer, Listing, ReadAhead, Result, Room, Split, generated, parquet, prepared, text,
+};
 
 /// A footer may claim any number of rows, so no more than this is believed.
 const MOST_ROWS_A_BYTE: f64 = 2.0;
@@ -64,6 +66,8 @@ struct Source {
     recent: RecentFiles,
     /// This is of the first Parquet file with rows that has been read.
     rows_a_byte: OnceLock<f64>,
+    /// Whether the file that was opened last is read from end to end. The next is taken to be like it.
+    is_read_through: AtomicBool,
 }
 
 impl Reader {
@@ -86,6 +90,7 @@ impl Reader {
                 request,
                 recent: RecentFiles::default(),
                 rows_a_byte: OnceLock::new(),
+                is_read_through: false.into(),
             })
         };
         let edges = Request::new(Table::Edges, input, weights, listing.look.edges.as_ref());
@@ -156,7 +161,21 @@ impl Reader {
     ///
     /// After an error, discard what the split gave: a checksum may come after the rows that it covers.
     pub fn read(&self, split: &Split, sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>) -> Result<()> {
-        self.filtered(sink, |sink| self.read_copy(split, sink))
+        self.read_with(split, &ReadAhead::default(), None, sink)
+    }
+
+    /// As [`Self::read`] or [`Self::read_strings`], for one of several splits that share a read-ahead and are read in order.
+    pub fn read_with(
+        &self,
+        split: &Split,
+        ahead: &ReadAhead,
+        strings: Option<NumberOf<'_>>,
+        sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.filtered(sink, |sink| match strings {
+            Some(_) => self.read_base(split, ahead, strings, sink),
+            None => self.read_copy(split, ahead, sink),
+        })
     }
 
     fn filtered(&self, sink: &mut Sink<'_>, read: impl FnOnce(&mut Sink<'_>) -> Result<()>) -> Result<()> {
@@ -166,8 +185,8 @@ impl Reader {
         }
     }
 
-    fn read_copy(&self, split: &Split, sink: &mut Sink<'_>) -> Result<()> {
-        let read_base = |sink: &mut Sink<'_>| self.read_base(split, None, sink);
+    fn read_copy(&self, split: &Split, ahead: &ReadAhead, sink: &mut Sink<'_>) -> Result<()> {
+        let read_base = |sink: &mut Sink<'_>| self.read_base(split, ahead, None, sink);
         match (self.lift, &self.hashing) {
             (None, _) => read_base(sink),
             (Some(lift), None) => generated::lifted(lift, split.copy, sink, read_base),
@@ -188,7 +207,7 @@ impl Reader {
         number_of: NumberOf<'_>,
         sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.filtered(sink, |sink| self.read_base(split, Some(number_of), sink))
+        self.read_with(split, &ReadAhead::default(), Some(number_of), sink)
     }
 
     /// Whether a split of the edges can give vertices too. This reads the start of each file.
@@ -225,27 +244,35 @@ impl Reader {
     pub(crate) fn read_base(
         &self,
         split: &Split,
+        ahead: &ReadAhead,
         strings: Option<NumberOf<'_>>,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
-        let Source { stores, set, request, recent, rows_a_byte } = match (split.content, &self.edges) {
-            (Content::Edges, EdgeSource::Generated(graph, weights)) => {
-                generated::read(graph, *weights, split, &self.id_notes, sink);
-                return Ok(());
-            }
-            (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
-                return folder.read(store, split, *weights, &self.id_notes, sink);
-            }
-            (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
-            (Content::Edges, EdgeSource::Files(source)) => source,
-            (Content::Vertices, _) => self.vertices.as_ref().expect("the split is of this reader's listing"),
-        };
-        let file = InputFile {
+        let Source { stores, set, request, recent, rows_a_byte, is_read_through } =
+            match (split.content, &self.edges) {
+                (Content::Edges, EdgeSource::Generated(graph, weights)) => {
+                    generated::read(graph, *weights, split, &self.id_notes, sink);
+                    return Ok(());
+                }
+                (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
+                    return folder.read(store, split, *weights, &self.id_notes, sink);
+                }
+                (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
+                (Content::Edges, EdgeSource::Files(source)) => source,
+                (Content::Vertices, _) => {
+                    self.vertices.as_ref().expect("the split is of this reader's listing")
+                }
+            };
+        let mut file = InputFile {
             is_glance: self.is_glance,
             room: self.room.clone(),
             ..stores.file(&set.files[split.file])
         };
+        let is_remote = file.reads_ahead();
+        let ahead_if =
+            |is_read_through| if is_remote && is_read_through { ahead.clone() } else { ReadAhead::default() };
 
+        file.read_ahead = ahead_if(split.piece == 0 && is_read_through.load(Ordering::Relaxed));
         let opened = match split.pieces {
             1 => Arc::new(Opened::read(&file, true)?),
             _ => recent.open(split.file, &file)?,
@@ -255,6 +282,12 @@ impl Reader {
         {
             rows_a_byte.get_or_init(|| footer.rows() as f64 / file.object.bytes as f64);
         }
+        let goes_through = match &*opened {
+            Opened::Parquet(footer) => footer.is_read_through(&file.url, request, strings),
+            Opened::Text { .. } => true,
+        };
+        is_read_through.store(goes_through, Ordering::Relaxed);
+        file.read_ahead = ahead_if(goes_through);
         let (encoding, format, first_bytes) = match &*opened {
             Opened::Parquet(footer) => return parquet::read(file, footer, split, request, strings, sink),
             Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),

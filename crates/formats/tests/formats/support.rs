@@ -50,8 +50,11 @@ pub struct Graph {
 
 pub fn read_splits(reader: &Reader, splits: &[Split]) -> Result<Graph> {
     let mut graph = Graph::default();
-    for split in splits {
-        reader.read(split, &mut |batch| {
+    let runs = splits.chunk_by(|one, next| next.follows(one));
+    for (split, ahead) in
+        runs.flat_map(|run| run.iter().zip(std::iter::repeat(run[run.len() - 1].read_ahead())))
+    {
+        reader.read_with(split, &ahead, None, &mut |batch| {
             match batch {
                 Batch::Vertices(ids) => graph.vertices.extend(ids),
                 Batch::Edges { sources, targets, weights } => {

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use lockstep_engine::{Error, Result};
 use lockstep_formats::prepared::StringReader;
-use lockstep_formats::{Batch, IdsSeen, Listing, Reader, Split, Stamp};
+use lockstep_formats::{Batch, IdsSeen, Listing, NumberOf, ReadAhead, Reader, Split, Stamp};
 use lockstep_graph::{Chunk, Sample, Strings};
 use lockstep_program::Weights;
 use lockstep_protocol::{Ids, JobSetup, PartitionId, Trouble};
@@ -19,6 +19,10 @@ use crate::member::{Assignment, Need};
 use crate::memory::{Budget, Decoders};
 use crate::storage::failure;
 use crate::strings::Table;
+
+/// Within these bounds a run of splits takes a few requests of the size that buckets serve best.
+const LEAST_RUN_BYTES: u64 = 16 << 20;
+const MOST_RUN_BYTES: u64 = 64 << 20;
 
 /// It may change the chunk, which is filled anew for the next call.
 pub type UseChunk<'a> = &'a mut dyn FnMut(&mut Chunk) -> Result<()>;
@@ -82,6 +86,27 @@ impl Input {
         self.splits.iter().map(Split::cost).collect()
     }
 
+    /// Divides some ascending `splits` into runs that so many `readers` of a bucket take in turn, each run with its read-ahead.
+    /// Runs get shorter towards the end, so that the readers finish together. That is known as guided self-scheduling.
+    pub fn runs<'a>(&self, mut splits: &'a [usize], readers: usize) -> Vec<(&'a [usize], ReadAhead)> {
+        let mut left_bytes: u64 = splits.iter().map(|&split| self.splits[split].bytes()).sum();
+        let (least_bytes, mut runs) = (LEAST_RUN_BYTES.min(left_bytes / readers as u64), Vec::new());
+        while let Some(mut last) = splits.first().map(|&split| &self.splits[split]) {
+            let wanted_bytes = (left_bytes / readers as u64).clamp(least_bytes, MOST_RUN_BYTES);
+            let (mut count, mut bytes) = (1, last.bytes());
+            while let Some(next) = splits.get(count).map(|&split| &self.splits[split])
+                && self.is_remote()
+                && next.follows(last)
+                && bytes + next.bytes() / 2 <= wanted_bytes
+            {
+                (count, bytes, last) = (count + 1, bytes + next.bytes(), next);
+            }
+            left_bytes -= bytes;
+            runs.push((splits.split_off(..count).expect("they were counted"), last.read_ahead()));
+        }
+        runs
+    }
+
     pub fn is_remote(&self) -> bool {
         self.reader.is_remote()
     }
@@ -124,6 +149,19 @@ impl Input {
         assignment: &Assignment,
         budget: &Budget,
         number: usize,
+        first: usize,
+        take: UseChunk,
+    ) -> Result<Table> {
+        self.read_with(assignment, budget, number, &ReadAhead::default(), first, take)
+    }
+
+    /// As [`Self::read`], for a split of one of the [runs](Self::runs).
+    pub fn read_with(
+        &self,
+        assignment: &Assignment,
+        budget: &Budget,
+        number: usize,
+        ahead: &ReadAhead,
         mut first: usize,
         take: UseChunk,
     ) -> Result<Table> {
@@ -145,10 +183,8 @@ impl Input {
                 if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             };
             let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
-            let read = match self.has_string_ids {
-                true => self.reader.read_strings(split, &number_of, sink),
-                false => self.reader.read(split, sink),
-            };
+            let strings = self.has_string_ids.then_some::<NumberOf>(&number_of);
+            let read = self.reader.read_with(split, ahead, strings, sink);
             if taken.is_ok() {
                 read?;
             }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
+use lockstep_formats::ReadAhead;
 use lockstep_graph::{Chunk, Demand, Encoder, Record, Sample, Sampler, SourceBounds};
 use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
@@ -31,7 +32,6 @@ use crate::storage::overlap;
 
 /// The most that a member samples before the size of the input is known.
 const MOST_GUESSED_SAMPLES: usize = 1 << 19;
-const BUCKET_FILES_AT_ONCE: usize = 4;
 
 /// Another thread may empty it while the computation runs.
 pub type SpoolMap = Arc<Mutex<BTreeMap<usize, Arc<Spool>>>>;
@@ -175,10 +175,19 @@ impl Spools {
         let splits = deal::splits_for(assignment.mesh.rank(), &costs, spooled, &assignment.plan.owners);
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
-        match self.input().is_remote() {
-            true => self.read_from_bucket(assignment, &unread)?,
-            false => self.read_all(assignment, unread)?,
-        }
+        let readers = if self.input().is_remote() { self.budget.bucket_readers() } else { 1 };
+        let runs = self.input().runs(&unread, readers);
+        let (stretch, sampled) = (Stretch::new(assignment, READING, unread.len()), AtomicUsize::new(0));
+        overlap::on_threads(readers.min(runs.len()), || {
+            parallel_map(runs, |writer, (run, ahead)| {
+                run.iter().try_for_each(|&split| {
+                    let spool = self.read(assignment, split, &ahead, writer, &sampled)?;
+                    self.by_split.lock().insert(split, Arc::new(spool));
+                    stretch.step();
+                    Ok(())
+                })
+            })
+        })?;
         Ok(splits)
     }
 
@@ -200,55 +209,39 @@ impl Spools {
         self.by_split.lock()[&split].clone()
     }
 
-    fn read_from_bucket(&self, assignment: &Assignment, unread: &[usize]) -> Result<()> {
-        // Readers that kept to one file would all stand idle while the next is opened.
-        let stride = unread.len().div_ceil(BUCKET_FILES_AT_ONCE);
-        let by_turns =
-            (0..stride).flat_map(|first| unread[first..].iter().step_by(stride)).copied().collect();
-        overlap::on_threads(self.budget.bucket_readers().min(unread.len()), || {
-            self.read_all(assignment, by_turns)
-        })
-    }
-
-    fn read_all(&self, assignment: &Assignment, unread: Vec<usize>) -> Result<()> {
-        let (input, stretch) = (self.input(), Stretch::new(assignment, READING, unread.len()));
-        let sampled = AtomicUsize::new(0);
-        parallel_map(unread, |(scratch, encoder): &mut (Option<Scratch>, Encoder), split| {
-            assignment.check()?;
-            if scratch.is_none() {
-                *scratch = Scratch::create(&self.scratch).ok();
-            }
-            let mut sampler = (!input.has_string_ids).then(|| Sampler::new(input.guessed_stride, split));
-            let mut spool = Spool::default();
-            encoder.forget();
-            let table =
-                input.read(assignment, &self.budget.for_string_ids(assignment), split, 0, &mut |chunk| {
-                    sampler.take_if(|sampler| {
-                        sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
-                    });
-                    spool.append(
-                        chunk,
-                        scratch.as_mut().filter(|_| has_room_for_spools(&self.scratch)),
-                        encoder.chunk(chunk),
-                    );
-                    Ok(())
-                })?;
-            spool.counts.digest = input.digest(split);
-            if input.has_string_ids {
-                spool.strings = SpooledStrings::new(
-                    table,
-                    scratch.as_mut().filter(|_| has_room_for_spools(&self.scratch)),
-                );
-            }
-            if spool.extents.get_mut().len() < spool.chunks {
-                tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());
-            }
-            spool.sample = sampler.map(Sampler::finish);
-            self.by_split.lock().insert(split, Arc::new(spool));
-            stretch.step();
+    /// Reads a split into its spool. `sampled` counts what all threads have sampled.
+    fn read(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        ahead: &ReadAhead,
+        (scratch, encoder): &mut (Option<Scratch>, Encoder),
+        sampled: &AtomicUsize,
+    ) -> Result<Spool> {
+        assignment.check()?;
+        if scratch.is_none() {
+            *scratch = Scratch::create(&self.scratch).ok();
+        }
+        let (input, budget) = (self.input(), self.budget.for_string_ids(assignment));
+        let mut sampler = (!input.has_string_ids).then(|| Sampler::new(input.guessed_stride, split));
+        let (mut spool, has_room) = (Spool::default(), || has_room_for_spools(&self.scratch));
+        encoder.forget();
+        let table = input.read_with(assignment, &budget, split, ahead, 0, &mut |chunk| {
+            sampler.take_if(|sampler| {
+                sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
+            });
+            spool.append(chunk, scratch.as_mut().filter(|_| has_room()), encoder.chunk(chunk));
             Ok(())
-        })
-        .map(drop)
+        })?;
+        spool.counts.digest = input.digest(split);
+        if input.has_string_ids {
+            spool.strings = SpooledStrings::new(table, scratch.as_mut().filter(|_| has_room()));
+        }
+        if spool.extents.get_mut().len() < spool.chunks {
+            tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());
+        }
+        spool.sample = sampler.map(Sampler::finish);
+        Ok(spool)
     }
 
     /// Of some spooled `splits` together.
