@@ -233,6 +233,21 @@ fn rows_in_no_order_reach_only_the_wanted_among_many_partitions_in_few_bytes() {
     assert!(bytes < counts.iter().sum::<u64>() * 5 / 2, "{bytes} bytes");
 }
 
+fn build_from(chunks: impl Iterator<Item = Chunk>, cuts: &Cuts) -> Vec<Partition> {
+    let (mut pages, wanted) =
+        (vec![[Vec::new(), Vec::new()]; cuts.partitions()], vec![true; cuts.partitions()]);
+    let mut keep = |bin: Bin, coded: &[u8], _| {
+        pages[bin.partition().index()][bin.side()].push(coded.to_vec());
+        Ok::<_, Infallible>(())
+    };
+    let (mut router, mut builder) = (Router::new(cuts, &wanted, usize::MAX), Builder::default());
+    for chunk in chunks {
+        let Ok(()) = router.route(&chunk, &mut keep);
+    }
+    let Ok(()) = router.finish(lockstep_protocol::PartitionId(1), keep);
+    pages.into_iter().map(|pages| builder.build(cuts, pages).unwrap()).collect()
+}
+
 #[test]
 fn partitions_do_not_depend_on_batches_or_on_the_order_of_arrival() {
     let mut edges = unordered_crawl();
@@ -240,27 +255,41 @@ fn partitions_do_not_depend_on_batches_or_on_the_order_of_arrival() {
     edges.extend_from_within(..5000);
     let vertices = Vec::from_iter((0..300).map(|nth| (1 << 40) + nth * 3001).chain([u64::MAX - 1]));
     let graph = Chunk { vertices: vertices.clone(), ..chunk_of(&edges) };
-    let (mut builder, mut in_order) = (Builder::default(), edges.clone());
+    let mut in_order = edges.clone();
     in_order.sort_by_key(|edge| edge.0);
-    for partitions in [2usize, 300] {
-        let (cuts, wanted) = (Alone::cut(&graph, 2, partitions as u32, true), vec![true; partitions]);
+    for partitions in [2, 300] {
+        let cuts = Alone::cut(&graph, 2, partitions, true);
         let built = Alone::build(&graph, &cuts);
         assert!(edges_of(&cuts, &built) == sorted(edges.clone()));
         for (edges, batch) in [(&edges, 7001), (&in_order, 97)] {
-            let mut pages = vec![[Vec::new(), Vec::new()]; partitions];
-            let mut keep = |bin: Bin, coded: &[u8], _| {
-                pages[bin.partition().index()][bin.side()].push(coded.to_vec());
-                Ok::<_, std::convert::Infallible>(())
-            };
-            let mut router = Router::new(&cuts, &wanted, usize::MAX);
             let listed = Chunk { vertices: vertices.clone(), ..Chunk::default() };
-            for chunk in [listed].into_iter().chain(edges.rchunks(batch).map(chunk_of)) {
-                let Ok(()) = router.route(&chunk, &mut keep);
+            assert!(
+                build_from([listed].into_iter().chain(edges.rchunks(batch).map(chunk_of)), &cuts) == built
+            );
+        }
+    }
+}
+
+#[test]
+fn near_and_far_targets_give_the_same_rows_with_weights_or_without_in_any_order() {
+    let crawl =
+        Vec::from_iter(unordered_crawl().into_iter().map(|(source, target, _)| (source & !127, target, 1.0)));
+    for (spread, partitions) in [(1, 9), (1, 70), (1 << 23, 9), (0xd6e8_feb8_6659_fd93, 9)] {
+        let id = |id: u64| (id - (1 << 40)).div_ceil(6).wrapping_mul(spread);
+        let mut edges =
+            Vec::from_iter(crawl.iter().map(|&(source, target, weight)| (id(source), id(target), weight)));
+        let cuts = Alone::cut(&chunk_of(&edges), 2, partitions, true);
+        let weighted = Alone::build(&chunk_of(&edges), &cuts);
+        assert!(edges_of(&cuts, &weighted) == sorted(edges.clone()));
+        for batch in [edges.len(), 1000] {
+            let chunks = edges.chunks(batch).map(|edges| Chunk { weights: Vec::new(), ..chunk_of(edges) });
+            for (built, weighted) in build_from(chunks, &cuts).iter().zip(&weighted) {
+                let (mut found, mut expected) = (Vec::new(), Vec::new());
+                built.put_unweighted(&mut found);
+                weighted.put_unweighted(&mut expected);
+                assert!(found == expected);
             }
-            let Ok(()) = router.finish(lockstep_protocol::PartitionId(1), keep);
-            for (pages, expected) in pages.into_iter().zip(&built) {
-                assert!(builder.build(&cuts, pages).unwrap() == *expected);
-            }
+            edges = sorted(edges);
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod bit_fields;
 pub mod bytes;
 pub mod numbering;
 pub mod packed;
+pub mod radix_sort;
 pub mod strings;
 pub mod weights;
 pub mod widths;

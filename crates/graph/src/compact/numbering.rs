@@ -252,8 +252,9 @@ impl Weeder {
     }
 }
 
+/// Returns the least and the greatest.
 #[inline(always)]
-fn bounds(ids: impl Iterator<Item = u64>) -> (u64, u64) {
+pub(crate) fn bounds(ids: impl Iterator<Item = u64>) -> (u64, u64) {
     let (mut least, mut most) = (u64::MAX, 0);
     for id in ids {
         (least, most) = (least.min(id), most.max(id));

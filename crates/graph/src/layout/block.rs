@@ -13,7 +13,6 @@ use multiversion::multiversion;
 
 use super::view::LONG;
 use crate::bytes::{put_array, take_array};
-use crate::prefetch::{ITEMS_AHEAD, prefetch_at, prefetch_for_sort};
 use crate::{BlockView, Packed, Rows, words};
 
 pub const BLOCK_SENDERS: usize = 1 << 16;
@@ -25,92 +24,73 @@ const HEAD_WORDS: usize = 40;
 #[derive(Debug, PartialEq)]
 pub struct Block(Vec<u64>);
 
+/// A block's rows in the order of their targets, before they are grouped in classes. None is empty.
+pub(super) struct RowsByTarget<'a> {
+    pub targets: &'a [u64],
+    /// This has the index of each row's first edge, and then the number of edges.
+    pub starts: &'a [u32],
+    /// This has [`LONG`] more items than there are edges.
+    pub padded_senders: &'a [u16],
+    pub weights: &'a [f64],
+}
+
 /// Working memory for laying blocks out.
 #[derive(Default)]
-pub(crate) struct Memory {
-    /// By target.
-    cursors: Vec<u32>,
-    /// The numbers of the targets that the block has edges to.
-    reached: Vec<u32>,
-    row_targets: Vec<u64>,
+pub(super) struct Memory {
+    by_class: Vec<u32>,
+    targets: Vec<u64>,
     senders: Vec<u16>,
-    row_weights: Vec<f64>,
+    weights: Vec<f64>,
 }
 
 impl Block {
-    /// Lays out the edges of consecutive senders, given grouped by sender: `degrees` of each, with
-    /// `numbers` that index the ascending `targets`.
-    pub(crate) fn new(
-        degrees: &[u32],
-        numbers: &[u32],
-        weights: &[f64],
-        targets: &[u64],
-        Memory { cursors, reached, row_targets, senders, row_weights }: &mut Memory,
+    pub(super) fn new(
+        rows: RowsByTarget,
+        Memory { by_class, targets, senders, weights }: &mut Memory,
     ) -> Block {
-        assert!(degrees.len() <= BLOCK_SENDERS);
-        cursors.clear();
-        cursors.resize(targets.len(), 0);
-        let cursors = &mut cursors[..];
-        for (edge, &number) in numbers.iter().enumerate() {
-            if let Some(&later) = numbers.get(edge + ITEMS_AHEAD) {
-                prefetch_at(cursors, later as usize);
-            }
-            cursors[number as usize] += 1;
-        }
-
-        // Most of a partition's targets have no edge from any one block, and no pattern says which. They are listed
-        // without a branch, by overwriting those that have none.
-        reached.resize(targets.len() + 1, 0);
-        let mut rows = 0;
-        for (number, &length) in (0..).zip(&*cursors) {
-            reached[rows] = number;
-            rows += usize::from(length > 0);
-        }
-        let (reached, class_of) = (&reached[..rows], |length: u32| (length as usize - 1).min(LONG));
+        let classes =
+            || rows.starts.windows(2).map(|bounds| ((bounds[1] - bounds[0]) as usize - 1).min(LONG));
         let mut class_rows = [0; LONG + 2];
-        reached.iter().for_each(|&number| class_rows[class_of(cursors[number as usize]) + 1] += 1);
+        classes().for_each(|class| class_rows[class + 1] += 1);
         (0..=LONG).for_each(|class| class_rows[class + 1] += class_rows[class]);
         let class_edges = class_edges(&class_rows).expect("a partition has fewer than 2^32 edges");
-
-        // Each target's length becomes the place of its row's next edge.
-        let (mut next_row, mut next_edge) = (class_rows, class_edges);
-        row_targets.resize(rows, 0);
-        let mut long_edges = vec![0; (class_rows[LONG + 1] - class_rows[LONG]) as usize + 1];
-        for &number in reached {
-            let cursor = &mut cursors[number as usize];
-            let (length, class) = (*cursor, class_of(*cursor));
-            long_edges[(next_row[LONG] - class_rows[LONG]) as usize] = next_edge[LONG];
-            row_targets[next_row[class] as usize] = targets[number as usize];
-            *cursor = next_edge[class];
+        by_class.resize(rows.targets.len(), 0);
+        let (by_class, mut next_row) = (&mut by_class[..], class_rows);
+        for (row, class) in (0..).zip(classes()) {
+            by_class[next_row[class] as usize] = row;
             next_row[class] += 1;
-            next_edge[class] += length;
         }
-        *long_edges.last_mut().expect("it ends the last row") = next_edge[LONG];
 
-        senders.resize(numbers.len(), 0);
-        row_weights.resize(weights.len(), 0.0);
-        let (senders, row_weights) = (&mut senders[..], &mut row_weights[..]);
-        let mut edge = 0;
-        for (sender, &degree) in degrees.iter().enumerate() {
-            for &number in &numbers[edge..edge + degree as usize] {
-                prefetch_for_sort(numbers, edge, cursors, senders);
-                let cursor = &mut cursors[number as usize];
-                senders[*cursor as usize] = sender as u16;
-                if let Some(&weight) = weights.get(edge) {
-                    row_weights[*cursor as usize] = weight;
-                }
-                *cursor += 1;
-                edge += 1;
-            }
+        targets.clear();
+        targets.extend(by_class.iter().map(|&row| rows.targets[row as usize]));
+        let edges_of =
+            |&row: &u32| rows.starts[row as usize] as usize..rows.starts[row as usize + 1] as usize;
+        senders.resize(rows.padded_senders.len(), 0);
+        let ((short_rows, long_rows), senders) =
+            (by_class.split_at(class_rows[LONG] as usize), &mut senders[..]);
+        let (mut long_edges, mut end) = (vec![class_edges[LONG]], 0);
+        for edges in short_rows.iter().map(edges_of) {
+            // A copy of fixed length needs no loop, and the next row overwrites the surplus.
+            senders[end..][..LONG].copy_from_slice(&rows.padded_senders[edges.start..][..LONG]);
+            end += edges.len();
+        }
+        for edges in long_rows.iter().map(edges_of) {
+            end += edges.len();
+            senders[end - edges.len()..end].copy_from_slice(&rows.padded_senders[edges]);
+            long_edges.push(end as u32);
+        }
+        weights.clear();
+        if !rows.weights.is_empty() {
+            by_class.iter().flat_map(edges_of).for_each(|edge| weights.push(rows.weights[edge]));
         }
         Block::of(BlockView {
             class_rows: &class_rows,
             class_edges: &class_edges,
-            sender_count: count_senders(senders),
+            sender_count: count_senders(&senders[..end]),
             long_edges: &long_edges,
-            senders,
-            targets: Packed::new(row_targets).as_view(),
-            weights: row_weights,
+            senders: &senders[..end],
+            targets: Packed::new(targets).as_view(),
+            weights,
         })
     }
 

@@ -3,7 +3,9 @@
 pub mod block;
 pub mod build;
 pub mod by_sender;
+mod gather;
 pub mod names;
 pub mod partition;
-mod places;
+mod senders;
+mod transpose;
 pub mod view;

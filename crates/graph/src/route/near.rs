@@ -34,6 +34,15 @@ pub(super) fn is_near(base: u64, target: u64) -> bool {
 }
 
 impl NearTargets {
+    /// The offsets count from this id, modulo 2^64.
+    pub fn base(&self) -> u64 {
+        self.base
+    }
+
+    pub fn flags(&self) -> &[u64] {
+        &self.flags
+    }
+
     pub fn offsets(&self) -> &[u16] {
         &self.offsets
     }
@@ -86,9 +95,9 @@ impl NearTargets {
 }
 
 /// Appends the offsets of the `ids` in the range of this `start` and `length` to `inside`, and the other ids to `outside`.
-/// It replaces the `flags` by a bit for each id, which is set if that is inside. No branch depends on an id.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
-pub(crate) fn split<T: Copy + Default, F: Fn(u64) -> T>(
+/// It replaces the `flags` by a bit for each id, which is set if that is inside.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+pub(crate) fn split<T, F: Fn(u64) -> T>(
     ids: &[u64],
     (start, length): (u64, u64),
     flags: &mut Vec<u64>,
@@ -96,17 +105,21 @@ pub(crate) fn split<T: Copy + Default, F: Fn(u64) -> T>(
     outside: &mut Vec<u64>,
 ) {
     flags.clear();
-    let (mut offsets, mut others) = ([T::default(); 64], [0; 64]);
     for ids in ids.chunks(64) {
-        let (mut word, mut count) = (0, 0);
-        for (nth, &id) in ids.iter().enumerate() {
-            let offset = id.wrapping_sub(start);
-            (offsets[count % 64], others[(nth - count) % 64]) = (narrow(offset), id);
-            word |= u64::from(offset < length) << nth;
-            count += usize::from(offset < length);
-        }
+        let is_inside = |(nth, id): (usize, &u64)| u64::from(id.wrapping_sub(start) < length) << nth;
+        let word = ids.iter().enumerate().map(is_inside).fold(0, |word, bit| word | bit);
         flags.push(word);
-        inside.extend_from_slice(&offsets[..count]);
-        outside.extend_from_slice(&others[..ids.len() - count]);
+        inside.extend(ones(word).map(|nth| narrow(ids[nth].wrapping_sub(start))));
+        outside.extend(ones(word ^ (u64::MAX >> (64 - ids.len()))).map(|nth| ids[nth]));
     }
+}
+
+/// Returns the places of the bits that are set.
+#[inline(always)]
+fn ones(mut word: u64) -> impl Iterator<Item = usize> {
+    (0..word.count_ones()).map(move |_| {
+        let place = word.trailing_zeros() as usize;
+        word &= word - 1;
+        place
+    })
 }
