@@ -110,6 +110,8 @@ pub struct Report {
     pub hears_you: bool,
     /// The worker has been given notice. It stays only while its job can use the time, and takes no new work.
     pub is_leaving: bool,
+    /// How long the worker can stay once it has been given notice.
+    pub notice: Duration,
     /// The job for which the worker was started, if it is to serve no other.
     pub only_job: Option<JobId>,
     /// Machines in one zone may fail together, so a checkpoint's fragments are spread over the zones.

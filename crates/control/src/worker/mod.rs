@@ -153,7 +153,7 @@ impl Worker {
                 &io,
                 &store_url,
                 info,
-                Report { only_job, zone, ..Report::default() },
+                Report { only_job, zone, notice, ..Report::default() },
             ),
             keeper: Keeper::default(),
             resources: Resources {

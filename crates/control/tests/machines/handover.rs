@@ -300,6 +300,27 @@ fn a_job_waits_for_a_move_no_longer_than_the_grace_allows() {
 }
 
 #[test]
+fn a_long_notice_is_used_to_wait_for_a_distant_barrier() {
+    let mut world = World::with_workers(0);
+    (0..4).for_each(|_| _ = world.add_worker_with(|config| config.notice = 120 * SECOND));
+    world.run(SECOND);
+    world.submit("job", seldom_saved());
+    for executor in world.executors.values_mut() {
+        let timing = &mut executor.progress.own.timing;
+        (timing.supersteps, timing.superstep_micros) = (5, 5 * 80_000_000);
+    }
+    world.advance_to(5);
+    world.ignores_stops = true;
+    world.give_notice(1);
+    world.run(80 * SECOND);
+    world.ignores_stops = false;
+    world.run(SECOND);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.moves, world.resumed_superstep()), (1, 1, Some(5)));
+    assert!(world.workers[1].is_dead);
+}
+
+#[test]
 fn a_worker_stays_until_a_checkpoint_holds_all_that_came_before_its_notice() {
     let mut world = indispensable_at(150, seldom_saved());
     world.ignores_stops = true;

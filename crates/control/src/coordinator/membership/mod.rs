@@ -114,6 +114,7 @@ struct Contact {
     following: Option<Term>,
     hears_us: bool,
     is_leaving: bool,
+    notice: Duration,
     only_job: Option<JobId>,
     working_on: Option<JobKey>,
     zone: Option<String>,
@@ -223,6 +224,7 @@ impl Membership {
                 following: None,
                 hears_us: false,
                 is_leaving: false,
+                notice: Duration::ZERO,
                 only_job: None,
                 working_on: None,
                 zone: None,
@@ -280,6 +282,7 @@ impl Membership {
         if report.is_leaving && !std::mem::replace(&mut contact.is_leaving, true) {
             self.io.step_shortly();
         }
+        contact.notice = report.notice;
         contact.zone.clone_from(&report.zone);
         if let Some(files) = report.files.as_deref().filter(|&files| *files != contact.files) {
             contact.files.clone_from(files);
@@ -461,6 +464,11 @@ impl Membership {
 
     pub fn anyone_is_leaving(&self) -> bool {
         self.contacts.values().any(|contact| contact.is_leaving)
+    }
+
+    /// Returns the worker's `--notice`.
+    pub fn notice_of(&self, worker: &WorkerInfo) -> Duration {
+        self.contact(worker.incarnation).map_or(Duration::ZERO, |contact| contact.notice)
     }
 
     /// Whether no worker has arrived for `gap`, other than one that keeps restarting.

@@ -16,8 +16,8 @@ use crate::job::pace::Pace;
 use crate::job::staffing::Prospects;
 use crate::periods::SIGNAL_SPREAD;
 
-/// A worker with a shorter notice than this is simply lost when it exits.
-const LONGEST_WAIT: Duration = Duration::from_secs(15);
+/// One part in this many of a worker's notice is kept for its files to leave, and so is not spent waiting for a barrier.
+const SHARE_FOR_FILES: u32 = 4;
 
 /// Of one attempt. The first notice sets the time for any that follow.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -26,6 +26,7 @@ pub(super) enum Handover {
     NobodyLeaves,
     Waiting {
         since: Tick,
+        longest_wait: Duration,
         goal: Goal,
     },
     /// The attempt is not to count on those that are leaving any more.
@@ -43,8 +44,8 @@ impl Handover {
     pub fn step(&mut self, io: &Io, prospects: &Prospects, pace: &Pace) {
         let Prospects { attempt, context, .. } = *prospects;
         let leavers = Vec::from_iter(attempt.leavers(context.membership));
-        let since = match (*self, leavers.first()) {
-            (Handover::Waiting { since, .. }, _) => since,
+        let (since, longest_wait) = match (*self, leavers.first()) {
+            (Handover::Waiting { since, longest_wait, .. }, _) => (since, longest_wait),
             (Handover::NobodyLeaves, Some(&first)) => {
                 let worker = attempt.name(first);
                 tracing::info!(
@@ -52,12 +53,15 @@ impl Handover {
                     worker,
                     "worker {worker} has been given notice, and hands over"
                 );
-                io.now()
+                let notice = context.membership.notice_of(attempt.worker(first));
+                (io.now(), notice - notice / SHARE_FOR_FILES)
             }
             _ => return,
         };
-        *self = match goal(prospects, &leavers, pace).filter(|_| !io.has_reached(since + LONGEST_WAIT)) {
-            Some(goal) => Handover::Waiting { since, goal },
+        *self = match goal(prospects, &leavers, pace, longest_wait)
+            .filter(|_| !io.has_reached(since + longest_wait))
+        {
+            Some(goal) => Handover::Waiting { since, longest_wait, goal },
             None => Handover::Over,
         };
     }
@@ -72,7 +76,7 @@ impl Handover {
 
     /// Workers that were signalled together leave by one move. If they prove to be too many, none should be made.
     pub fn departure(self, io: &Io, prospects: &Prospects) -> Option<Departure> {
-        let Handover::Waiting { since, goal: Goal::Move } = self else { return None };
+        let Handover::Waiting { since, goal: Goal::Move, .. } = self else { return None };
         let leavers: Vec<Rank> = prospects.attempt.leavers(prospects.context.membership).collect();
         let first = prospects.attempt.name(*leavers.first()?);
         let reason = match leavers.len() - 1 {
@@ -84,12 +88,12 @@ impl Handover {
 }
 
 /// Returns what the attempt can still achieve with the `leavers`, if anything.
-fn goal(prospects: &Prospects, leavers: &[Rank], pace: &Pace) -> Option<Goal> {
+fn goal(prospects: &Prospects, leavers: &[Rank], pace: &Pace, longest_wait: Duration) -> Option<Goal> {
     let Prospects { record, attempt, .. } = *prospects;
     let is_barrier_near = match attempt.furthest_phase() {
         // An attempt that a move has begun is about to compute, whereas any other may load for long.
         Phase::Loading => record.moved_at().is_some(),
-        Phase::Running => attempt.mean_superstep().or(pace.usual()) <= Some(LONGEST_WAIT),
+        Phase::Running => attempt.mean_superstep().or(pace.usual()) <= Some(longest_wait),
         Phase::Halted | Phase::Writing | Phase::Finished => return Some(Goal::Parts),
     };
     if !is_barrier_near {
