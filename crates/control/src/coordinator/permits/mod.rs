@@ -117,7 +117,7 @@ impl Permits {
     }
 
     /// Gives the new holders. A transfer keeps its rate to the end, so each gets the share that holds if
-    /// all `members` ask.
+    /// all `members` ask. The segments of a checkpoint all ask at once, so they also share what would otherwise lie idle.
     pub fn grant(&mut self, now: Tick, members: usize) -> Vec<Incarnation> {
         self.members = members;
         let share = self.bytes_per_second.map(|total| (total / members.clamp(1, self.limit()) as u64).max(1));
@@ -128,7 +128,9 @@ impl Permits {
             if self.wishes.get(&transfer.requester()) == Some(&transfer)
                 && !self.holders.contains_key(&transfer)
             {
-                let permit = Permit { bytes_per_second: share };
+                let idle =
+                    share.filter(|_| matches!(transfer, Transfer::Segment(_))).map(|it| self.idle_share(it));
+                let permit = Permit { bytes_per_second: share.max(idle) };
                 self.holders.insert(transfer, Held { permit, granted_at: Some(now) });
                 granted.push(transfer.worker());
             }
@@ -159,9 +161,19 @@ impl Permits {
         self.peak_holders as u32
     }
 
+    /// Returns an equal part of the free bandwidth for each wish that waits, with one `share` kept for the next to come.
+    fn idle_share(&self, share: u64) -> u64 {
+        let waiting = self.wishes.len().saturating_sub(self.holders.len()).max(1);
+        self.free_bytes_per_second().unwrap_or(0).saturating_sub(share) / waiting as u64
+    }
+
+    fn free_bytes_per_second(&self) -> Option<u64> {
+        let granted = self.holders.values().filter_map(|held| held.permit.bytes_per_second);
+        self.bytes_per_second.map(|total| total.saturating_sub(granted.sum()))
+    }
+
     fn has_room_for(&self, share: Option<u64>) -> bool {
-        let granted = || self.holders.values().filter_map(|held| held.permit.bytes_per_second).sum::<u64>();
-        let fits = self.bytes_per_second.is_none_or(|total| granted() + share.unwrap_or(0) <= total);
+        let fits = share <= self.free_bytes_per_second();
         self.holders.is_empty() || (self.holders.len() < self.limit() && fits)
     }
 }
@@ -171,6 +183,18 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn a_segment_that_is_uploaded_alone_gets_all_the_bandwidth_but_one_share() {
+        let (mut permits, now) = (Permits::new(None, Some(400)), Tick::default());
+        let rates = [1, 2, 3].map(|worker| {
+            let transfer = Transfer::Segment(Incarnation(worker));
+            permits.hear(now, transfer.requester(), Some((transfer, None)), 0);
+            permits.grant(now, 4);
+            permits.held_for(transfer).and_then(|permit| permit.bytes_per_second)
+        });
+        assert_eq!(rates, [Some(300), Some(100), None]);
+    }
 
     #[test]
     fn members_that_all_fit_within_the_bound_never_lower_it() {
