@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lockstep_protocol::TransferFailure;
@@ -32,6 +32,7 @@ pub struct Service {
     /// Each running transfer has a flag that cancels it.
     transfers: Arc<Mutex<BTreeMap<TransferId, Arc<AtomicBool>>>>,
     connections: Arc<AtomicUsize>,
+    sent_bytes: Arc<AtomicU64>,
 }
 
 impl Service {
@@ -43,7 +44,7 @@ impl Service {
         tell: impl Fn(Event) + Send + Sync + 'static,
     ) -> io::Result<Service> {
         let (files, (transfers, connections)) = (Files::start(location, Box::new(tell))?, Default::default());
-        Ok(Service { files, store, worker_name, transfers, connections })
+        Ok(Service { files, store, worker_name, transfers, connections, sent_bytes: Arc::default() })
     }
 
     /// Starts an action without waiting for any disk or peer.
@@ -71,8 +72,8 @@ impl Service {
             timeout: PEER_TIMEOUT,
             is_cancelled: Arc::new(move || flag.load(Relaxed)),
         };
-        let (transfer, service) =
-            (Transfer { files: self.files.clone(), client, store: self.store.clone() }, self.clone());
+        let Service { files, store, sent_bytes, .. } = self.clone();
+        let (transfer, service) = (Transfer { files, client, store, sent_bytes }, self.clone());
         if let Err(error) = start_thread("transfer", move || service.end(id, run(transfer))) {
             self.end(id, Err(TransferFailure::Unavailable(error.to_string())));
         }
@@ -101,6 +102,11 @@ impl Service {
     /// Returns the size of the files that are in memory because the disk has failed.
     pub fn memory_bytes(&self) -> u64 {
         self.files.memory_bytes()
+    }
+
+    /// Returns what this worker has sent to protect and upload checkpoints.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Relaxed)
     }
 
     /// Sets how much all files may take. Those that are kept already stay.

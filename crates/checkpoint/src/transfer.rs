@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -36,6 +37,8 @@ pub(crate) struct Transfer {
     pub files: Arc<Files>,
     pub client: Client,
     pub store: Store,
+    /// All transfers of the worker add to this.
+    pub sent_bytes: Arc<AtomicU64>,
 }
 
 impl Transfer {
@@ -54,7 +57,7 @@ impl Transfer {
             if !link.begin_put(fragment_name(order, index), Some(segment_bytes))? {
                 return Ok(());
             }
-            let mut put = |bytes: &[u8]| pace.transfer(bytes.len() as u64, || link.put(bytes));
+            let mut put = |bytes: &[u8]| self.send(&pace, bytes.len(), || link.put(bytes));
             match parity.get(&index) {
                 Some(file) => self.files.open(file.clone()).read(0..u64::MAX, put)?,
                 None => {
@@ -87,6 +90,11 @@ impl Transfer {
             _ if self.files.get(order.segment.into()).is_none() => Err(unavailable("its file is damaged")),
             addresses => Err(TransferFailure::Undelivered(addresses)),
         }
+    }
+
+    fn send<T>(&self, pace: &Pace, bytes: usize, send: impl FnOnce() -> T) -> T {
+        self.sent_bytes.fetch_add(bytes as u64, Relaxed);
+        pace.transfer(bytes as u64, send)
     }
 
     /// Writes the parity fragments that the order has targets for. They are in no index, so dropping them deletes them.
@@ -143,7 +151,7 @@ impl Transfer {
             let mut piece = Vec::new();
             let read = reader.read(start..start + piece_bytes, |it| io::Write::write_all(&mut piece, it));
             read.and_then(|()| self.client.check()).map_err(unavailable)?;
-            pace.transfer(piece.len() as u64, || writer.write(piece)).map_err(TransferFailure::Store)?;
+            self.send(&pace, piece.len(), || writer.write(piece)).map_err(TransferFailure::Store)?;
         }
         self.client.check().map_err(unavailable)?;
         writer.finish(bytes).map_err(TransferFailure::Store)

@@ -164,7 +164,7 @@ pub struct Checkpoint {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Orders {
     pub attempt: Attempt,
-    /// The newest checkpoint in the log. No snapshot is taken until the one before it shows here.
+    /// The newest checkpoint in the log.
     pub complete: Option<CheckpointId>,
     /// The [hash](SavedFile::path_hash) of a graph file that this member reports and the store no longer has. The member saves
     /// those partitions again.
@@ -175,6 +175,8 @@ pub struct Orders {
     pub safe: Option<CheckpointId>,
     /// Checkpoints are to be no further apart than this. It is set while failures come faster than checkpoints.
     pub longest_interval: Option<Duration>,
+    /// How long the workers took to protect the last checkpoint, during which it shared the links with the supersteps.
+    pub protection_time: Option<Duration>,
     /// The workers are uploading a checkpoint, so the upload of the graph should let them have its permit.
     pub graph_gives_way: bool,
     /// How often the job has rolled back, by which checkpoints become more frequent. Moves do not count.

@@ -56,6 +56,8 @@ pub struct Progress {
     pub series: Option<Box<Series>>,
     /// What this member has measured on each of its links to other machines.
     pub links: Vec<LinkUse>,
+    /// What this member has sent besides: fragments, checkpoints and the graph. Only its growth within an attempt has a meaning.
+    pub background_bytes: u64,
     /// The neighbours that this member has no link to yet, or that have let a ping fall overdue. It is `None` if this
     /// member cannot tell, because it misses most of its neighbours or does not attend to its links.
     pub silent_peers: Option<Vec<Rank>>,

@@ -1,5 +1,7 @@
 //! What the course of an attempt reads and changes, and what outlives it.
 
+use std::time::Duration;
+
 use lockstep_protocol::{Attempt, CheckpointId, Progress, Rank};
 
 use crate::inventory::{Inventory, Numbering};
@@ -19,6 +21,8 @@ pub struct Kept<D: Data> {
     pub has_failed_to_rebuild: bool,
     /// How many of this member's graph files the store has lost.
     pub lost_files: u32,
+    /// The age of the executor when it first began to compute.
+    pub first_load: Option<Duration>,
     pub progress: Progress,
     /// Whether the progress has changed in a way that should not wait for the next regular report.
     pub is_urgent: bool,
@@ -33,6 +37,7 @@ impl<D: Data> Kept<D> {
             final_checkpoint: None,
             has_failed_to_rebuild: false,
             lost_files: 0,
+            first_load: None,
             progress: Progress::default(),
             is_urgent: false,
         }
@@ -42,6 +47,15 @@ impl<D: Data> Kept<D> {
     pub fn announce(&mut self) -> &mut Progress {
         self.is_urgent = true;
         &mut self.progress
+    }
+
+    /// Returns how long the supersteps from this one on will take, if that is known.
+    pub fn time_from(&self, superstep: u64) -> Option<Duration> {
+        let timing = &self.progress.own.timing;
+        let supersteps = (self.progress.last_superstep? + 1).saturating_sub(superstep);
+        Some(Duration::from_micros(
+            timing.superstep_micros.checked_div(timing.supersteps)?.saturating_mul(supersteps),
+        ))
     }
 
     /// Takes from an event what is of use whichever attempt is current: partitions, and the files that hold them.

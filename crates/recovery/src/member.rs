@@ -54,6 +54,10 @@ impl<D: Data> Member<D> {
         if orders.attempt >= self.orders.attempt {
             self.orders = orders;
             orders.lost_graph_file.into_iter().for_each(|file| self.kept.lose_graph_file(file));
+            if let Some(course) = self.course.as_ref().filter(|course| course.plan.attempt == orders.attempt)
+            {
+                course.show_writing(&orders, &mut self.kept);
+            }
         }
     }
 
@@ -136,7 +140,8 @@ impl<D: Data> Member<D> {
             .map_or(Next::Over, |course| course.poll_upload(now, &mut self.kept))
     }
 
-    /// Whether the file of the graph that is being written should end before its next partition, because a checkpoint is waiting.
+    /// Whether the file of the graph that is being written should end before its next partition, because a checkpoint or the
+    /// output needs the store.
     pub fn ends_graph_file(&self, now: Duration, attempt: Attempt) -> bool {
         self.course_of(attempt).is_some_and(|course| course.ends_graph_file(now, &self.orders_for(attempt)))
     }

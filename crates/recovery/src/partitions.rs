@@ -118,6 +118,11 @@ impl<D: Data> Partitions<D> {
         self.held.iter().map(|(&id, held)| (id, held.partition.clone())).collect()
     }
 
+    pub fn unsaved_bytes(&self) -> u64 {
+        let unsaved = self.held.values().filter(|held| held.unsaved_since.is_some());
+        unsaved.map(|held| D::bytes_of(&held.partition) as u64).sum()
+    }
+
     /// Returns the partitions of the next file of the saved graph, or none if all are saved.
     ///
     /// The end of an attempt wastes the file that is being written. So each attempt that finds the graph unsaved writes files

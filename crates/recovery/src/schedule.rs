@@ -3,6 +3,9 @@
 //! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
 //! failures is taken to be the job's age over two, or over its failures if it has had more. A young job overrates its
 //! failures by that, so checkpoints also keep to a budget, which grows with each failure.
+//!
+//! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect and upload
+//! it. Young's interval goes by both. The budget covers only the stop, so that slow links do not leave a job unprotected.
 
 use std::time::Duration;
 
@@ -12,31 +15,57 @@ const ASSUMED_FAILURES: u32 = 2;
 const BUDGET: f64 = 0.08;
 const BUDGET_A_FAILURE: f64 = 0.02;
 
+/// The state of more vertices than this on each member is *large*. Sending less takes round trips rather than bandwidth.
+pub(crate) const MOST_SMALL_VERTICES: u64 = 400_000;
+
+/// A checkpoint's transfers delay the supersteps by about one part in this many of the time that its protection takes.
+const PROTECTION_SHARE: u32 = 3;
+
+/// These are the seconds for each vertex of a member that are assumed until a checkpoint has been timed.
+const STOP_SECONDS_A_VERTEX: f64 = 20e-9;
+const PROTECTION_SECONDS_A_VERTEX: f64 = 300e-9;
+
+/// A protection that takes this many times as long as that was held up by a fault, and not by its bytes.
+const MOST_PROTECTION_FACTOR: u32 = 10;
+
 /// Times are the age of the member's executor. The members vote, so the one that waits longest decides.
 #[derive(Clone, Debug, Default)]
 pub struct Schedule {
-    /// What the latest two checkpoints cost. The lesser counts, so that one stall does not put the next off for long.
+    /// For how long the latest two checkpoints stopped the members. The lesser counts, so that one stall does not put the next off for long.
     costs: [Option<Duration>; 2],
     /// When this attempt last took a checkpoint, or resumed from one.
     saved_at: Option<Duration>,
     failures: u32,
+    /// The expected times of the stop and of the protection, if the state is large.
+    estimates: Option<[Duration; 2]>,
 }
 
 impl Schedule {
-    /// An attempt that `resumes` from no checkpoint takes one at its first barrier.
-    pub fn begin_attempt(&mut self, now: Duration, failures: u32, resumes: bool) {
-        (self.saved_at, self.failures) = (resumes.then_some(now), failures);
+    /// An attempt that `resumes` from no checkpoint takes one at its first barrier, unless the `vertices` of a member are many.
+    pub fn begin_attempt(&mut self, now: Duration, failures: u32, resumes: bool, vertices: u64) {
+        let estimate = |seconds| Duration::from_secs_f64(seconds * vertices as f64);
+        let is_large = vertices > MOST_SMALL_VERTICES;
+        self.estimates = is_large.then(|| [STOP_SECONDS_A_VERTEX, PROTECTION_SECONDS_A_VERTEX].map(estimate));
+        (self.saved_at, self.failures) = ((resumes || is_large).then_some(now), failures);
     }
 
     /// `remaining` is how long the supersteps will still take, if that is known. The last one is followed by a checkpoint anyway.
-    pub fn is_due(&self, now: Duration, remaining: Option<Duration>) -> bool {
-        let (Some(saved_at), Some(&cost)) = (self.saved_at, self.costs.iter().flatten().min()) else {
-            return true;
-        };
+    pub fn is_due(
+        &self,
+        now: Duration,
+        remaining: Option<Duration>,
+        protection_time: Option<Duration>,
+    ) -> bool {
+        let stop = self.costs.into_iter().flatten().min().or(self.estimates.map(|[stop, _]| stop));
+        let Some((saved_at, stop)) = self.saved_at.zip(stop) else { return true };
+        let protection = self.estimates.map_or(Duration::ZERO, |[_, expected]| {
+            protection_time.unwrap_or(expected).min(expected * MOST_PROTECTION_FACTOR)
+        });
+        let cost = stop + protection / PROTECTION_SHARE;
         let between_failures = now / self.failures.max(ASSUMED_FAILURES);
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
-        let interval = young.max(cost.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
+        let interval = young.max(stop.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
         now >= saved_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
     }
 
@@ -51,7 +80,7 @@ mod tests {
     use super::*;
 
     fn due_after(schedule: &Schedule, from: u64) -> u64 {
-        (from..).find(|&now| schedule.is_due(Duration::from_secs(now), None)).unwrap() - from
+        (from..).find(|&now| schedule.is_due(Duration::from_secs(now), None, None)).unwrap() - from
     }
 
     #[test]
@@ -60,14 +89,25 @@ mod tests {
         assert_eq!(due_after(&schedule, 0), 0);
         schedule.count_checkpoint(seconds(80), seconds(2));
         assert_eq!(due_after(&schedule, 80), 25);
-        schedule.begin_attempt(seconds(80), 1, true);
+        schedule.begin_attempt(seconds(80), 1, true, 0);
         assert_eq!(due_after(&schedule, 80), 20);
-        let is_due_with = |remaining| schedule.is_due(seconds(100), Some(seconds(remaining)));
+        let is_due_with = |remaining| schedule.is_due(seconds(100), Some(seconds(remaining)), None);
         assert!(is_due_with(11) && !is_due_with(9));
-        schedule.begin_attempt(seconds(9900), 1, true);
+        schedule.begin_attempt(seconds(9900), 1, true, 0);
         assert_eq!(due_after(&schedule, 9900), 142);
-        schedule.begin_attempt(seconds(80), 1, false);
+        schedule.begin_attempt(seconds(80), 1, false, 0);
         assert_eq!(due_after(&schedule, 80), 0);
+    }
+
+    #[test]
+    fn a_large_state_skips_the_first_barrier_and_is_spaced_by_the_time_of_its_protection() {
+        let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
+        schedule.begin_attempt(seconds(20), 0, false, 5_000_000);
+        assert_eq!(due_after(&schedule, 20), 4);
+        schedule.count_checkpoint(seconds(100), Duration::from_millis(100));
+        let interval =
+            |protection| (0..).find(|it| schedule.is_due(seconds(100 + it), None, Some(seconds(protection))));
+        assert_eq!([0, 3, 15, 600].map(interval), [4, 12, 26, 26].map(Some));
     }
 
     #[test]

@@ -1,11 +1,12 @@
 //! What two members do about their graph when they are lost, stopped, or short of memory.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, AttemptPlan, CheckpointName, CoordinatorId, Footprint, InputSpec, JobId, JobKey, JobSetup,
-    JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop, Trouble,
+    JobSpec, Orders, PartitionId, Phase, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop, Trouble,
 };
 use lockstep_recovery::inventory::{self, Numbering};
 use lockstep_recovery::{Data, Event, Item, Member, Next, Outcome, Task, Upload};
@@ -29,6 +30,10 @@ struct Team {
     shuffling: Duration,
 }
 
+thread_local! {
+    static PARTITION_BYTES: Cell<usize> = const { Cell::new(1) };
+}
+
 impl Data for Team {
     type Partition = ();
     type Copy = ();
@@ -36,7 +41,7 @@ impl Data for Team {
     const GRAPH_FILE_BYTES: usize = 1000;
 
     fn bytes_of((): &()) -> usize {
-        1
+        PARTITION_BYTES.get()
     }
 }
 
@@ -442,4 +447,42 @@ fn a_member_that_is_held_begins_no_superstep_until_it_is_released() {
         matches!(team.members[0].poll_task(team.now, team.plan.attempt), Next::Run(Task::Superstep))
     });
     assert_eq!(computes, [false, true]);
+}
+
+#[test]
+fn a_large_state_is_written_out_at_once_and_shown_as_writing_once_it_is_safe() {
+    let mut team = Team::start();
+    let mut position = Position { superstep: 1, finished: true, ..Position::default() };
+    position.totals.vertices = 10_000_000;
+    (0..2).for_each(|rank| team.tell(rank, Event::Stepped { position, is_unanimous: false }));
+    assert!(team.run_until(|task| matches!(task, Task::Write)).is_some());
+    team.order(|_| {});
+    assert_eq!(team.members[0].progress().phase, Phase::Halted);
+    let last = team.written.map(CheckpointName::id);
+    team.order(|orders| orders.safe = last);
+    assert_eq!(team.members[0].progress().phase, Phase::Writing);
+}
+
+#[test]
+fn a_large_graph_is_saved_only_by_a_long_job_and_sooner_on_idle_links() {
+    PARTITION_BYTES.set(1 << 30);
+    // Each superstep takes as long as loading did.
+    let saved_after = |supersteps: u64, blocked_percent: u64| {
+        let mut team = Team::start();
+        let loading = team.now;
+        (1..supersteps).find(|&superstep| {
+            team.now += loading;
+            let progress = team.members[0].progress_of(team.plan.attempt).unwrap();
+            let own = &mut progress.own;
+            [own.busy, own.blocked] = [100 - blocked_percent, blocked_percent].map(Duration::from_secs);
+            (own.timing.supersteps, own.timing.superstep_micros) = (1, loading.as_micros() as u64);
+            progress.last_superstep = Some(supersteps - 1);
+            let position = Position { superstep, ..Position::default() };
+            team.tell(0, Event::Stepped { position, is_unanimous: false });
+            team.next_upload(0).is_some()
+        })
+    };
+    assert_eq!([saved_after(3, 0), saved_after(10, 90)], [None, None]);
+    assert_eq!([saved_after(10, 20), saved_after(30, 90)], [Some(2), Some(2)]);
+    PARTITION_BYTES.set(1);
 }

@@ -637,3 +637,22 @@ fn what_was_computed_while_a_rollback_was_being_logged_stays_counted_after_every
     world.run(TIMEOUT);
     assert_eq!(world.status().supersteps_redone, 26);
 }
+
+/// Every worker that had a file of the checkpoint is replaced twice over before the store takes any of it.
+#[test]
+fn an_upload_outlasts_any_number_of_machines_that_are_replaced_one_by_one() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
+    world.checkpoint_on_peers(10);
+    let first = world.files.uploads.values().next().expect("an upload has begun").1.segment.checkpoint;
+    for worker in 0..8 {
+        world.kill_worker(worker);
+        world.add_worker();
+        world.run(2 * SECOND);
+        world.checkpoint_on_peers(20 + worker as u64);
+        world.run(SECOND);
+        assert_eq!(world.status().peer_checkpoint_superstep, Some(20 + worker as u64));
+    }
+    world.files.storable.push(first);
+    world.run(3 * SECOND);
+    assert_eq!(world.status().checkpoint_superstep, Some(10));
+}

@@ -67,6 +67,7 @@ impl Uploads {
             bytes.clear();
             partition.upgrade().ok_or(Error::Interrupted)?.put(&mut bytes)?;
             self.assignment.check()?;
+            self.assignment.report(|progress| progress.background_bytes += bytes.len() as u64);
             bundle.append(id.0.into(), &bytes).map_err(failure::of_upload)?;
             written.push(*id);
         }

@@ -111,6 +111,7 @@ impl WorkerDriver {
             let own_bytes = host::own_peak_memory_bytes() + files.memory_bytes();
             progress.own.memory_bytes += own_bytes;
             progress.own.peak_memory_bytes += own_bytes;
+            progress.background_bytes += files.sent_bytes();
             tell_progress(Event::Progress(id, Box::new(progress)));
         };
         match Executor::start(on_progress, move |how| tell_exit(Event::ExecutorExited(id, how))) {

@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, CheckpointName, Orders, SegmentName};
+use lockstep_protocol::{CheckpointId, CheckpointName, Orders, Phase, SegmentName};
 
 use super::copies::Purpose;
 use super::{Course, Stage};
 use crate::kept::Kept;
 use crate::outcome::Outcome;
+use crate::schedule::MOST_SMALL_VERTICES;
 use crate::stop::Stopping;
 use crate::task::Data;
 
@@ -23,17 +24,13 @@ impl<D: Data> Course<D> {
     /// Whether this member would take a checkpoint at the next barrier, because one is due or for a move.
     pub fn vote(&self, now: Duration, orders: &Orders, kept: &Kept<D>) -> bool {
         let Some(superstep) = self.position.map(|position| position.superstep + 1) else { return false };
-        let timing = &kept.progress.own.timing;
-        let pace_micros = timing.superstep_micros.checked_div(timing.supersteps);
-        let supersteps_left = kept.progress.last_superstep.map(|last| (last + 1).saturating_sub(superstep));
-        let remaining = pace_micros
-            .zip(supersteps_left)
-            .map(|(pace, left)| Duration::from_micros(pace.saturating_mul(left)));
         let is_hurried = orders.longest_interval.is_some_and(|interval| now >= self.checkpoint_at + interval);
         let is_due = match self.job.spec.checkpoint_every {
             Some(0) => false,
             Some(every) => is_hurried || superstep.is_multiple_of(every),
-            None => is_hurried || kept.schedule.is_due(now, remaining),
+            None => {
+                is_hurried || kept.schedule.is_due(now, kept.time_from(superstep), orders.protection_time)
+            }
         };
         is_due || self.pending_stop(orders).is_some()
     }
@@ -65,7 +62,10 @@ impl<D: Data> Course<D> {
         self.checkpoint_at = now;
         kept.schedule.count_checkpoint(now, outcome.cost);
         kept.final_checkpoint = self.position().finished.then_some(id);
-        if self.position().finished {
+        if self.position().finished && self.mean_vertices() > MOST_SMALL_VERTICES {
+            // Protecting a large state takes a while, so the output is staged meanwhile.
+            Stage::Write { unsafe_checkpoint: Some(id) }
+        } else if self.position().finished {
             Stage::AwaitLastCheckpoint { id, deadline: now + self.patience_for(id, orders, kept) }
         } else if let Some(stopping) = outcome.stopping {
             self.stop(now, &stopping, kept)
@@ -78,6 +78,16 @@ impl<D: Data> Course<D> {
             self.copy_graph(Purpose::First, kept)
         } else {
             Stage::Superstep
+        }
+    }
+
+    /// A job is shown as writing only once a loss would cost it no superstep, or it has stopped waiting for that.
+    pub fn show_writing(&self, orders: &Orders, kept: &mut Kept<D>) {
+        if let Stage::Write { unsafe_checkpoint } = self.stage
+            && unsafe_checkpoint <= orders.complete.max(orders.safe)
+            && kept.progress.phase < Phase::Writing
+        {
+            kept.announce().phase = Phase::Writing;
         }
     }
 

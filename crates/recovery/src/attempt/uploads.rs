@@ -1,8 +1,12 @@
 //! How a member saves its partitions to the store, behind the computation.
+//!
+//! The input is durable already, so a saved graph only makes a recovery quicker, and saving it moves about as many bytes as
+//! loading did. A large graph is therefore saved last: only by a job that runs for much longer than it loaded, and the sooner
+//! the more its links are idle. Until then a lost share is built from the input again.
 
 use std::time::Duration;
 
-use lockstep_protocol::{Orders, PartitionId, SavedFile};
+use lockstep_protocol::{Orders, PartitionId, SavedFile, Share};
 
 use super::Course;
 use crate::kept::Kept;
@@ -11,6 +15,15 @@ use crate::task::{Data, Next, Upload};
 /// A file of the graph gives way to a checkpoint only after this long, so that a fast store does not get many small files.
 const GRAPH_TURN: Duration = Duration::from_secs(1);
 
+/// A graph of this size is saved at once, since a store takes it in a moment.
+const SMALL_GRAPH_BYTES: u64 = 256 << 20;
+
+/// Saving a larger one may delay the supersteps by this share of their time.
+const BUDGET: f64 = 0.05;
+
+/// A member that does not save its partitions yet thinks again after this time.
+const REVIEW_GAP: Duration = Duration::from_secs(1);
+
 impl<D: Data> Course<D> {
     pub fn poll_upload(&mut self, now: Duration, kept: &mut Kept<D>) -> Next<Upload<D>> {
         if !self.job.spec.saves_anything() || kept.progress.uses_prepared_partitions {
@@ -18,6 +31,10 @@ impl<D: Data> Course<D> {
         }
         if self.position.is_none() {
             return Next::Wait(None);
+        }
+        if !self.is_graph_worth_saving(now, kept) {
+            kept.partitions.time_saving(now, false);
+            return Next::Wait(Some(now + REVIEW_GAP));
         }
         let partitions = kept.partitions.next_to_save(self.plan.attempt);
         kept.partitions.time_saving(now, !partitions.is_empty());
@@ -30,9 +47,24 @@ impl<D: Data> Course<D> {
         Next::Run(Upload { path: self.job.key.mark(&path), partitions })
     }
 
-    /// State goes to the store first, since the graph can be built again from the input.
+    fn is_graph_worth_saving(&self, now: Duration, kept: &Kept<D>) -> bool {
+        if kept.partitions.unsaved_bytes() * u64::from(self.plan.members) <= SMALL_GRAPH_BYTES {
+            return true;
+        }
+        let (loading, Share { busy, blocked, on_links, .. }) =
+            (kept.first_load.unwrap_or(now), kept.progress.own);
+        // A job of unknown length is expected to last as long again.
+        let remaining = kept.time_from(self.position().superstep).unwrap_or(now - loading);
+        let link_share = (on_links + blocked).div_duration_f64(busy + blocked).min(1.0);
+        !self.position().finished
+            && (now - loading).min(remaining) > loading
+            && loading.mul_f64(link_share) < (now - loading + remaining).mul_f64(BUDGET)
+    }
+
+    /// State and the output go to the store first, since the graph can be built again from the input.
     pub fn ends_graph_file(&self, now: Duration, orders: &Orders) -> bool {
-        now >= self.graph_file_began + GRAPH_TURN && orders.graph_gives_way
+        now >= self.graph_file_began + GRAPH_TURN
+            && (orders.graph_gives_way || self.position.is_some_and(|it| it.finished))
     }
 
     /// Whether reports need not repeat this file of the graph. Of a file that only replaces another, the next plan will tell.

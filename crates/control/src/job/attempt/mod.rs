@@ -232,9 +232,10 @@ impl LiveAttempt {
         &mut self,
         safe: Option<CheckpointId>,
         longest_interval: Option<Duration>,
+        protection_time: Option<Duration>,
         graph_gives_way: bool,
     ) {
-        self.orders = Orders { safe, longest_interval, graph_gives_way, ..self.orders };
+        self.orders = Orders { safe, longest_interval, protection_time, graph_gives_way, ..self.orders };
     }
 
     pub(super) fn note_levels(&mut self, local: Option<CheckpointId>, protected: Option<u64>) {

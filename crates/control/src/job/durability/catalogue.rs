@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_checkpoint::{Census, Placement, Site};
-use lockstep_protocol::{CheckpointId, CheckpointName, KeptFiles, WorkerInfo};
+use lockstep_protocol::{CheckpointId, CheckpointName, Incarnation, KeptFiles, Protect, Rank, WorkerInfo};
 
 use crate::coordinator::membership::{Membership, Standing};
 use crate::ledger::JobRecord;
@@ -73,6 +73,24 @@ impl<'a> Catalogue<'a> {
     /// Whether the workers that stay would have all of a checkpoint after losing [`Self::tolerance`] machines.
     pub fn is_protected(&self, name: CheckpointName) -> bool {
         self.census(name).is_some_and(|census| census.ranks().all(|rank| census.is_protected(rank)))
+    }
+
+    /// Returns the orders that would protect the wanted segments of a checkpoint, each with the worker that is to get it.
+    pub fn protection(
+        &self,
+        name: CheckpointName,
+        is_wanted: impl Fn(&Rank) -> bool,
+    ) -> Vec<(Incarnation, Protect)> {
+        let Some(census) = self.census(name) else { return Vec::new() };
+        let orders = census.ranks().filter(is_wanted).filter_map(|rank| census.protection(rank));
+        orders.map(|(site, order)| (self.workers[site].incarnation, order)).collect()
+    }
+
+    /// Returns the size of the whole segments that the workers have of a checkpoint.
+    pub fn bytes(&self, name: CheckpointName) -> u64 {
+        self.reports()
+            .filter_map(|(_, files)| files.of(name))
+            .fold(0, |sum, kept| sum.saturating_add(kept.segment_bytes))
     }
 
     pub fn has_fragments(&self, name: CheckpointName) -> bool {

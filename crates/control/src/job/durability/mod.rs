@@ -248,7 +248,7 @@ impl Durability {
         let has_leavers = catalogue.workers.iter().copied().any(is_leaving);
         let is_finished = attempt.is_some_and(|it| it.furthest_phase() >= Phase::Halted);
         if is_finished && !std::mem::replace(&mut self.is_finished, true) {
-            self.uploader.defer(now);
+            self.uploader.defer(now, levels.local.map_or(0, |name| catalogue.bytes(name)));
         }
         let is_paused = attempt.is_none_or(LiveAttempt::is_halted);
         let urgency =
@@ -263,6 +263,11 @@ impl Durability {
         }
         // The log takes no checkpoint of a committed job, whose workers keep the last one until the output is whole.
         if record.stage == Stage::Active {
+            if urgency == Urgency::Routine && self.uploader.target() != self.protection.target() {
+                for (worker, order) in self.uploader.repairs(catalogue) {
+                    self.orders.entry(worker).or_default().protect.push(order);
+                }
+            }
             // An upload is dropped for a newer one only if the workers cannot be relied on to keep that.
             let is_exposed = levels.tolerance == 0 || is_waiting || (is_paused && has_leavers);
             let urgency = if is_exposed { urgency } else { Urgency::Routine };
@@ -337,7 +342,12 @@ impl Durability {
         let safe = protected.map(CheckpointName::id).max(record.newest_checkpoint());
         self.hurry.observe(self.io.now(), attempt, protected.or(self.levels.local));
         attempt.note_levels(self.levels.local.map(CheckpointName::id), protected.map(|name| name.superstep));
-        attempt.order_checkpoints(safe, self.hurry.longest_interval(), self.uploader.target().is_some());
+        attempt.order_checkpoints(
+            safe,
+            self.hurry.longest_interval(),
+            self.protection.last_took,
+            self.uploader.target().is_some(),
+        );
         if let Some(name) = attempt.checkpoint_being_restored() {
             let role_of = |it: &WorkerInfo| if bars.is_cut_off(it) { Role::Excluded } else { Role::Source };
             let catalogue = Catalogue::new(record, context.membership, role_of);

@@ -13,8 +13,12 @@ use super::{Levels, Urgency};
 use crate::Tick;
 use crate::io::Io;
 
-/// Fragments share the links with the supersteps' messages, so a protection is followed by a rest this many times as long.
+/// A small job takes checkpoints faster than their files are worth spreading, so a protection is followed by a rest this many
+/// times as long.
 const REST_FACTOR: u32 = 3;
+
+/// A large job's members space their checkpoints by the cost of protection. A longer rest would only let those grow stale.
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// A worker that its peers fail to deliver to for this many failure timeouts gets no fragments. By then a sender that is
 /// itself cut off has been evicted.
@@ -28,6 +32,8 @@ pub(super) struct Protection {
     /// The checkpoint that is being protected, and since when.
     target: Option<(CheckpointName, Tick)>,
     rest_ends: Tick,
+    /// How long the last protection took.
+    pub last_took: Option<Duration>,
     /// By address, since when deliveries have failed.
     failing_since: BTreeMap<String, Tick>,
     /// By address, until when a worker gets no fragments.
@@ -53,7 +59,8 @@ impl Protection {
         longest_rest: Duration,
     ) -> Vec<(Incarnation, Protect)> {
         if let Some((_, began)) = self.target.take_if(|(name, _)| Some(*name) <= levels.protected) {
-            self.rest_ends = io.now() + ((io.now() - began) * REST_FACTOR).min(longest_rest);
+            let took = *self.last_took.insert(io.now() - began);
+            self.rest_ends = io.now() + (took * REST_FACTOR).min(longest_rest).min(LONGEST_REST);
         }
         let is_overtaken = |name| urgency == Urgency::Final && Some(name) < levels.local;
         self.target.take_if(|&mut (name, _)| is_overtaken(name) || !catalogue.is_readable(name));
@@ -63,9 +70,7 @@ impl Protection {
         {
             self.target = levels.local.map(|name| (name, io.now()));
         }
-        let Some(census) = self.target().and_then(|name| catalogue.census(name)) else { return Vec::new() };
-        let orders = census.ranks().filter_map(|rank| census.protection(rank));
-        orders.map(|(site, order)| (catalogue.workers[site].incarnation, order)).collect()
+        self.target().map(|name| catalogue.protection(name, |_| true)).unwrap_or_default()
     }
 
     pub fn note_failures(&mut self, now: Tick, catalogue: &Catalogue, failure_timeout: Duration) {

@@ -1,7 +1,8 @@
 //! Which checkpoint the workers are to copy to the store, when, and who uploads each segment.
 //!
 //! One checkpoint is uploaded at a time, and the work outlasts attempts. Any worker can upload any segment, so a loss costs
-//! only the lost worker's own transfer.
+//! only the lost worker's own transfer. The segments that have yet to arrive are repaired after each loss, so no series of
+//! tolerable losses keeps a checkpoint from the store.
 //!
 //! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
 //! failures is taken to be a third of the job's age. The interval counts from the start of the last upload, so a slow store
@@ -12,8 +13,8 @@ use std::time::Duration;
 
 use lockstep_checkpoint::Census;
 use lockstep_protocol::{
-    Checkpoint, CheckpointName, Incarnation, Permit, Rank, SavedFile, SegmentName, Sources, TransferFailure,
-    Upload,
+    Checkpoint, CheckpointName, Incarnation, Permit, Protect, Rank, SavedFile, SegmentName, Sources,
+    TransferFailure, Upload,
 };
 
 use super::catalogue::Catalogue;
@@ -30,6 +31,10 @@ const COST_SHARE: f64 = 0.03;
 /// Each stored checkpoint also takes an entry in the log, syncs and deletions, which would swamp a tiny job.
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The output has the store to itself for as long as the state would take at this speed, and no longer than the limit.
+const QUIET_BYTES_PER_SECOND: f64 = 200e6;
+const LONGEST_QUIET: Duration = Duration::from_secs(30);
+
 /// A worker whose upload has failed gives its permit back for this long, so that others can read the store meanwhile.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
@@ -40,6 +45,8 @@ const NOTABLE_OUTAGE: Duration = Duration::from_secs(2);
 pub(super) struct Uploader {
     target: Option<Target>,
     due_at: Tick,
+    /// No segment's upload begins before this.
+    quiet_until: Tick,
     /// Whether a loss has taken the last target, so that the next had better be a protected one.
     was_interrupted: bool,
     paused_until: BTreeMap<Incarnation, Tick>,
@@ -86,9 +93,20 @@ impl Uploader {
         }
     }
 
-    /// Keeps the store free for the output for a moment.
-    pub fn defer(&mut self, now: Tick) {
-        self.due_at = self.due_at.max(now + SHORTEST_INTERVAL);
+    /// Keeps the store free for the output of a job whose state has so many bytes.
+    pub fn defer(&mut self, now: Tick, state_bytes: u64) {
+        let quiet = Duration::from_secs_f64(state_bytes as f64 / QUIET_BYTES_PER_SECOND).min(LONGEST_QUIET);
+        (self.due_at, self.quiet_until) = (self.due_at.max(now + quiet.max(SHORTEST_INTERVAL)), now + quiet);
+    }
+
+    /// Returns the orders that keep the rest of the upload protected. A checkpoint that has never been protected is left so
+    /// until a loss has interrupted an upload.
+    pub fn repairs(&self, catalogue: &Catalogue) -> Vec<(Incarnation, Protect)> {
+        let target =
+            self.target.as_ref().filter(|it| self.was_interrupted || catalogue.has_fragments(it.name));
+        target
+            .map(|it| catalogue.protection(it.name, |rank| !it.files.contains_key(rank)))
+            .unwrap_or_default()
     }
 
     /// Returns at most one order for each worker. An order still lacks its permit.
@@ -118,7 +136,8 @@ impl Uploader {
         }
         self.paused_until.retain(|_, until| !io.has_reached(*until));
         let mut orders = self.target.as_mut().map(|target| target.orders(catalogue)).unwrap_or_default();
-        orders.retain(|worker, _| !self.paused_until.contains_key(worker));
+        let is_quiet = urgency == Urgency::Routine && !io.has_reached(self.quiet_until);
+        orders.retain(|worker, _| !is_quiet && !self.paused_until.contains_key(worker));
         orders
     }
 
@@ -221,7 +240,9 @@ impl Target {
             let is_able = |site: &usize| !store_works || !self.failed.contains(&incarnation(*site));
             let assigned = self.uploaders.get(&rank).and_then(|worker| sites.get(worker)).copied();
             let find = |is_fit: &dyn Fn(&usize) -> bool| {
-                let load = |&site: &usize| (!catalogue.sites[site].is_staying, loads[site]);
+                // Incarnations are random. Names are not, and a fleet may well be replaced in their order.
+                let load =
+                    |&site: &usize| (!catalogue.sites[site].is_staying, loads[site], incarnation(site));
                 let mut preferred = assigned.into_iter().chain(census.holders(rank).iter().copied());
                 preferred.find(is_fit).or_else(|| (0..loads.len()).filter(is_fit).min_by_key(load))
             };

@@ -90,8 +90,11 @@ fn only_acknowledges_late(testimony: &Testimony, machine: Machine) -> bool {
 fn slow(testimony: &Testimony, is_inbound: bool) -> BTreeMap<Machine, Comparison> {
     // What comes in at a machine is outbound for its witnesses.
     let flows = testimony.flows.iter().filter(|(path, _)| path.is_outbound == is_inbound);
-    let one_way =
-        Testimony { seconds: testimony.seconds, flows: flows.map(|(&path, &flow)| (path, flow)).collect() };
+    let one_way = Testimony {
+        seconds: testimony.seconds,
+        flows: flows.map(|(&path, &flow)| (path, flow)).collect(),
+        ..Testimony::default()
+    };
     let (peers, mut delays) = (one_way.peers(), BTreeMap::<Machine, Vec<f64>>::new());
     for excess in one_way.excesses(&one_way).iter().filter(|it| it.beyond(TOLERANCE) > 0.0) {
         delays.entry(excess.subject).or_default().push(excess.beyond(1.0));

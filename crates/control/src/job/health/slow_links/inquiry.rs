@@ -3,7 +3,7 @@
 //! A narrow link is slow for all of its peers at once. A lossy one stalls one connection after another, and most of
 //! its peers have their turn only over some seconds. So spans of several lengths are judged, which all end now.
 //!
-//! Invariant: nothing that a machine reports counts for or against that machine.
+//! Invariant: no time that a machine reports counts for or against that machine.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

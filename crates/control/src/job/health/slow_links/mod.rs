@@ -19,6 +19,7 @@ use super::Verdict;
 use super::cost::{Rollback, are_few};
 use crate::Tick;
 use crate::job::LiveAttempt;
+use crate::job::checkpoints::is_graph_saved;
 use crate::job::pace::Pace;
 use crate::job::staffing::Prospects;
 use crate::job::status::Congestion;
@@ -36,6 +37,8 @@ pub(super) struct SlowLinks {
     blocked: (Tick, f64),
     /// The counters of each link when the window began, by the member that reports them and its peer.
     counters: BTreeMap<(Rank, Rank), LinkUse>,
+    /// Each member's count of background bytes when the window began.
+    background_bytes: BTreeMap<Rank, u64>,
     busiest: Option<Path>,
     inquiry: Inquiry,
     /// These are as of the latest window, with the shortest span first.
@@ -118,8 +121,10 @@ impl SlowLinks {
                 // The next attempt would have to do again all that this one has done.
                 let lost = Duration::from_secs_f64(finding.loss.total);
                 rollback.last_took = Some((now - attempt.known_since()).saturating_sub(lost));
-            } else if prospects.record.newest_checkpoint().is_none() {
-                // It would have to load the input again. Saving the graph may be what makes the link slow for now.
+            } else if prospects.record.newest_checkpoint().is_none()
+                || !is_graph_saved(prospects.record, attempt)
+            {
+                // It would have to load the input again.
                 let loading = pace.computing_since().map(|since| since - attempt.known_since());
                 let lost = Duration::from_secs_f64(self.lost_while_loading);
                 rollback.last_took = loading.map(|took| took.saturating_sub(lost));
@@ -160,7 +165,9 @@ impl SlowLinks {
         let mut testimony = Testimony { seconds: length.as_secs_f64(), ..Testimony::default() };
         let (machines, mut links) = (attempt.machines(), Vec::new());
         for (rank, work) in attempt.reports() {
-            let witness = machines[rank.index()];
+            let (witness, saved) = (machines[rank.index()], work.progress.background_bytes);
+            let before = self.background_bytes.insert(rank, saved).unwrap_or(saved);
+            *testimony.saved_bytes.entry(witness).or_default() += saved.saturating_sub(before) as f64;
             for link in &work.progress.links {
                 if machines.get(link.peer.index()).is_none_or(|&it| it == witness) {
                     continue;

@@ -34,6 +34,8 @@ pub struct Flow {
 pub struct Testimony {
     pub seconds: f64,
     pub flows: BTreeMap<Path, Flow>,
+    /// The checkpoints and the graph that each machine has sent over the same link.
+    pub saved_bytes: BTreeMap<Machine, f64>,
 }
 
 /// For how much longer than it should a witness had traffic with a subject in transit, in the worse direction.
@@ -62,6 +64,9 @@ impl Excess {
 impl Testimony {
     pub fn extend(&mut self, later: &Testimony) {
         self.seconds += later.seconds;
+        for (&machine, bytes) in &later.saved_bytes {
+            *self.saved_bytes.entry(machine).or_default() += bytes;
+        }
         for (&path, flow) in &later.flows {
             let sum = self.flows.entry(path).or_default();
             (sum.bytes, sum.seconds) = (sum.bytes + flow.bytes, sum.seconds + flow.seconds);
@@ -70,6 +75,7 @@ impl Testimony {
 
     pub fn scale(&mut self, factor: f64) {
         self.seconds *= factor;
+        self.saved_bytes.values_mut().for_each(|bytes| *bytes *= factor);
         for flow in self.flows.values_mut() {
             (flow.bytes, flow.seconds) = (flow.bytes * factor, flow.seconds * factor);
         }
@@ -137,7 +143,11 @@ impl Testimony {
                 flow.bytes < most_bytes[&(path.witness, path.is_outbound)] * LEAST_SHARE_OF_BYTES;
             (path, if is_trickle { Flow::default() } else { flow })
         };
-        Testimony { seconds: self.seconds, flows: self.flows.iter().map(keep).collect() }
+        Testimony {
+            seconds: self.seconds,
+            flows: self.flows.iter().map(keep).collect(),
+            ..Testimony::default()
+        }
     }
 
     fn medians_by_witness(&self, measure: impl Fn(&Flow) -> Option<f64>) -> BTreeMap<(Machine, bool), f64> {
@@ -157,9 +167,13 @@ impl Testimony {
         bytes
     }
 
-    /// The same, as a multiple of the median machine's.
+    /// Returns those and each machine's saved bytes, as a multiple of the median machine's. A link that is full in one
+    /// direction also delays the acknowledgements of the other.
     fn loads(&self) -> BTreeMap<(Machine, bool), f64> {
         let mut loads = self.bytes();
+        for ((machine, _), bytes) in &mut loads {
+            *bytes += self.saved_bytes.get(machine).unwrap_or(&0.0);
+        }
         let typical = median(loads.values().copied().collect()).max(1.0);
         loads.values_mut().for_each(|bytes| *bytes /= typical);
         loads
