@@ -8,6 +8,6 @@
 
 **Fix.** The restored inbox shares the snapshot's runs. States that come from a peer are still sorted anew, and take no more than half of the free scratch space.
 
-**Test.** `a_restore_from_a_members_own_snapshot_spills_no_message_a_second_time`.
+**Test.** `a_restore_without_memory_for_messages_spills_them_and_loses_none`.
 
 **Cost.** None.

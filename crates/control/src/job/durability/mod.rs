@@ -190,7 +190,10 @@ impl Durability {
         let checkpoints = self.unreleased(&catalogue);
         self.measure(&catalogue, &checkpoints);
         self.orders.clear();
-        if record.spec.checkpoint_every != Some(0) {
+        // Nothing is spent on a checkpoint that the entry on its way to the log abandons.
+        let is_doomed =
+            !context.is_log_ready && self.proposed.last().is_some_and(|&it| it < self.levels.local);
+        if record.spec.checkpoint_every != Some(0) && !is_doomed {
             self.order_transfers(&catalogue, attempt.as_deref(), was_waiting, context);
         }
         let resumed_from = attempt.as_deref().and_then(LiveAttempt::checkpoint_being_restored);
