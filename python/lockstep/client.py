@@ -161,7 +161,8 @@ class Client:
                 # Only the command learns a file's parameters. It refuses one that is named like these.
                 file = os.fspath(program)
                 words += [f"--taken-by-caller={name.replace('_', '-')}" for name in sorted(names)]
-            return self._run([file, *words], edges, options)
+            properties = program.property_names if isinstance(program, Program) else inputs.NO_PROPERTIES
+            return self._run([file, *words], edges, options, properties=properties)
 
     # The choice of `program` is explained in crates/lockstep/src/args/prepare.rs.
     def prepare(
@@ -197,12 +198,23 @@ class Client:
         )
 
     def _run(
-        self, program_words: list[str], edges: Data, options: Options, tables: Sequence[OwnTable] = ()
+        self,
+        program_words: list[str],
+        edges: Data,
+        options: Options,
+        tables: Sequence[OwnTable] = (),
+        properties: inputs.PropertyNames = inputs.NO_PROPERTIES,
     ) -> Result:
         with (
             self._output(options) as (url, scratch),
             job.staged(
-                self._cluster, ["run", *program_words], edges, {**options, "output": url}, scratch, tables
+                self._cluster,
+                ["run", *program_words],
+                edges,
+                {**options, "output": url},
+                scratch,
+                tables,
+                properties,
             ) as (request, reword),
         ):
             return self._launch(request, url, scratch, reword)

@@ -11,7 +11,7 @@ from . import uncompiled
 from .arguments import values_of
 from .errors import UsageError
 from .folds import Fold, Max, Min, Sum
-from .inputs import Table
+from .inputs import EDGES, VERTICES, PropertyNames, Table
 from .layout import FLOAT, ID, INT, WORDS, Layout, VertexId, Word
 from .source import CompileError, Place
 from .vertex import Vertex
@@ -82,6 +82,8 @@ class Program:
     parameters: list[Parameter]
     combiner: Fold[Any] | None
     undirected: bool
+    vertex_properties: Layout | None
+    edge_properties: Layout | None
     along_edge: Function | None
     non_negative_weights: bool
     priority: Function | None
@@ -103,6 +105,14 @@ class Program:
         if seed and (seed.word is not INT or seed.default is None):
             raise CompileError(Place.of(self.function), "the `seed` of a program's random numbers is an int")
         return seed
+
+    @property
+    def property_names(self) -> PropertyNames:
+        """The columns that it reads of each table."""
+        return {
+            VERTICES: self.vertex_properties.names if self.vertex_properties else [],
+            EDGES: self.edge_properties.names[1:] if self.edge_properties else [],
+        }
 
     def compile(self, library: str | os.PathLike[str]) -> None:
         """Writes the shared library that workers load, or raises `CompileError`."""
@@ -156,6 +166,8 @@ def program(
     is_superseded: Callable[[Any, Any], bool] | None = None,
     drops_unknown_ids: bool = False,
     master: Callable[..., None] | None = None,
+    vertex_properties: type | None = None,
+    edge_properties: type | None = None,
     # This refuses bad parameters before a job starts, a gain that was not measured. It is off because only
     # the program knows its rules, so give it if there are any. No journal entry covers it; docs/programs.md
     # does.
@@ -180,6 +192,9 @@ def program(
             now or later. The engine may then drop it, and save a call.
         drops_unknown_ids: Whether a message or a request to an id that is no vertex is dropped, and no error.
         master: Called after each superstep with a `Master`, and those of the parameters that it names.
+        vertex_properties: A `NamedTuple` whose fields are columns of `vertices`, for `vertex.properties`.
+        edge_properties: A `NamedTuple` of `target: VertexId` and then columns of the edges, for
+            `vertex.edge_properties`.
         check: Given those of the parameters that it names, whether they are acceptable. Asked before the job.
         relative_error: Lets the engine round sums of floats to send fewer bytes, as long as each result stays
             within this share of itself. It declares that messages and results are never negative, and are
@@ -219,6 +234,8 @@ def program(
                 parameters=parameters,
                 combiner=fold,
                 undirected=undirected,
+                vertex_properties=properties_layout(vertex_properties, []),
+                edge_properties=properties_layout(edge_properties, ["target"]),
                 along_edge=along_edge,
                 non_negative_weights=non_negative_weights,
                 priority=priority,
@@ -233,6 +250,18 @@ def program(
             raise CompileError(Place.of(function), str(error)) from None
 
     return decorate
+
+
+def properties_layout(record: type | None, ids: list[str]) -> Layout | None:
+    """The record must begin with the fields `ids`, and the rest are columns."""
+    if record is None:
+        return None
+    layout, count = Layout(record), len(ids)
+    if not layout.record or len(layout.names) == count or ID in [kind.item for kind in layout.kinds[count:]]:
+        raise TypeError("properties are a NamedTuple of floats, ints, bools and arrays")
+    if (layout.names[:count], layout.kinds[:count]) != (ids, [ID] * count):
+        raise TypeError("the first field of edge_properties is `target: VertexId`")
+    return layout
 
 
 def read_signature(function: Function) -> tuple[Any, Any, list[Parameter]]:

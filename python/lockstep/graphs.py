@@ -3,6 +3,7 @@
 import math
 import re
 import sys
+from collections.abc import Sequence
 from datetime import timedelta
 from numbers import Integral, Number
 from typing import Any, NamedTuple
@@ -11,7 +12,7 @@ import numpy
 import pyarrow as pa
 
 from .errors import UsageError
-from .inputs import Columns, column, is_a, is_networkx_view
+from .inputs import EDGES, NO_PROPERTIES, VERTICES, Columns, PropertyNames, column, is_a, is_networkx_view
 
 WEIGHT_NAMES = "weight", "weights", "edgeweight", "cost", "distance", "dist", "length"
 """Those that the engine knows. An attribute with such a name is never left out, whatever it holds."""
@@ -25,14 +26,14 @@ class Graph(NamedTuple):
     undirected: bool | None
 
 
-def unpack(given: Graph, columns: Columns) -> Graph:
+def unpack(given: Graph, columns: Columns, properties: PropertyNames = NO_PROPERTIES) -> Graph:
     """Gives tables in place of another library's graph, and any other input as it is."""
     edges, sparse = given.edges, sys.modules.get("scipy.sparse")
     try:
         if is_networkx_view(edges):
             _check_view(edges, given.undirected)
         if is_a(edges, "networkx", "Graph"):
-            graph = _from_networkx(edges, given.undirected, columns)
+            graph = _from_networkx(edges, given.undirected, columns, properties)
         elif sparse and sparse.issparse(edges):
             graph = _from_sparse(edges, given.undirected)
         else:
@@ -60,7 +61,7 @@ def _check_view(view: Any, undirected: bool | None) -> None:
         raise ValueError("it gives each undirected edge once; pass the graph itself, or `undirected=True`")
 
 
-def _from_networkx(graph: Any, undirected: bool | None, columns: Columns) -> Graph:
+def _from_networkx(graph: Any, undirected: bool | None, columns: Columns, properties: PropertyNames) -> Graph:
     if undirected is False and not graph.is_directed():
         raise ValueError("it is undirected, but the job is not; pass `graph.to_directed()`")
     nodes = list(graph)
@@ -82,7 +83,19 @@ def _from_networkx(graph: Any, undirected: bool | None, columns: Columns) -> Gra
         # NetworkX gives an edge without the attribute a weight of 1, and does not take None for that.
         weights = (attributes.get(name, 1) for _, _, attributes in edges)
         table[str(name)] = pa.array([_as_weight(weight) for weight in weights], pa.float64())
-    return Graph(pa.table(table), ids, undirected or not graph.is_directed())
+    table |= _attributes(edges, properties.get(EDGES, ()))
+    of_nodes = _attributes(graph.nodes(data=True), properties.get(VERTICES, ()))
+    return Graph(pa.table(table), pa.table({"id": ids} | of_nodes), undirected or not graph.is_directed())
+
+
+def _attributes(owners: Any, names: Sequence[str]) -> dict[str, Any]:
+    """Gives a column for each of the `names`, from nodes or edges that have their attributes last."""
+    for *owner, attributes in owners if names else ():
+        if lacking := set(names) - attributes.keys():
+            raise ValueError(
+                f"{' to '.join(map(repr, owner))} has no attribute {min(lacking)!r}, which the program reads"
+            )
+    return {name: column([attributes[name] for *_, attributes in owners]) for name in names}
 
 
 def _weight_attributes(edges: list[dict[Any, Any]], columns: Columns) -> list[Any]:

@@ -61,6 +61,10 @@ SEEDS = Role("seeds", "seed_columns", ("id", "weight"), 1)
 SOURCES = Role("seeds", "seed_columns", ("id",), 1)
 TARGETS = Role("targets", "target_column", ("id",), 1)
 
+PropertyNames = Mapping[Role, Sequence[str]]
+"""The columns that a program reads as properties, beside those of the role."""
+NO_PROPERTIES: PropertyNames = {}
+
 # These are the engine's well-known names for a source and a target, from crates/formats/src/reader/names.rs.
 VERTEX_WORDS = "(id|node|vertex|page|url|user)*"
 END_NAMES = [
@@ -174,6 +178,8 @@ def column(values: Any) -> pa.Array | pa.ChunkedArray:
         values = values.tolist()
     if isinstance(values, Iterator):
         values = list(values)
+    if type(values) is numpy.ndarray and values.ndim == 2 and values.shape[1]:
+        return pa.FixedSizeListArray.from_arrays(values.ravel(), values.shape[1])
     values = _with_plain_floats(values)
     try:
         array = pa.array(values)

@@ -100,6 +100,7 @@ def staged(
     options: Options,
     result: Scratch | None = None,
     own_tables: Sequence[OwnTable] = (),
+    properties: inputs.PropertyNames = inputs.NO_PROPERTIES,
 ) -> Iterator[tuple[Request, Callable[[JobError], None]]]:
     """Writes the tables, and adds the input and the options to `words`.
 
@@ -120,7 +121,9 @@ def staged(
         it.role: it.columns for it in own_tables
     }
     columns = {role: column_names(role.option, given) for role, given in chosen.items()}
-    graph = graphs.unpack(graphs.Graph(edges, options.get("vertices"), undirected), columns[inputs.EDGES])
+    graph = graphs.unpack(
+        graphs.Graph(edges, options.get("vertices"), undirected), columns[inputs.EDGES], properties
+    )
     urls: dict[str, str | list[str]] = {}
     table_names, folders = {}, [result] if result else []
 
@@ -144,7 +147,9 @@ def staged(
                 elif spark.writes(data, url):
                     schema = spark.write(data, role, columns[role], url)
                 else:
-                    schema = tables.write(cast(inputs.Table, data), role, columns[role], url)
+                    schema = tables.write(
+                        cast(inputs.Table, data), role, columns[role], url, properties.get(role, ())
+                    )
                 urls[name], table_names[url] = url, f"the table `{name}`"
                 if role is inputs.EDGES and tables.has_string_ids(schema, columns[role]):
                     ids = ids or "string"

@@ -5,7 +5,7 @@ of rules.
 """
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -20,10 +20,13 @@ from .storage import creating
 ROW_GROUP_ROWS = 1 << 18
 
 
-def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
-    """Holds one row group at a time beyond what `table` does. With `columns`, it writes no others."""
+def write(table: Table, role: Role, columns: Columns, url: str, properties: Sequence[str] = ()) -> pa.Schema:
+    """Holds one row group at a time beyond what `table` does. With `columns`, it writes no others.
+
+    The `properties` are written in any case, and left out of the schema that it returns.
+    """
     with _reading(table, role):
-        reader = _open(table, role, columns)
+        reader = _open(table, role, _with_properties(columns, properties))
         schema = pa.schema(map(_plain, reader.schema))
         if not columns and (of_pandas := (reader.schema.metadata or {}).get(b"pandas")):
             # pandas keeps an index that is a range only here, and it could hold the ids.
@@ -35,20 +38,24 @@ def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
                     writer.write_table(rows.cast(schema), ROW_GROUP_ROWS)
         except OSError as error:
             raise UnavailableError(f"cannot write the table to {url}: {error}") from error
-    return schema
+    return pa.schema(it for it in schema if it.name not in properties)
 
 
-def rows_of(table: Table, role: Role, columns: Columns) -> list[tuple[Any, ...]]:
-    """Gives the rows for an uncompiled run, with their fields in the order of the role's.
+def rows_of(
+    table: Table, role: Role, columns: Columns, properties: Sequence[str] = ()
+) -> list[tuple[Any, ...]]:
+    """Gives the rows for an uncompiled run: the role's fields in order, and last a list of the `properties`.
 
     No engine is there to choose among columns, so they must have the role's own names or be chosen.
     """
     with _reading(table, role):
         if isinstance(table, str | os.PathLike):
             raise ValueError("an uncompiled run reads no files; read it into a table first")
-        rows = _open(table, role, columns).read_all()
-        names = columns or role.names[: max(rows.num_columns, role.required)]
-        if not columns and sorted(rows.column_names) != sorted(names):
+        rows = _open(table, role, _with_properties(columns, properties)).read_all()
+        check_names(properties, rows.column_names, role)
+        own = [name for name in rows.column_names if name in role.names or not properties]
+        names = columns or role.names[: max(len(own), role.required)]
+        if not columns and sorted(own) != sorted(names):
             raise ValueError(
                 f"an uncompiled run knows only the names {list(role.names)}; "
                 f"choose `{role.option}` from {rows.column_names}"
@@ -56,7 +63,12 @@ def rows_of(table: Table, role: Role, columns: Columns) -> list[tuple[Any, ...]]
         if not role.required <= len(names) <= len(role.names):
             raise ValueError(f"`{role.option}` must stand for ({', '.join(role.names)})")
         values = rows.to_pydict()
-        return list(zip(*(values[name] for name in names), strict=True))
+        fields = zip(*(values[name] for name in [*names, *properties]), strict=True)
+        return [(*row[: len(names)], row[len(names) :]) for row in fields]
+
+
+def _with_properties(columns: Columns, properties: Sequence[str]) -> Columns:
+    return columns and [*columns, *(name for name in properties if name not in columns)]
 
 
 def has_string_ids(edges: pa.Schema, columns: Columns) -> bool:

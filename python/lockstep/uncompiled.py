@@ -19,7 +19,7 @@ from .inputs import EDGES, INITIAL, ROLES, VERTICES, Role, Table
 from .layout import FLOAT, ID, Layout, ids_of_graph
 from .randomness import EMPTY_RANGE, random_words
 from .source import Place
-from .vertex import SECOND_PASS, Edge, InEdge
+from .vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
 
 if TYPE_CHECKING:
     from .definition import Program
@@ -29,7 +29,7 @@ OPTIONS = {"undirected", *(role.option for role in ROLES)}
 
 def strings_in(edges: list[Any], vertices: list[Any]) -> list[str]:
     """Gives the graph's ids in byte order if they are strings, and otherwise none."""
-    ids = {vertex for edge in edges for vertex in edge[:2]} | {vertex for (vertex,) in vertices}
+    ids = {vertex for edge in edges for vertex in edge[:2]} | {vertex for vertex, _ in vertices}
     strings = [vertex for vertex in ids if isinstance(vertex, str)]
     if strings and (len(strings) < len(ids) or "" in ids):
         raise UsageError("cannot read the graph: some ids are strings, and others are empty, null or numbers")
@@ -48,9 +48,13 @@ class Job:
         self.program = program
         columns = {role: column_names(role.option, options.get(role.option)) for role in ROLES}
         undirected = flag("undirected", options.get("undirected"))
-        graph = graphs.unpack(graphs.Graph(edges, vertices, undirected), columns[EDGES])
+        graph = graphs.unpack(
+            graphs.Graph(edges, vertices, undirected), columns[EDGES], program.property_names
+        )
         rows = {
-            role: [] if data is None else tables.rows_of(data, role, columns[role])
+            role: []
+            if data is None
+            else tables.rows_of(data, role, columns[role], program.property_names.get(role, ()))
             for role, data in zip(ROLES, (graph.edges, graph.vertices, initial), strict=True)
         }
         self.strings = strings_in(rows[EDGES], rows[VERTICES])
@@ -58,11 +62,17 @@ class Job:
         if self.strings:
             rows = self.with_numbers(rows)
         try:
-            self.initial = {ID.convert(vertex): number for vertex, number in rows[INITIAL]}
-            self.edges: dict[int, list[Edge]] = {ID.convert(vertex): [] for (vertex,) in rows[VERTICES]}
-            for edge in rows[EDGES]:
-                self.add_edge(*edge, both_ways=program.undirected or bool(graph.undirected))
-        except (TypeError, OverflowError) as error:
+            self.initial = {ID.convert(vertex): number for vertex, number, _ in rows[INITIAL]}
+            self.edges: dict[int, list[Edge]] = {ID.convert(vertex): [] for vertex, _ in rows[VERTICES]}
+            self.properties = self.read_properties(rows[VERTICES])
+            self.edge_properties: dict[int, list[Any]] = {}
+            for *edge, properties in rows[EDGES]:
+                self.add_edge(
+                    *edge, properties=properties, both_ways=program.undirected or bool(graph.undirected)
+                )
+        except UsageError:
+            raise
+        except (TypeError, OverflowError, ValueError) as error:
             raise UsageError(f"cannot read the graph: {error}") from None
         if len(self.initial) < len(rows[INITIAL]) or None in self.initial.values():
             raise UsageError("`initial` must have one row for each id, with a number in it")
@@ -92,8 +102,8 @@ class Job:
             raise UsageError("the graph's ids are strings, so those of `initial` must be too")
         return {
             EDGES: [(numbers[source], numbers[target], *rest) for source, target, *rest in rows[EDGES]],
-            VERTICES: [(numbers[vertex],) for (vertex,) in rows[VERTICES]],
-            INITIAL: [(numbers[vertex], value) for vertex, value in rows[INITIAL] if vertex in numbers],
+            VERTICES: [(numbers[vertex], rest) for vertex, rest in rows[VERTICES]],
+            INITIAL: [(numbers[vertex], *rest) for vertex, *rest in rows[INITIAL] if vertex in numbers],
         }
 
     def name(self, vertex: int) -> int | str:
@@ -102,7 +112,9 @@ class Job:
             raise LookupError(f"a value is declared to be an id, but {vertex} is no vertex")
         return self.strings[vertex] if self.strings else vertex
 
-    def add_edge(self, source: Any, target: Any, weight: Any = None, *, both_ways: bool) -> None:
+    def add_edge(
+        self, source: Any, target: Any, weight: Any = None, *, properties: Any, both_ways: bool
+    ) -> None:
         source, target = ID.convert(source), ID.convert(target)
         weight = 1.0 if weight is None else FLOAT.convert(weight)
         if math.isnan(weight):
@@ -117,6 +129,18 @@ class Job:
         self.edges.setdefault(target, [])
         if both_ways:
             self.edges[target].append(Edge(source, weight))
+        if layout := self.program.edge_properties:
+            for start, end in [(source, target), (target, source)][: 1 + both_ways]:
+                self.edge_properties.setdefault(start, []).append(as_record(layout, [end, *properties]))
+
+    def read_properties(self, rows: list[Any]) -> dict[int, Any]:
+        properties: dict[int, Any] = {}
+        if layout := self.program.vertex_properties:
+            for vertex, fields in rows:
+                if vertex in properties:
+                    raise UsageError(f"`vertices` has two rows of properties at vertex {self.name(vertex)!r}")
+                properties[vertex] = as_record(layout, fields)
+        return properties
 
     def run(self, parameters: dict[str, Any]) -> dict[Any, Any]:
         self.parameters = parameters = parameters | self.vertices_in(parameters)
@@ -186,6 +210,19 @@ class Job:
             raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
 
 
+def as_record(layout: Layout, cells: Iterable[Any]) -> Any:
+    """Converts a row of properties as the engine does, for which 2.0 is an int and 1 is a bool."""
+
+    def convert(kind: type, cell: Any) -> Any:
+        if isinstance(cell, list):
+            return [convert(kind, item) for item in cell]
+        return kind(cell) if isinstance(cell, int | float) and kind(cell) == cell else cell
+
+    return layout.build(
+        convert(kind.item.python, cell) for kind, cell in zip(layout.kinds, cells, strict=True)
+    )
+
+
 def own_copy(of: Layout, datum: Any) -> Any:
     """A function may change the arrays that it is handed, which must change nothing else."""
     return of.convert(datum) if of.has_arrays else datum
@@ -239,6 +276,20 @@ class PlainVertex:
     @property
     def in_degree(self) -> int:
         return len(self.in_edges)
+
+    @property
+    def properties(self) -> Any:
+        if not (layout := self._job.program.vertex_properties):
+            raise TypeError(UNDECLARED_PROPERTIES)
+        row = self._job.properties.get(self.id)
+        return None if row is None else own_copy(layout, row)
+
+    @property
+    def edge_properties(self) -> tuple[Any, ...]:
+        if not (layout := self._job.program.edge_properties):
+            raise TypeError(UNDECLARED_PROPERTIES)
+        rows = sorted(self._job.edge_properties.get(self.id, ()), key=layout.bits)
+        return tuple(own_copy(layout, row) for row in rows)
 
     @property
     def initial(self) -> Any:

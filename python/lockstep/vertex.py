@@ -18,6 +18,9 @@ They need not fit in memory, so they can be read only once in a call. A second p
 """
 
 SECOND_PASS = "messages can be read only once in a call; gather all that you need in a single loop"
+UNDECLARED_PROPERTIES = (
+    "to read properties, give `program` their type as vertex_properties or edge_properties"
+)
 
 
 class Edge(NamedTuple):
@@ -67,6 +70,14 @@ class Vertex(Protocol[Value, Sent]):
     @property
     def in_edges(self) -> Sequence[InEdge]:
         """The in-edges, in ascending order of source. Reading them takes a second copy of the edges."""
+
+    @property
+    def properties(self) -> Any:
+        """Its row of the job's `vertices`, as the program's `vertex_properties`, or None if it has none."""
+
+    @property
+    def edge_properties(self) -> Sequence[Any]:
+        """The out-edges as the program's `edge_properties`, in ascending order of target."""
 
     @property
     def initial(self) -> Any:

@@ -34,3 +34,11 @@ def store(tmp_path_factory):
     with subprocess.Popen(words) as cluster:
         yield url
         cluster.terminate()
+
+
+@pytest.fixture
+def cluster(store):
+    import lockstep
+
+    with lockstep.connect(store) as connection:
+        yield connection

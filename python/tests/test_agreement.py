@@ -13,12 +13,6 @@ from lockstep import Fold, Vertex, VertexId, program
 PRIME = 2**61 - 1
 
 
-@pytest.fixture
-def cluster(store):
-    with lockstep.connect(store) as connection:
-        yield connection
-
-
 @pytest.fixture(scope="module")
 def edges():
     """Some targets have many in-edges and some have few, and some edges are duplicates."""

@@ -13,12 +13,6 @@ import lockstep
 from lockstep import Array, Broadcast, Fold, Max, Min, Sum, Vertex, program
 
 
-@pytest.fixture
-def cluster(store):
-    with lockstep.connect(store) as connection:
-        yield connection
-
-
 def matrix_of(values):
     return numpy.array([numpy.ravel(values[vertex]) for vertex in sorted(values)])
 

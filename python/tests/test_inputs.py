@@ -28,12 +28,6 @@ FRAME = pandas.DataFrame(ROWS, columns=["src", "dst", "weight"])
 Backwards = namedtuple("Backwards", "weight dst src")
 
 
-@pytest.fixture
-def cluster(store):
-    with lockstep.connect(store) as connection:
-        yield connection
-
-
 @program()
 def total_weight(vertex: Vertex[float, float], messages):
     vertex.value = sum(edge.weight for edge in vertex.edges)

@@ -45,12 +45,6 @@ def look(vertex: Vertex[Seen, VertexId], messages, chosen: set[VertexId]):
         vertex.vote_to_halt()
 
 
-@pytest.fixture
-def cluster(store):
-    with lockstep.connect(store) as connection:
-        yield connection
-
-
 @pytest.mark.parametrize("kind", ["int32", "int64"])
 def test_a_result_joins_with_its_table(cluster, kind):
     edges = pandas.DataFrame({"src": [-5, 2, 7], "dst": [2, -9, 8]}, dtype=kind)

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{
-    Declarations, Delivery, Edges, Fold, InEdges, NamedColumn, Output, Program, Rows, VertexId, Weights,
+    Declarations, Delivery, Edges, Fold, InEdges, NamedColumn, Output, Program, Properties, PropertyOwner,
+    Rows, VertexId, Weights,
 };
 use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span, Summary};
 
@@ -26,6 +27,7 @@ pub struct Traits {
     pub edges: Edges,
     pub in_edges: InEdges,
     pub weights: Weights,
+    pub properties: Properties,
     pub has_combiner: bool,
     pub any_order: bool,
     /// Messages or requests.
@@ -61,6 +63,7 @@ impl Traits {
             requests,
             columns: P::Value::columns(&[]),
             id_columns: Vec::new(),
+            properties: Properties::default(),
             required_vertices: Vec::new(),
             supersteps: None,
             lumps_sinks_until: 0,
@@ -69,14 +72,25 @@ impl Traits {
         }
     }
 
+    /// Returns the size of a vertex's row of properties, and of an edge's.
+    pub fn property_bytes(&self) -> [u64; 2] {
+        [PropertyOwner::Vertex, PropertyOwner::Edge].map(|owner| match self.properties.of(owner) {
+            [] => 0,
+            _ => (self.properties.row_words(owner) * size_of::<u64>()) as u64,
+        })
+    }
+
     /// Whether a job's vertices may settle within a superstep, rather than keep to strict ones.
     pub fn may_settle(&self, spec: &JobSpec) -> bool {
-        self.any_order && spec.combine && !spec.strict
+        self.any_order && self.properties.is_empty() && spec.combine && !spec.strict
     }
 
     /// Whether no id is used as an address, so that the vertices may have others than the user's.
     pub fn allows_renumbering(&self) -> bool {
-        !self.sends_by_id && self.edges != Edges::Own && self.in_edges != InEdges::Listed
+        !self.sends_by_id
+            && self.edges != Edges::Own
+            && self.in_edges != InEdges::Listed
+            && self.properties.is_empty()
     }
 
     /// The layout on which a job runs best.
@@ -159,6 +173,7 @@ impl<P: Program> AnyProgram for P {
             required_vertices: self.required_vertices(),
             columns: self.rows(&[], &P::Aggregator::identity()).columns,
             id_columns: self.id_columns(),
+            properties: self.properties(),
             value_bytes: (size_of::<P::Value>() + self.heap_bytes().0) as u64,
             message_bytes: (size_of::<P::Message>() + self.heap_bytes().1) as u64,
             supersteps: self.supersteps(),

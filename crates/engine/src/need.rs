@@ -28,6 +28,8 @@ const REQUEST_MERGING_BYTES: u64 = 72;
 /// While mirrors are numbered, each has its id in a list with repeats, and a count of edges.
 const MIRROR_NUMBERING_BYTES: u64 = 24;
 const IN_DEGREE_BYTES: u64 = 8;
+/// This tells where a vertex's rows are in both tables of properties.
+const PROPERTY_PLACE_BYTES: u64 = 8;
 /// A batch of messages to in-neighbours takes this much with its frame.
 const IN_EDGE_BATCH_BYTES: u64 = 4 << 20;
 /// Every member keeps each hub's id and its place in an index, and handles its degree and its message.
@@ -75,6 +77,8 @@ pub struct Mode {
     /// Whether the program reads its vertices' own edges.
     pub reads_edges: bool,
     pub in_edges: InEdges,
+    /// The properties of a vertex and of an edge take this much.
+    pub property_bytes: [u64; 2],
     pub requests: bool,
     pub threads: u64,
     pub combine: bool,
@@ -210,7 +214,9 @@ impl Need {
             (false, false) => (0, outlet_bytes + counts.hub_rows * 3),
             (false, true) => (0, 0),
         };
-        let busy_page_bytes = busy_page_bytes + in_edge_bytes;
+        let property_bytes = vertices * mode.property_bytes[0] + edges * mode.property_bytes[1];
+        share_bytes += if mode.property_bytes == [0; 2] { 0 } else { vertices * PROPERTY_PLACE_BYTES };
+        let busy_page_bytes = busy_page_bytes + in_edge_bytes + property_bytes;
         let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
         Need {
             thread_bytes: stripe_bytes + reading_bytes + in_edge_thread_bytes,

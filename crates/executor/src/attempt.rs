@@ -291,9 +291,9 @@ impl Executor {
         room: &Room,
     ) -> Result<Box<dyn Computation>> {
         assignment.begin(Activity::Restore);
+        self.spill.allow(room.message_bytes);
         let initial = self.read_tables(assignment, plan, !assignment.resumes_midway())?;
         memory::keep_freed_memory();
-        self.spill.allow(room.message_bytes);
         let settings = Settings {
             settle: self.budget.settles,
             combine: self.combine,
@@ -316,6 +316,11 @@ impl Executor {
     fn read_tables(&mut self, assignment: &Assignment, plan: &Plan, is_first: bool) -> Result<InitialValues> {
         let (job, store, budget) = (&*self.job, &self.store, &self.budget);
         let tables = Tables { assignment, job, store, budget, plan, ids: self.loader.survey().ids };
+        if !self.traits.properties.is_empty() {
+            let properties =
+                tables.properties(&self.traits.properties, self.loader.layout().both_ways, &self.spill)?;
+            plan.properties.get_or_init(|| Arc::new(properties));
+        }
         let (initial, missing) = if is_first {
             tables.read()?
         } else if !job.spec.input.skips_missing_seeds {

@@ -21,6 +21,7 @@ mod listing;
 mod output;
 mod parquet;
 pub mod prepared;
+mod properties;
 mod reader;
 mod recognise;
 mod tables;
@@ -41,6 +42,7 @@ pub use output::{
     Column, ColumnKind, EdgeWriter, Head, Part, PartWriter, Values, as_list_item, read_part,
     read_part_with_strings,
 };
+pub use properties::PropertyReader;
 pub use reader::Reader;
 pub use reader::batch::{Batch, NumberOf, Weights};
 pub use tables::{TableReader, TableSplit};

@@ -23,6 +23,9 @@ const SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 /// Is handed each row's id, and its number if the table has any.
 pub(crate) type TakeRow<'a> = &'a mut dyn FnMut(i128, Option<Number>) -> ControlFlow<()>;
 
+/// Is handed the words of each row of properties, and may change them.
+pub(crate) type TakeWords<'a> = &'a mut dyn FnMut(&mut [u64]) -> ControlFlow<()>;
+
 /// Reads one table of a listing, from any number of threads.
 pub struct TableReader {
     table: VertexTable,
@@ -33,13 +36,22 @@ pub struct TableReader {
 }
 
 pub struct TableSplit {
-    file: usize,
+    pub(crate) file: usize,
     /// Of text, it has the lines that start in these. Of Parquet, it has the row groups that would if all rows were
     /// equally long.
-    bytes: Range<u64>,
+    pub(crate) bytes: Range<u64>,
 }
 
 impl TableSplit {
+    pub(crate) fn all(set: &FileSet) -> Vec<TableSplit> {
+        let mut splits = Vec::new();
+        for (file, &Object { bytes, .. }) in set.files.iter().enumerate() {
+            let split = |start| TableSplit { file, bytes: start..bytes.min(start + SPLIT_BYTES) };
+            splits.extend((0..bytes).step_by(SPLIT_BYTES as usize).map(split));
+        }
+        splits
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes.end - self.bytes.start
     }
@@ -134,12 +146,7 @@ impl TableReader {
 
     /// They depend on nothing but the listing.
     pub fn splits(&self) -> Vec<TableSplit> {
-        let mut splits = Vec::new();
-        for (file, &Object { bytes, .. }) in self.set.files.iter().enumerate() {
-            let split = |start| TableSplit { file, bytes: start..bytes.min(start + SPLIT_BYTES) };
-            splits.extend((0..bytes).step_by(SPLIT_BYTES as usize).map(split));
-        }
-        splits
+        TableSplit::all(&self.set)
     }
 
     /// As [`Listing::stamp`].

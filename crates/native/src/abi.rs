@@ -116,6 +116,10 @@ pub struct Callbacks {
     pub random: unsafe extern "C-unwind" fn(*mut Call, seed: u64) -> u64,
     pub in_degree: unsafe extern "C-unwind" fn(*mut Call) -> u64,
     pub send_to_in_neighbours: unsafe extern "C-unwind" fn(*mut Call, message: *const Word),
+    /// Writes the vertex's properties. Gives 0 if it has none.
+    pub properties: unsafe extern "C-unwind" fn(*mut Call, out: *mut Word) -> u64,
+    /// Writes the target and the properties of an edge, whose number is below the out-degree.
+    pub edge_properties: unsafe extern "C-unwind" fn(*mut Call, nth: u64, out: *mut Word),
     /// Writes the source and the weight of an in-edge, whose number is below the in-degree.
     pub in_edge: unsafe extern "C-unwind" fn(*mut Call, nth: u64, out: *mut [Word; 2]),
 }

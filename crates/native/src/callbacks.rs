@@ -1,7 +1,7 @@
 //! What a library may ask of the engine during a call of `compute`.
 
 use lockstep_program::host::Host;
-use lockstep_program::{Edge, Messages, Program, Random};
+use lockstep_program::{Edge, Messages, Program, PropertyOwner, Random};
 
 use crate::Library;
 use crate::abi::{self, Callbacks, Word};
@@ -42,6 +42,8 @@ impl<S: Shape> Frame<'_, '_, S> {
         random: Self::random,
         in_degree: Self::in_degree,
         send_to_in_neighbours: Self::send_to_in_neighbours,
+        properties: Self::properties,
+        edge_properties: Self::edge_properties,
         in_edge: Self::in_edge,
     };
 
@@ -118,6 +120,27 @@ impl<S: Shape> Frame<'_, '_, S> {
     unsafe extern "C-unwind" fn in_edge(call: *mut abi::Call, nth: u64, out: *mut [Word; 2]) {
         // SAFETY: the library's promise above.
         unsafe { Self::edge(call, (*call).out_degree + nth, out) }
+    }
+
+    unsafe fn write_row(call: *mut abi::Call, owner: PropertyOwner, nth: u64, out: *mut Word) -> bool {
+        // SAFETY: the library's promise above.
+        let (frame, mut is_found) = (unsafe { Self::of(call) }, false);
+        frame.host.properties().with_row(owner, frame.index, nth, &mut |row| {
+            // SAFETY: the row has the words that the library's manifest declares.
+            unsafe { out.copy_from(row.as_ptr(), row.len()) };
+            is_found = true;
+        });
+        is_found
+    }
+
+    unsafe extern "C-unwind" fn properties(call: *mut abi::Call, out: *mut Word) -> u64 {
+        // SAFETY: the library's promise above.
+        unsafe { Self::write_row(call, PropertyOwner::Vertex, 0, out) }.into()
+    }
+
+    unsafe extern "C-unwind" fn edge_properties(call: *mut abi::Call, nth: u64, out: *mut Word) {
+        // SAFETY: the library's promise above.
+        assert!(unsafe { Self::write_row(call, PropertyOwner::Edge, nth, out) }, "each edge has a row");
     }
 
     unsafe extern "C-unwind" fn request(call: *mut abi::Call, of: u64) {

@@ -4,7 +4,7 @@
 use std::num::NonZero;
 use std::ops::Range;
 
-use lockstep_program::{Declarations, Delivery, Edges, InEdges, Weights};
+use lockstep_program::{Declarations, Delivery, Edges, InEdges, NumberKind, Properties, Property, Weights};
 use serde::Deserialize;
 
 use crate::abi::{VERSION, Word};
@@ -50,6 +50,10 @@ pub struct Manifest {
     requests: bool,
     #[serde(default)]
     pub drops_unknown_ids: bool,
+    #[serde(default)]
+    vertex_properties: Vec<Field>,
+    #[serde(default)]
+    edge_properties: Vec<Field>,
     /// Whether it reads initial values.
     #[serde(default)]
     pub initial: bool,
@@ -67,6 +71,8 @@ pub struct Field {
     pub number: Number,
     #[serde(default)]
     pub is_vertex: bool,
+    #[serde(default)]
+    is_bool: bool,
     /// If there is one, the field is an array of so many numbers.
     pub length: Option<NonZero<usize>>,
 }
@@ -92,6 +98,16 @@ pub enum Number {
     F64,
     I64,
     U64,
+}
+
+impl Number {
+    pub fn kind(self) -> NumberKind {
+        match self {
+            Number::F64 => NumberKind::F64,
+            Number::I64 => NumberKind::I64,
+            Number::U64 => NumberKind::U64,
+        }
+    }
 }
 
 /// What the library's `combine` does, so that for a message of one field the engine can do it without a call.
@@ -134,6 +150,17 @@ impl Manifest {
             sends_by_id: self.sends_by_id,
             requests: self.requests,
         }
+    }
+
+    pub fn properties(&self) -> Properties {
+        let property = |field: &Field| Property {
+            name: field.name.clone(),
+            kind: if field.is_bool { NumberKind::Bool } else { field.number.kind() },
+            length: field.length.map(NonZero::get),
+        };
+        let [vertex, edge] = [&self.vertex_properties, &self.edge_properties]
+            .map(|fields| fields.iter().map(property).collect());
+        Properties { vertex, edge }
     }
 
     fn check(&self) -> Result<(), String> {

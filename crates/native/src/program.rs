@@ -5,14 +5,13 @@
 
 use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Edges, InEdges, Master, Messages, Parameters, Precision, Program, Vertex,
-    VertexId, Weights, fail,
+    Declarations, Delivery, Edges, InEdges, Master, Messages, Parameters, Precision, Program, Properties,
+    Vertex, VertexId, Weights, fail,
 };
 
 use crate::Library;
 use crate::abi::{self, Word};
 use crate::callbacks::{Extras, Frame};
-use crate::manifest::Number;
 use crate::parameters::Arguments;
 use crate::record::Record;
 use crate::shapes::Shape;
@@ -184,6 +183,10 @@ impl<S: Shape> Program for Native<S> {
         (S::Value::heap_bytes_for(manifest.value_words), S::Unpacked::heap_bytes_for(manifest.message_words))
     }
 
+    fn properties(&self) -> Properties {
+        self.library.manifest().properties()
+    }
+
     fn id_columns(&self) -> Vec<&'static str> {
         let fields = self.library.manifest().value.iter();
         fields.filter(|field| field.is_vertex).map(|field| field.name.as_str()).collect()
@@ -213,11 +216,7 @@ impl<S: Shape> Native<S> {
     /// A number of the wrong kind fails the job.
     #[inline(never)]
     fn as_first_field(&self, initial: lockstep_program::Number) -> Word {
-        let word = match self.library.manifest().value[0].number {
-            Number::F64 => Ok(f64::from(initial).to_bits()),
-            Number::I64 => i64::try_from(initial).map(i64::cast_unsigned),
-            Number::U64 => u64::try_from(initial),
-        };
+        let word = self.library.manifest().value[0].number.kind().word_of(initial);
         word.unwrap_or_else(|why| fail(format!("its initial value {why}")))
     }
 

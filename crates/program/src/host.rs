@@ -1,7 +1,10 @@
 //! The other side of the trait: what an engine, or a test harness, provides to run a program.
 
+use std::rc::Rc;
+
 pub use crate::failure::Failure;
 pub use crate::master::Decision;
+pub use crate::properties::PropertySource;
 use crate::vertex::Unread;
 use crate::{
     Aggregate, Declarations, Delivery, Edge, Edges, Fold, InEdges, Json, Master, Messages, Number, Program,
@@ -75,6 +78,7 @@ pub trait Host<P: Program> {
     fn id(&self, vertex: usize) -> VertexId;
     /// Only in superstep 0.
     fn given(&self, vertex: usize) -> Given;
+    fn properties(&self) -> &Rc<dyn PropertySource>;
     fn send(&mut self, to: VertexId, message: P::Message);
     /// For all but the last such message of a call, which is in its [`Outcome`].
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message);

@@ -47,6 +47,7 @@ mod master;
 mod number;
 mod output;
 mod parameters;
+mod properties;
 mod random;
 mod signedness;
 mod vertex;
@@ -61,6 +62,10 @@ pub use master::Master;
 pub use number::Number;
 pub use output::{Column, NamedColumn, Output, Rows};
 pub use parameters::{Parameters, Usage};
+pub use properties::{
+    EdgeProperties, EdgeProperty, NumberKind, Properties, Property, PropertyOwner, PropertyType,
+    VertexProperty,
+};
 pub use random::{Random, split_mix};
 pub use serde_json::Value as Json;
 pub use signedness::{Signedness, parse_id};
@@ -168,6 +173,12 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// it starts.
     fn heap_bytes(&self) -> (usize, usize) {
         (0, 0)
+    }
+
+    /// The columns of the input that it reads, with [`Vertex::property`] and [`Vertex::edge_properties`]. A program that has
+    /// any keeps to strict supersteps.
+    fn properties(&self) -> Properties {
+        Properties::default()
     }
 
     /// Ids that the options name. The job fails before its first superstep if one is no vertex.

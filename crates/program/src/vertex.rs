@@ -4,7 +4,8 @@ use std::fmt::Display;
 
 use crate::host::{Given, Host, Outcome, Superstep};
 use crate::{
-    Aggregate, Combiner, Edges, Fold, InEdges, Number, Program, Random, VertexId, combine_all, fail,
+    Aggregate, Combiner, EdgeProperties, Edges, Fold, InEdges, Number, Program, PropertyOwner, PropertyType,
+    Random, VertexId, VertexProperty, combine_all, fail,
 };
 
 pub struct Vertex<'a, P: Program> {
@@ -87,6 +88,19 @@ impl<'a, P: Program> Vertex<'a, P> {
     fn given(&self) -> Given {
         assert!(self.superstep() == 0, "initial values, seeds and targets can be read only in superstep 0");
         self.host.given(self.index)
+    }
+
+    /// Returns one of the vertex's [properties](Program::properties), or `None` if `--vertices` has no row for it.
+    #[inline]
+    pub fn property<T: PropertyType>(&self, property: VertexProperty<T>) -> Option<T> {
+        self.host.properties().get(PropertyOwner::Vertex, (self.index, 0), property.0)
+    }
+
+    /// Returns the out-edges with their [properties](Program::properties), in ascending order of target. The vertex stays free
+    /// to send meanwhile. Duplicate edges may be in another order than in [`Self::edges`], so read a weight as a property too.
+    pub fn edge_properties(&self) -> impl Iterator<Item = EdgeProperties> + use<P> {
+        let (source, vertex) = (self.host.properties().clone(), self.index);
+        (0..self.out_degree).map_while(move |nth| EdgeProperties::new(&source, (vertex, nth)))
     }
 
     /// Returns random numbers that depend on nothing but the `seed`, this vertex's id and the superstep, so that any

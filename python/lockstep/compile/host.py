@@ -14,7 +14,7 @@ from ..definition import Program
 from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, greatest, least
 from ..layout import ArrayOf, Layout, Word
 from ..randomness import EMPTY_RANGE
-from ..vertex import SECOND_PASS, Edge, InEdge
+from ..vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
 from . import arrays, collections, memory
 from .arithmetic import as_float, as_int, plain
 from .emitter import (
@@ -42,7 +42,8 @@ Call = IntEnum(
 )
 Callback = IntEnum(
     "Callback",
-    "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL RANDOM IN_DEGREE SEND_TO_IN_NEIGHBOURS IN_EDGE",
+    "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL RANDOM IN_DEGREE SEND_TO_IN_NEIGHBOURS "
+    "PROPERTIES EDGE_PROPERTIES IN_EDGE",
     start=0,
 )
 ON_IN_EDGES = {Callback.IN_DEGREE, Callback.SEND_TO_IN_NEIGHBOURS, Callback.IN_EDGE}
@@ -175,7 +176,7 @@ class EdgeList:
         return self.host.attribute(emitter, call, self.degree)
 
     def edge(self, emitter: Emitter, call: Any, nth: Any, exists: Any) -> Value:
-        if self.host.program.undirected:
+        if self.host.program.undirected and self.callback != Callback.EDGE_PROPERTIES:
             raise Refusal(
                 "a program that reads its edges cannot be undirected; run the job with --undirected"
             )
@@ -195,6 +196,10 @@ class Host:
             "edges": EdgeList(self, "out_degree", Callback.EDGE, Layout(Edge)),
             "in_edges": EdgeList(self, "in_degree", Callback.IN_EDGE, Layout(InEdge)),
         }
+        if record := program.edge_properties:
+            self.edge_lists["edge_properties"] = EdgeList(
+                self, "out_degree", Callback.EDGE_PROPERTIES, record
+            )
         self.aggregators: dict[Fold[Any], int] = {}
         """The first word of each."""
         self.aggregator_names: dict[Fold[Any], str] = {}
@@ -234,6 +239,12 @@ class Host:
             return decode(emitter, layout.INT, self.call_back(emitter, call, Callback.IN_DEGREE, I64))
         if name in self.edge_lists:
             return Value(Handle("edges", self.edge_lists[name]), call)
+        if name == "properties" and (record := self.program.vertex_properties):
+            words = room_for(emitter, record)
+            found = self.call_back(emitter, call, Callback.PROPERTIES, I64, words)
+            return emitter.optional(cgutils.is_not_null(emitter.builder, found), load(emitter, record, words))
+        if name.endswith("properties"):
+            raise Refusal(UNDECLARED_PROPERTIES)
         raise Refusal(f"{name} is a method; call it")
 
     def store_message(self, emitter: Emitter, message: Value, words: Any) -> None:

@@ -54,6 +54,8 @@ def describe_program(host: Host) -> dict[str, Any]:
         "delivery": "any_order" if program.priority else "next_superstep",
         "sends_by_id": Callback.SEND in used,
         "requests": not used.isdisjoint({Callback.REQUEST, Callback.RESPONSE}),
+        "vertex_properties": describe_fields(program.vertex_properties) if program.vertex_properties else [],
+        "edge_properties": describe_fields(program.edge_properties)[1:] if program.edge_properties else [],
         "initial": Callback.INITIAL in used,
         "random": Callback.RANDOM in used,
         "drops_unknown_ids": program.drops_unknown_ids,
@@ -72,6 +74,7 @@ def describe_fields(of: Layout) -> list[dict[str, Any]]:
             "name": name,
             "type": kind.item.kept_as().native,
             "is_vertex": kind.item is layout.ID,
+            "is_bool": kind is layout.BOOL,
             "length": math.prod(kind.shape) if kind.shape else None,
         }
         for name, kind in zip(of.names, of.kinds, strict=True)

@@ -38,7 +38,7 @@ impl<P: Program> Tally<P> {
             (Watched::new(Chore::Aggregating.run(P::Aggregator::identity)), Late::default());
         Tally {
             position,
-            input_digest: plan.input_digest,
+            input_digest: plan.digest_with_properties(),
             aggregated,
             untold,
             began: Instant::now(),

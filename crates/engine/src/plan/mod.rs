@@ -13,8 +13,8 @@ mod tiling;
 pub(crate) mod vertices;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{Cuts, Packed};
@@ -30,7 +30,7 @@ use crate::slots::inflow::SlotLists;
 use crate::slots::relay::{Junctions, Key};
 use crate::slots::stripe::{Stripe, by_relay};
 use crate::slots::wave::Wave;
-use crate::{Error, PageKind, PagedPartition, Pager, Result, Shard, frames, parallel_map_on};
+use crate::{Error, PageKind, PagedPartition, Pager, PropertyTable, Result, Shard, frames, parallel_map_on};
 
 /// The working memory for each id that is numbered, at worst.
 const NUMBERING_BYTES: u64 = 56;
@@ -77,6 +77,8 @@ pub struct Plan {
     pub signedness: Signedness,
     /// A hash of the graph's input. Snapshots hold it, and fit no plan with another. It is 0 until the caller sets it.
     pub input_digest: u64,
+    /// The tables of the vertices and of the edges. The caller sets them before it starts a program that has properties.
+    pub properties: OnceLock<Arc<[PropertyTable; 2]>>,
 }
 
 impl Plan {
@@ -144,7 +146,14 @@ impl Plan {
             first_occupied,
             signedness: Signedness::Unsigned,
             input_digest: 0,
+            properties: OnceLock::new(),
         })
+    }
+
+    /// Returns a hash of all that was read from the input.
+    pub(crate) fn digest_with_properties(&self) -> u64 {
+        let tables = self.properties.get().into_iter().flat_map(|tables| tables.iter());
+        tables.fold(self.input_digest, |digest, table| digest.wrapping_add(table.digest))
     }
 
     pub fn own_vertices(&self) -> u64 {

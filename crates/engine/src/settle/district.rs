@@ -1,8 +1,9 @@
 //! The vertices that one thread settles, and the loop that calls the program for them.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
-use lockstep_program::host::{Call, Given, Host, Superstep};
+use lockstep_program::host::{Call, Given, Host, PropertySource, Superstep};
 use lockstep_program::{Aggregate, Combiner, Datum, Fold, Program, VertexId};
 
 use super::adjacency::Adjacency;
@@ -218,6 +219,10 @@ impl<P: Program> Host<P> for Desk<'_, P::Message> {
     fn id(&self, vertex: usize) -> VertexId {
         let (shard, vertex) = self.adjacency.home_of(vertex);
         self.plan.shards[shard].names().get(vertex)
+    }
+
+    fn properties(&self) -> &Rc<dyn PropertySource> {
+        unreachable!("a program that has properties does not settle")
     }
 
     fn given(&self, vertex: usize) -> Given {

@@ -1,14 +1,18 @@
 //! What one shard sends in a superstep, other than by slot.
 
+use std::cell::OnceCell;
+use std::rc::Rc;
+
 use lockstep_graph::{EdgeOrder, OutEdges, Sender};
 use lockstep_net::Round;
-use lockstep_program::host::{Given, Host};
+use lockstep_program::host::{Given, Host, PropertySource};
 use lockstep_program::{Edges, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
 use crate::in_edges::InEdgeOutbox;
 use crate::plan::shard::{HUB, Hub, Outlet, Shard};
+use crate::properties::PropertyReader;
 use crate::slots::totals::along;
 use crate::{Caller, Error, Plan, Result, Settings, frames};
 
@@ -30,6 +34,7 @@ pub(super) struct Outbox<'a, P: Program> {
     responses: Reader<P::Value>,
     /// The caller sets this for the calls of a program that uses in-edges.
     pub in_edges: Option<InEdgeOutbox<'a, P::Message>>,
+    properties: OnceCell<Rc<dyn PropertySource>>,
     /// The program cannot be handed an error, so the first waits here, and later messages are dropped.
     failure: Option<Error>,
 }
@@ -70,6 +75,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             sent: Sent::default(),
             responses: Responses::default().into_reader(),
             in_edges: None,
+            properties: OnceCell::new(),
             failure: None,
         }
     }
@@ -166,6 +172,11 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     #[inline]
     fn id(&self, vertex: usize) -> VertexId {
         self.shard.names().get(vertex)
+    }
+
+    #[inline]
+    fn properties(&self) -> &Rc<dyn PropertySource> {
+        self.properties.get_or_init(|| Rc::new(PropertyReader::new(self.plan, self.shard.id)))
     }
 
     fn given(&self, vertex: usize) -> Given {

@@ -72,6 +72,7 @@ pub struct Budget {
     pub settles: bool,
     pub(super) reads_edges: bool,
     pub(super) in_edges: InEdges,
+    pub(super) property_bytes: [u64; 2],
     pub(super) requests: bool,
     pub(super) snapshots: bool,
     /// For each vertex, until superstep 0 is over.
@@ -98,6 +99,7 @@ impl Budget {
             may_settle: traits.may_settle(spec),
             reads_edges: traits.edges == Edges::Own,
             in_edges: traits.in_edges,
+            property_bytes: traits.property_bytes(),
             requests: traits.requests,
             snapshots: spec.checkpoint_every != Some(0),
             initial_bytes: if spec.input.initial.is_some() { InitialValues::VERTEX_BYTES } else { 0 },
@@ -135,6 +137,7 @@ impl Budget {
             settles: false,
             reads_edges: false,
             in_edges: InEdges::Ignored,
+            property_bytes: [0; 2],
             requests: false,
             snapshots: false,
             initial_bytes: 0,

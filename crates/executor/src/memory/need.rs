@@ -119,6 +119,7 @@ impl Budget {
             weight_bytes: self.weight_bytes,
             reads_edges: self.reads_edges,
             in_edges: self.in_edges,
+            property_bytes: self.property_bytes,
             requests: self.requests,
             threads: self.threads,
             combine: self.combine,

@@ -19,6 +19,8 @@ pub struct Rules {
     pub values: Option<&'static str>,
     /// Whether anybody will ask which of its ids are no vertices.
     pub counts_missing: bool,
+    /// Whether an id may have any number of rows, which all stay.
+    pub keeps_repeats: bool,
 }
 
 impl Rules {
@@ -33,7 +35,9 @@ impl Rules {
                 name(*id)
             )));
         }
-        rows.dedup_by_key(|row| row[0]);
+        if !self.keeps_repeats {
+            rows.dedup_by_key(|row| row[0]);
+        }
         Ok(())
     }
 }

@@ -54,6 +54,10 @@ impl Table {
         Ok(())
     }
 
+    pub fn count(&self) -> usize {
+        self.ends.len()
+    }
+
     /// A hash of all strings, in the order of their numbers.
     pub fn digest(&self) -> u64 {
         xxh3_64_with_seed(&self.bytes, xxh3_64(bytemuck::cast_slice(&self.ends)))

@@ -103,7 +103,7 @@ impl Group<'_> {
     }
 
     /// The column's next row is `first_row`.
-    fn open<'a>(&self, leaf: &Leaf<'a>, first_row: u64) -> Result<Cells<'a>> {
+    pub(super) fn open<'a>(&self, leaf: &Leaf<'a>, first_row: u64) -> Result<Cells<'a>> {
         let mut cells = self.window.guarded(|| {
             let file = self.window.ending_at(leaf.bytes_in(self.metadata).end);
             Cells::open(file, self.metadata, leaf.index, leaf.kind)
@@ -114,7 +114,7 @@ impl Group<'_> {
     }
 
     /// `fault` lies in the batch that starts at `batch_row`.
-    fn explain(&self, fault: Fault, name: &str, batch_row: u64) -> Error {
+    pub(super) fn explain(&self, fault: Fault, name: &str, batch_row: u64) -> Error {
         match fault {
             Fault::Damaged(detail) => self.window.blame(detail),
             Fault::Value { index, problem } => {

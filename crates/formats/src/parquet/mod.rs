@@ -14,15 +14,17 @@ mod guard;
 mod nesting;
 mod numbers;
 mod pages;
+mod properties;
 mod schema;
 mod strings;
 mod window;
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
+use lockstep_program::Property;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
-use parquet::file::reader::ChunkReader;
+use parquet::file::reader::{ChunkReader, Length};
 
 use self::cells::Kind;
 use self::group::Group;
@@ -36,7 +38,7 @@ use self::window::Window;
 use crate::file::{BUCKET_READ_BYTES, InputFile};
 use crate::reader::batch::{NumberOf, Sink};
 use crate::reader::columns::Request;
-use crate::tables::TakeRow;
+use crate::tables::{TakeRow, TakeWords};
 use crate::{Error, Result, Split};
 
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.
@@ -201,17 +203,50 @@ pub(crate) fn read_table(
     strings: Option<NumberOf<'_>>,
     take: TakeRow,
 ) -> Result<()> {
-    let (file_bytes, window) = (file.object.bytes, Window::new(file, footer.first_bytes.clone()));
+    let window = Window::new(file, footer.first_bytes.clone());
     let Some((ids, values)) = footer.table_columns(window.url(), request, strings)? else { return Ok(()) };
-    let all_bounds = footer.bounds(&window)?;
+    for_groups_in(&window, footer, bytes, |group, end_row| {
+        group.read_table(&ids, values.as_ref(), end_row, take)
+    })
+}
+
+/// As [`read_table`], for the ids that the request chooses and some properties.
+pub(crate) fn read_properties(
+    file: InputFile,
+    footer: &Footer,
+    bytes: Range<u64>,
+    (request, properties): (&Request, &[Property]),
+    strings: Option<NumberOf<'_>>,
+    take: TakeWords,
+) -> Result<()> {
+    if footer.has_no_rows() {
+        return Ok(());
+    }
+    let (window, metadata) = (Window::new(file, footer.first_bytes.clone()), footer.metadata.file_metadata());
+    let refuse = |why| Error::BadInput(format!("{}: {why}", window.url()));
+    let ids = choose_columns(window.url(), metadata, request, strings).map_err(refuse)?;
+    let with_column =
+        |property| Ok((property, properties::find(metadata.schema_descr(), property).map_err(refuse)?));
+    let columns: Vec<_> = properties.iter().map(with_column).collect::<Result<_>>()?;
+    for_groups_in(&window, footer, bytes, |group, end_row| {
+        properties::read_group(group, &ids, &columns, group.first_row..end_row, take)
+    })
+}
+
+/// Hands `read` each row group that belongs to the `bytes`, and the row after its last.
+fn for_groups_in(
+    window: &Window,
+    footer: &Footer,
+    bytes: Range<u64>,
+    mut read: impl FnMut(&Group, u64) -> Result<ControlFlow<()>>,
+) -> Result<()> {
+    let all_bounds = footer.bounds(window)?;
     let byte_of = |row: u64| {
-        (u128::from(row) * u128::from(file_bytes) / u128::from(all_bounds[all_bounds.len() - 1])) as u64
+        (u128::from(row) * u128::from(window.len()) / u128::from(all_bounds[all_bounds.len() - 1])) as u64
     };
     for (metadata, bounds) in footer.metadata.row_groups().iter().zip(all_bounds.windows(2)) {
-        let group = Group { window: &window, metadata, first_row: bounds[0] };
-        if bounds[0] < bounds[1]
-            && bytes.contains(&byte_of(bounds[0]))
-            && group.read_table(&ids, values.as_ref(), bounds[1], take)?.is_break()
+        let group = Group { window, metadata, first_row: bounds[0] };
+        if bounds[0] < bounds[1] && bytes.contains(&byte_of(bounds[0])) && read(&group, bounds[1])?.is_break()
         {
             break;
         }

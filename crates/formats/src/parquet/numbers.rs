@@ -27,11 +27,16 @@ impl Number {
         }
         match (column.physical_type(), column.converted_type()) {
             (Type::INT32 | Type::INT64, NONE | INT_8 | INT_16 | INT_32 | INT_64) => Some(Number::Signed),
-            (Type::INT32 | Type::INT64, UINT_8 | UINT_16 | UINT_32 | UINT_64) => Some(Number::Unsigned),
+            (Type::INT32 | Type::INT64, _) if is_unsigned(column) => Some(Number::Unsigned),
             (Type::FLOAT | Type::DOUBLE, NONE) => Some(Number::Float),
             _ => None,
         }
     }
+}
+
+pub(super) fn is_unsigned(column: &ColumnDescriptor) -> bool {
+    use ConvertedType::*;
+    matches!(column.converted_type(), UINT_8 | UINT_16 | UINT_32 | UINT_64)
 }
 
 /// The type of a column of integers.

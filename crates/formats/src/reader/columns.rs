@@ -145,6 +145,20 @@ impl Request {
         }
     }
 
+    /// Returns a request for other columns of the same files, which have a header.
+    pub(crate) fn for_named(&self, table: Table, names: &[&String]) -> Request {
+        let word = |name: &&String| {
+            if name.parse::<usize>().is_ok() { format!("{AS_NAME}{name}") } else { name.to_string() }
+        };
+        Request {
+            table,
+            names: names.iter().map(word).collect(),
+            header: Some(true),
+            first_choice: OnceLock::new(),
+            ..self.clone()
+        }
+    }
+
     /// The user's columns, from 0, if all of them are given as positions.
     pub(crate) fn positions(&self) -> Option<Vec<usize>> {
         let position = |word: &String| without(AS_POSITION, word).parse::<usize>().ok()?.checked_sub(1);

@@ -3,13 +3,18 @@
 //! The engine's own tests hold it to what this gives.
 
 mod post;
+mod rows;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::rc::Rc;
 
 use self::post::{Post, Sent};
+use self::rows::{VertexRows, words_of};
 use crate::host::{self, Call, Failure, Given, Superstep};
-use crate::{Aggregate, Datum, Edge, Edges, Fold, Number, Parameters, Program, VertexId, Weights};
+use crate::{
+    Aggregate, Datum, Edge, Edges, Fold, Number, Parameters, Program, PropertyOwner, VertexId, Weights,
+};
 
 const DEFAULT_SUPERSTEP_LIMIT: u64 = 100_000;
 
@@ -57,7 +62,9 @@ const DEFAULT_SUPERSTEP_LIMIT: u64 = 100_000;
 /// ```
 pub struct Harness<P: Program> {
     program: P,
-    edges: Vec<(VertexId, VertexId, f64)>,
+    /// Each has the numbers of its properties last.
+    edges: Vec<(VertexId, VertexId, f64, Vec<Number>)>,
+    vertex_properties: BTreeMap<VertexId, Vec<Number>>,
     vertices: Vec<VertexId>,
     given: BTreeMap<VertexId, Given>,
     is_undirected: bool,
@@ -81,6 +88,7 @@ struct State<V> {
     edges: Vec<Edge>,
     /// These are reversed.
     in_edges: Vec<Edge>,
+    rows: Rc<VertexRows>,
 }
 
 impl<P: Program> Harness<P> {
@@ -91,6 +99,7 @@ impl<P: Program> Harness<P> {
             edges: Vec::new(),
             vertices: Vec::new(),
             given: BTreeMap::new(),
+            vertex_properties: BTreeMap::new(),
             is_undirected: false,
             superstep_limit: DEFAULT_SUPERSTEP_LIMIT,
         }
@@ -108,8 +117,21 @@ impl<P: Program> Harness<P> {
     }
 
     pub fn weighted_edges(mut self, edges: impl IntoIterator<Item = (VertexId, VertexId, f64)>) -> Self {
-        self.edges.extend(edges);
+        self.edges
+            .extend(edges.into_iter().map(|(source, target, weight)| (source, target, weight, Vec::new())));
         self
+    }
+
+    /// Adds an edge of weight 1, with the numbers of its [properties](Program::properties) in the order of their declaration.
+    pub fn edge_with(mut self, source: VertexId, target: VertexId, properties: &[Number]) -> Self {
+        self.edges.push((source, target, 1.0, properties.to_vec()));
+        self
+    }
+
+    /// Adds a vertex, with the numbers of its [properties](Program::properties) in the order of their declaration.
+    pub fn vertex_with(mut self, id: VertexId, properties: &[Number]) -> Self {
+        self.vertex_properties.insert(id, properties.to_vec());
+        self.vertices([id])
     }
 
     /// Adds ids that are vertices even if they are in no edge.
@@ -201,9 +223,16 @@ impl<P: Program> Harness<P> {
     }
 
     fn graph(&self) -> Result<BTreeMap<VertexId, State<P::Value>>, String> {
-        let mut vertices = BTreeMap::from_iter(self.vertices.iter().map(|&id| (id, State::default())));
+        let mut vertices =
+            BTreeMap::from_iter(self.vertices.iter().map(|&id| (id, State::<P::Value>::default())));
         let both_ways = self.is_undirected || P::EDGES == Edges::Both;
-        for &(source, target, weight) in &self.edges {
+        let properties = self.program.properties();
+        for (&id, numbers) in &self.vertex_properties {
+            let rows = Rc::make_mut(&mut vertices.entry(id).or_default().rows);
+            rows.0[PropertyOwner::Vertex as usize].push(words_of(&properties.vertex, numbers)?);
+        }
+        for &(source, target, weight, ref numbers) in &self.edges {
+            let words = words_of(&properties.edge, numbers)?;
             let weight = match P::WEIGHTS {
                 Weights::Ignored => 1.0,
                 Weights::Any if !weight.is_nan() => weight,
@@ -219,11 +248,18 @@ impl<P: Program> Harness<P> {
             {
                 vertices.entry(source).or_default().edges.push(Edge { target, weight });
                 vertices.entry(target).or_default().in_edges.push(Edge { target: source, weight });
+                if !words.is_empty() {
+                    let rows = Rc::make_mut(&mut vertices.entry(source).or_default().rows);
+                    rows.0[PropertyOwner::Edge as usize].push([&[target], &words[..]].concat());
+                }
             }
         }
         for edges in vertices.values_mut().flat_map(|state| [&mut state.edges, &mut state.in_edges]) {
             edges.sort_by_key(|edge| (edge.target, edge.weight.to_bits()));
         }
+        vertices
+            .values_mut()
+            .for_each(|state| Rc::make_mut(&mut state.rows).0[PropertyOwner::Edge as usize].sort());
         match self.program.required_vertices().into_iter().find(|id| !vertices.contains_key(id)) {
             Some(id) => Err(format!("the program was given {id}, which is not a vertex")),
             None => Ok(vertices),
@@ -239,11 +275,20 @@ impl<P: Program> Harness<P> {
         responses: &BTreeMap<VertexId, P::Value>,
     ) -> (Sent<P::Message>, Aggregate<P>) {
         let (program, mut sent, mut aggregate) = (&self.program, Sent::default(), P::Aggregator::identity());
-        for (&id, State { value, halted, edges, in_edges }) in vertices {
+        for (&id, State { value, halted, edges, in_edges, rows }) in vertices {
             let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
             inbox.sort_by(Datum::order);
             let (given, response) = (self.given.get(&id).copied().unwrap_or_default(), responses.get(&id));
-            let mut post = Post { program, id, given, edges, in_edges, response, sent: &mut sent };
+            let mut post = Post {
+                program,
+                id,
+                given,
+                properties: rows.clone(),
+                edges,
+                in_edges,
+                response,
+                sent: &mut sent,
+            };
             let call = Call {
                 superstep,
                 host: &mut post,

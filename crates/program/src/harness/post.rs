@@ -1,14 +1,16 @@
 //! The harness's side of one call.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use crate::host::{Given, Host};
+use crate::host::{Given, Host, PropertySource};
 use crate::{Edge, Program, VertexId, Weights};
 
 pub(super) struct Post<'a, P: Program> {
     pub program: &'a P,
     pub id: VertexId,
     pub given: Given,
+    pub properties: Rc<dyn PropertySource>,
     pub edges: &'a [Edge],
     /// These are reversed.
     pub in_edges: &'a [Edge],
@@ -32,6 +34,10 @@ impl<P: Program> Host<P> for Post<'_, P> {
 
     fn given(&self, _: usize) -> Given {
         self.given
+    }
+
+    fn properties(&self) -> &Rc<dyn PropertySource> {
+        &self.properties
     }
 
     fn send(&mut self, to: VertexId, message: P::Message) {

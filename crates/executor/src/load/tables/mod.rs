@@ -4,6 +4,7 @@
 //! files again, and any other has a checkpoint that no longer needs them.
 
 mod join;
+mod properties;
 mod rows;
 
 use lockstep_engine::{Error, InitialValues, Plan, Result};
@@ -19,6 +20,7 @@ use crate::post::{Outbox, Post, Stop};
 use crate::strings;
 
 /// All members call each method together.
+#[derive(Clone, Copy)]
 pub struct Tables<'a> {
     pub assignment: &'a Assignment,
     pub job: &'a JobSetup,

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Tables;
 use crate::load::read::{read_listing, splits_for};
-use crate::member::Need;
+use crate::member::{Assignment, Need};
 use crate::memory::Decoders;
 use crate::storage::failure;
 use crate::strings::{Record, Rules, Table};
@@ -42,6 +42,7 @@ impl<'a> Rows<'a> {
             url: url.clone(),
             values: reader.has_values().then_some(values),
             counts_missing: table != VertexTable::Initial,
+            keeps_repeats: false,
         };
         let decoders = Decoders::new(*budget);
         let (splits, reader) = (reader.splits(), reader.within(decoders.room()));
@@ -49,9 +50,7 @@ impl<'a> Rows<'a> {
     }
 
     pub fn own_splits(&self) -> Vec<usize> {
-        let (mesh, costs) =
-            (&self.tables.assignment.mesh, Vec::from_iter(self.splits.iter().map(TableSplit::bytes)));
-        splits_for(mesh.rank(), &costs, &vec![&[][..]; mesh.members()], &self.tables.assignment.plan.owners)
+        own_splits(self.tables.assignment, &self.splits)
     }
 
     /// Returns the ids that no vertex of such a graph can have, as a negative one cannot in a graph of unsigned ids.
@@ -115,6 +114,11 @@ impl<'a> Rows<'a> {
         let (_, first_digest) = *self.first_reads.lock().entry(split).or_insert((stamp, digest));
         if digest == first_digest { Ok(impossible) } else { Err(Error::input_changed()) }
     }
+}
+
+pub fn own_splits(assignment: &Assignment, splits: &[TableSplit]) -> Vec<usize> {
+    let (mesh, costs) = (&assignment.mesh, Vec::from_iter(splits.iter().map(TableSplit::bytes)));
+    splits_for(mesh.rank(), &costs, &vec![&[][..]; mesh.members()], &assignment.plan.owners)
 }
 
 /// A record is an id, the kind of its number, and that number's bits.

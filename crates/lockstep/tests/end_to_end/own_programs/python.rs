@@ -307,3 +307,37 @@ fn a_program_whose_edges_lead_both_ways_gets_each_edge_of_a_symmetric_matrix_onc
             .await_done(&cluster.submit(&format!("wcc --input {prepared} --output components-{prepared}")));
     }
 }
+
+/// Every value depends on all earlier messages, and on properties that are read in every superstep.
+const TOLLED: &str = "
+from typing import NamedTuple
+from lockstep import Vertex, VertexId, program
+
+class Road(NamedTuple):
+    target: VertexId
+    toll: int
+
+@program(combiner=sum, edge_properties=Road)
+def tolled(vertex: Vertex[int, int], messages):
+    vertex.value = (vertex.value + sum(messages) + 1) % 1_000_003
+    if vertex.superstep == 100:
+        return vertex.vote_to_halt()
+    for road in vertex.edge_properties:
+        vertex.send(road.target, vertex.value * road.toll)
+    vertex.send_to_in_neighbours(sum(edge.source for edge in vertex.in_edges) + vertex.value)
+";
+
+#[test]
+fn properties_and_in_edges_are_the_same_after_a_worker_is_killed() {
+    let mut rig = NetworkRig::start(Bucket, 3);
+    let row = |((source, target), toll): ((u64, u64), u64)| format!("{source}\t{target}\t1\t{toll}\n");
+    let rows: String = graphs::random(1000, 3000).0.into_iter().zip(1..).map(row).collect();
+    rig.put_edges(format!("source\ttarget\tweight\ttoll\n{rows}"));
+    rig.place.site.write("tolled.py", TOLLED);
+    compile(&rig.place.site, &rig.place.site.path("tolled.py"), "tolled");
+    let mut job = rig.submit("job", ("tolled.so", ""), [2, 3], "--checkpoint-every 10 --output-format tsv");
+    let before = job.advance_past_checkpoint(10);
+    rig.kill("w1", Target::Both);
+    assert!(before.superstep < job.finish_with_the_same_rows().superstep, "the kill came too late");
+    assert!(job.resumed_supersteps()[0] >= 10);
+}

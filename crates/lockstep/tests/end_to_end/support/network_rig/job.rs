@@ -77,7 +77,7 @@ impl Order {
     }
 
     fn has_a_reference(&self) -> bool {
-        !self.is_a_binary() && !["kcore.so", "stirred.so"].contains(&self.program())
+        !self.is_a_binary() && !["kcore.so", "stirred.so", "tolled.so"].contains(&self.program())
     }
 
     /// Whether its rows are more than numbers that the reference can read. It must then write TSV.
