@@ -23,6 +23,7 @@ from .vertex import Edge, InEdge, Master, Messages, Vertex
 bfs = _client.default.bfs
 cdlp = _client.default.cdlp
 harmonic = _client.default.harmonic
+kcore = _client.default.kcore
 lcc = _client.default.lcc
 pagerank = _client.default.pagerank
 prepare = _client.default.prepare
@@ -30,6 +31,7 @@ run = _client.default.run
 scc = _client.default.scc
 shortest_path = _client.default.shortest_path
 sssp = _client.default.sssp
+triangles = _client.default.triangles
 wcc = _client.default.wcc
 
 __all__ = [
@@ -63,6 +65,7 @@ __all__ = [
     "cdlp",
     "connect",
     "harmonic",
+    "kcore",
     "lcc",
     "local",
     "pagerank",
@@ -72,6 +75,7 @@ __all__ = [
     "scc",
     "shortest_path",
     "sssp",
+    "triangles",
     "wcc",
 ]
 

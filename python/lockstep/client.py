@@ -130,6 +130,14 @@ class Client:
         """Gives each vertex's local clustering coefficient: the share of pairs of neighbours with a link."""
         return self._run(["lcc"], edges, options)
 
+    def triangles(self, edges: Data, **options: Unpack[Options]) -> Result:
+        """Counts each vertex's triangles. Direction, self-loops and duplicate edges change nothing."""
+        return self._run(["triangles"], edges, options)
+
+    def kcore(self, edges: Data, **options: Unpack[Options]) -> Result:
+        """Gives each vertex's core number. Direction, self-loops and duplicate edges change nothing."""
+        return self._run(["kcore"], edges, options)
+
     def harmonic(
         self, edges: Data, *, registers: int = 64, seed: int = 0, **options: Unpack[Options]
     ) -> Result:

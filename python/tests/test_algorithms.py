@@ -36,6 +36,11 @@ def test_scc_follows_the_direction_of_edges():
     assert lockstep.scc(TRIANGLE_WITH_TAIL, workers=1).to_dict() == {1: 1, 2: 1, 3: 1, 4: 4}
 
 
+def test_triangles_and_cores_ignore_direction():
+    assert lockstep.triangles(TRIANGLE_WITH_TAIL, workers=1).to_dict() == {1: 1, 2: 1, 3: 1, 4: 0}
+    assert lockstep.kcore(TRIANGLE_WITH_TAIL, workers=1).to_dict() == {1: 2, 2: 2, 3: 2, 4: 1}
+
+
 def test_lcc_counts_linked_neighbours():
     shares = lockstep.lcc(TRIANGLE_WITH_TAIL, undirected=True, workers=1).to_dict()
     assert shares == pytest.approx({1: 1, 2: 1, 3: 1 / 3, 4: 0})

@@ -230,7 +230,13 @@ impl<T: Datum> Datum for Vec<T> {
     }
 
     fn decode(input: &mut &[u8]) -> Option<Self> {
-        (0..u64::decode(input)?).map(|_| T::decode(input)).collect()
+        let count = u64::decode(input)? as usize;
+        // The count may be damaged, so it is believed only as far as the input could bear it out.
+        if count.saturating_mul(size_of::<T>()) > input.len() {
+            return (0..count).map(|_| T::decode(input)).collect();
+        }
+        let mut items = vec![T::default(); count];
+        T::decode_all(input, &mut items).map(|()| items)
     }
 
     fn order(&self, other: &Self) -> Ordering {

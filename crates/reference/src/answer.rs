@@ -46,6 +46,8 @@ impl Answer {
             Program::Harmonic { registers, seed } => {
                 bytemuck::cast_vec(hyperball::harmonic(&graph, registers, seed)?)
             }
+            Program::Triangles => neighbourhoods::triangles(&graph)?,
+            Program::Kcore => neighbourhoods::kcore(&graph)?,
             Program::Scc => strong_components::scc(&graph)?,
             Program::Wcc => algorithms::wcc(&graph)?,
             Program::Checksum { iterations } if is_generated => {

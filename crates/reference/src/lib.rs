@@ -10,7 +10,7 @@
 //! | `sssp` | 12 bytes an edge and about 25 a vertex |
 //! | `bfs` | 4 bytes an edge and about 25 a vertex |
 //! | `cdlp` | 8 bytes an edge and about 32 a vertex |
-//! | `lcc` | about 20 bytes an edge and 150 a vertex |
+//! | `lcc`, `triangles`, `kcore` | about 20 bytes an edge and 150 a vertex |
 //! | `wcc` | 8 bytes a vertex; on `generated:duplicates`, nearly nothing |
 //! | `scc` | 4 bytes an edge and about 60 a vertex |
 //! | `harmonic` | 4 bytes an edge, and two for each register of each vertex |

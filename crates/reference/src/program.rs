@@ -21,6 +21,8 @@ pub(crate) enum Program {
     Bfs { sources: BTreeSet<i128> },
     Cdlp { iterations: u64 },
     Lcc,
+    Triangles,
+    Kcore,
     Harmonic { registers: usize, seed: u64 },
     Search(Search),
 }
@@ -95,6 +97,8 @@ impl Program {
             "bfs" => Program::Bfs { sources: sources(spec)? },
             "cdlp" => Program::Cdlp { iterations: parameter(spec, "iterations")?.unwrap_or(10) },
             "lcc" => Program::Lcc,
+            "triangles" => Program::Triangles,
+            "kcore" => Program::Kcore,
             "harmonic" => Program::Harmonic {
                 registers: parameter(spec, "registers")?.unwrap_or(64),
                 seed: parameter(spec, "seed")?.unwrap_or(0),

@@ -19,7 +19,8 @@ pub trait Choice: Args {
 #[command(next_help_heading = "Program")]
 pub struct ProgramArgs {
     /// pagerank, sssp (shortest paths), bfs (hops), wcc (components), cdlp (communities), lcc (clustering),
-    /// scc (strong components), harmonic (centrality) or checksum. To run or submit a program of your own, its FILE.py
+    /// scc (strong components), triangles, kcore (core numbers), harmonic (centrality) or checksum. To run or submit a
+    /// program of your own, its FILE.py
     #[arg(help_heading = "Arguments")]
     program: String,
     /// pagerank, cdlp, checksum: how many updates [default: 20; 10 for cdlp; as many as --tolerance needs]

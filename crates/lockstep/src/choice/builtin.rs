@@ -8,15 +8,16 @@ use lockstep_executor::{AnyProgram, Traits, build};
 use lockstep_native::Library;
 use lockstep_program::{Parameters, Program, Usage};
 use lockstep_programs::{
-    BreadthFirst, Checksum, Clustering, Communities, Components, DistanceSearch, EachSource, Harmonic,
-    PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, StrongComponents,
-    WeightedPageRank,
+    BreadthFirst, Checksum, Clustering, Communities, Components, CoreNumbers, DistanceSearch, EachSource,
+    Harmonic, PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, StrongComponents,
+    Triangles, WeightedPageRank,
 };
 use lockstep_protocol::ProgramSpec;
 
 use crate::display;
 
-pub const NAMES: [&str; 9] = ["pagerank", "sssp", "bfs", "wcc", "scc", "cdlp", "lcc", "harmonic", "checksum"];
+pub const NAMES: [&str; 11] =
+    ["pagerank", "sssp", "bfs", "wcc", "scc", "cdlp", "lcc", "triangles", "kcore", "harmonic", "checksum"];
 
 struct Builtin {
     build: fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
@@ -40,6 +41,8 @@ impl Builtin {
             "sssp" | "bfs" => paths(spec),
             "cdlp" => Ok(Builtin::of::<Communities>()),
             "lcc" => Ok(Builtin::of::<Clustering>()),
+            "triangles" => Ok(Builtin::of::<Triangles>()),
+            "kcore" => Ok(Builtin::of::<CoreNumbers>()),
             "harmonic" => Ok(harmonic(spec)),
             "wcc" => Ok(Builtin::of::<Components>()),
             "scc" => Ok(Builtin::of::<StrongComponents>()),

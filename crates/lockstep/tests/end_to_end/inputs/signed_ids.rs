@@ -99,6 +99,8 @@ fn every_program_and_option_takes_negative_ids() {
         "wcc --vertices listed.txt",
         "cdlp",
         "lcc",
+        "triangles",
+        "kcore",
         "scc",
         "checksum",
         "bfs --source -5,-1 --source 0",

@@ -12,7 +12,7 @@ fn hubs_and_dense_cores_are_clustered_and_labelled_within_the_memory_limit() {
     site.write("edges.tsv", hub.and(graphs::chain(100_000)).and(core).tsv());
     let options = format!("--threads 1 --memory {LIMIT_MIB}MiB");
     let cluster = Cluster::new(&site, "store").with_processes(2, &options);
-    for program in ["cdlp --iterations 2", "lcc"] {
+    for program in ["cdlp --iterations 2", "lcc", "kcore"] {
         let report = cluster.check(&format!("{program} --input edges.tsv"), "");
         assert!(report.workers.iter().all(|it| it.peak_memory_bytes <= LIMIT_MIB << 20), "{report:?}");
         assert!(program != "lcc" || report.spilled_bytes > 0, "{report:?}");

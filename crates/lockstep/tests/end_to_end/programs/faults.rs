@@ -74,3 +74,14 @@ fn messages_against_the_edges_outlive_a_worker() {
     assert!(before.superstep < report.superstep, "the kill came too late");
     assert_eq!(names(&report), ["w0", "w2"]);
 }
+
+#[test]
+fn peeling_outlives_a_worker() {
+    // The strip is peeled from both ends, a column or so in each superstep. The dense part then takes several levels.
+    let dense = graphs::random(100, 1500).renamed(|id| id + 10_000);
+    let mut rig = start(Folder, graphs::grid(3, 1000).and(dense).renamed(graphs::scramble));
+    let mut job = rig.submit("job", ("kcore", ""), [2, 3], "--checkpoint-every 10");
+    let before = job.advance_past_checkpoint(10);
+    rig.kill("w1", Target::Both);
+    assert!(before.superstep < job.finish_with_the_same_rows().superstep, "the kill came too late");
+}

@@ -11,7 +11,7 @@ fn every_program_agrees_on_a_graph_with_hubs_duplicates_self_loops_and_lone_vert
     let mut python = site.program(lockstep_testkit::python());
     python.args(["-c", include_str!("networkx_answers.py")]).env("OPENBLAS_NUM_THREADS", "1");
     let questions = Process::spawn(python).finish().succeeded().stdout;
-    assert_eq!(questions.lines().count(), 20);
+    assert_eq!(questions.lines().count(), 24);
 
     let cluster = Cluster::start(&site, 3);
     for (number, question) in questions.lines().enumerate() {

@@ -67,6 +67,10 @@ def answers(graph, is_undirected):
     yield "scc", {vertex: min(part) for part in nx.strongly_connected_components(graph) for vertex in part}
     yield "cdlp", communities(graph)
     yield "lcc", clustering(graph, is_undirected)
+    simple = nx.Graph(graph)
+    simple.remove_edges_from(list(nx.selfloop_edges(simple)))
+    yield "triangles", nx.triangles(simple)
+    yield "kcore", nx.core_number(simple)
 
 
 def write(name, rows):
