@@ -89,15 +89,20 @@ impl Traits {
     pub fn allows_renumbering(&self) -> bool {
         !self.sends_by_id
             && self.edges != Edges::Own
-            && self.in_edges != InEdges::Listed
+            && !self.in_edges.are_listed()
             && self.properties.is_empty()
+    }
+
+    /// Whether the edges of a hub may lie with their targets. The lists of in-edges bring them together again.
+    pub fn allows_split_hubs(&self) -> bool {
+        self.edges != Edges::Own || self.in_edges.are_listed()
     }
 
     /// The layout on which a job runs best.
     pub fn layout(&self, spec: &JobSpec) -> Layout {
         Layout {
             both_ways: self.edges == Edges::Both || spec.input.undirected,
-            split_hubs: self.edges != Edges::Own,
+            split_hubs: self.allows_split_hubs(),
             regions: self.may_settle(spec),
             // Whether they are found depends on the memory at hand, and changes the order of sums.
             communities: self.allows_renumbering() && !spec.repeatable,

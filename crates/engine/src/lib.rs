@@ -18,6 +18,7 @@ mod frames;
 mod in_edges;
 mod initial;
 mod need;
+mod paged_lists;
 mod parallel;
 mod partition;
 mod plan;

@@ -167,16 +167,16 @@ impl Need {
             share_bytes += vertices * (2 * (8 + value_bytes) + 8 + merging_bytes);
         }
         let (mut in_edge_bytes, mut in_edge_thread_bytes) = (0, 0);
-        if mode.in_edges != InEdges::Ignored {
+        share_bytes += if mode.in_edges == InEdges::Ignored { 0 } else { vertices * IN_DEGREE_BYTES };
+        if mode.in_edges.are_followed() {
             let mirrors = if counts.slots > 0 { counts.slots } else { rows }.min(counts.exits + vertices);
-            share_bytes +=
-                mirrors * MIRROR_NUMBERING_BYTES.max(8 + message_bytes) + vertices * IN_DEGREE_BYTES;
+            share_bytes += mirrors * MIRROR_NUMBERING_BYTES.max(8 + message_bytes);
             in_edge_thread_bytes = BLOCK_SENDERS as u64 * message_bytes + IN_EDGE_BATCH_BYTES;
             // Rows, senders and the others' mirrors each have a number. A message for a mirror waits in a frame.
             in_edge_bytes = (rows + counts.hub_rows + counts.senders + counts.arrivals) * 4
                 + mirrors * (4 + message_bytes);
-            in_edge_bytes += if mode.in_edges == InEdges::Listed { edges * (8 + weight_bytes) } else { 0 };
         }
+        in_edge_bytes += if mode.in_edges.are_listed() { edges * (8 + weight_bytes) } else { 0 };
         // A job that settles indexes the hubs' edges once for each thread. Any other does for each partition, and keeps the rows' targets.
         let (hub_indexes, target_bytes) = match mode.settle {
             true => (mode.threads, 0),

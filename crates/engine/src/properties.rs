@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::spill::sorter::{Merge, Sorter};
-use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Spill, parallel_map};
+use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Spill, paged_lists, parallel_map};
 
 /// Pages are small, because a lone vertex has a whole one copied.
 const PAGE_WORDS: usize = 4 << 10;
@@ -82,12 +82,11 @@ impl PropertyTable {
         let digest = sorters.iter().fold(0, |digest, sorter| sorter.lock().1.wrapping_add(digest));
         let shards = parallel_map(plan.shards.iter().zip(sorters), |(), (shard, sorter)| {
             mesh.interrupt().check()?;
-            ShardRows::write(
-                plan,
-                shard.ids.len(),
-                page_rows(row_words),
-                Merge::new(sorter.into_inner().0.finish()?),
-            )
+            let sorted = Merge::<Vec<u64>>::new(sorter.into_inner().0.finish()?);
+            let keep = |rows: &[Vec<u64>]| plan.pager.keep(PageKind::Tape, rows.concat());
+            let (first_rows, pages) =
+                paged_lists::write(sorted, shard.ids.len(), page_rows(row_words), keep)?;
+            Ok(ShardRows { first_rows, pages })
         })?;
         let rows: u64 = shards.iter().map(|it| it.first_rows.get(it.first_rows.len() - 1)).sum();
         let repeated = shards.iter().zip(&plan.shards).filter_map(|(ShardRows { first_rows, .. }, shard)| {
@@ -104,28 +103,6 @@ impl PropertyTable {
 
 fn page_rows(row_words: usize) -> usize {
     PAGE_WORDS.div_ceil(row_words)
-}
-
-impl ShardRows {
-    fn write(
-        plan: &Plan,
-        vertices: usize,
-        page_rows: usize,
-        mut sorted: Merge<Vec<u64>>,
-    ) -> Result<ShardRows> {
-        let (mut first_rows, mut pages, mut rows) = (Vec::with_capacity(vertices + 1), Vec::new(), 0);
-        while sorted.next_vertex().is_some() {
-            let mut page = Vec::<u64>::new();
-            for (vertex, row) in sorted.by_ref().take(page_rows) {
-                first_rows.resize(vertex as usize + 1, rows);
-                page.extend(row);
-                rows += 1;
-            }
-            pages.push(plan.pager.keep(PageKind::Tape, page)?);
-        }
-        first_rows.resize(vertices + 1, rows);
-        sorted.finish().map(|()| ShardRows { first_rows: Packed::new(&first_rows), pages })
-    }
 }
 
 /// Sends one thread's rows. A frame is a partition, and an array of ids that each have their row behind them.

@@ -204,6 +204,7 @@ enum InEdgesName {
     Ignored,
     Followed,
     Listed,
+    FollowedAndListed,
 }
 
 #[derive(Deserialize)]

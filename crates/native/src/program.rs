@@ -5,8 +5,8 @@
 
 use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Edges, InEdges, Master, Messages, Parameters, Precision, Program, Properties,
-    Vertex, VertexId, Weights, fail,
+    Declarations, Delivery, Edges, Master, Messages, Parameters, Precision, Program, Properties, Vertex,
+    VertexId, Weights, fail,
 };
 
 use crate::Library;
@@ -47,7 +47,7 @@ impl<S: Shape> Program for Native<S> {
         Ok(Native {
             needs_extras: !declarations.combines
                 || declarations.edges == Edges::Own
-                || declarations.in_edges == InEdges::Listed
+                || declarations.in_edges.are_listed()
                 || arguments.has_initial_values
                 || manifest.random,
             library,

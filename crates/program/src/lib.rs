@@ -261,8 +261,19 @@ pub enum InEdges {
     Ignored,
     /// It calls [`Vertex::in_degree`] or [`Vertex::send_to_in_neighbours`].
     Followed,
-    /// It may call [`Vertex::in_edges`] too. That takes a second copy of the edges, with all in-edges of a vertex on its worker.
+    /// It calls [`Vertex::in_degree`] or [`Vertex::in_edges`]. That takes a second copy of the edges, which may lie on disk.
     Listed,
+    FollowedAndListed,
+}
+
+impl InEdges {
+    pub const fn are_followed(self) -> bool {
+        matches!(self, InEdges::Followed | InEdges::FollowedAndListed)
+    }
+
+    pub const fn are_listed(self) -> bool {
+        matches!(self, InEdges::Listed | InEdges::FollowedAndListed)
+    }
 }
 
 /// When a program needs its messages.

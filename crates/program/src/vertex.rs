@@ -161,24 +161,19 @@ impl<'a, P: Program> Vertex<'a, P> {
     /// Returns all in-edges, in ascending order of source. The vertex stays free to send meanwhile. The program must
     /// declare [`InEdges::Listed`].
     pub fn in_edges(&self) -> impl Iterator<Item = InEdge> + use<'a, P> {
-        const {
-            assert!(
-                matches!(P::IN_EDGES, InEdges::Listed),
-                "a program that lists in-edges declares InEdges::Listed"
-            )
-        };
+        const { assert!(P::IN_EDGES.are_listed(), "a program that lists in-edges declares InEdges::Listed") };
         let reversed = (self.out_degree..self.out_degree + self.in_degree()).map(self.edge);
         reversed.map(|Edge { target, weight }| InEdge { source: target, weight })
     }
 
     /// Sends `message` back along every in-edge, through [`Program::along_edge`] if weights are used. The program must
-    /// declare [`Program::IN_EDGES`].
+    /// declare [`InEdges::Followed`].
     #[inline]
     pub fn send_to_in_neighbours(&mut self, message: P::Message) {
         const {
             assert!(
-                !matches!(P::IN_EDGES, InEdges::Ignored),
-                "a program that sends along in-edges declares IN_EDGES"
+                P::IN_EDGES.are_followed(),
+                "a program that sends along in-edges declares InEdges::Followed"
             )
         };
         self.host.send_to_in_neighbours(self.index, message);

@@ -34,6 +34,8 @@ def describe_program(host: Host) -> dict[str, Any]:
         raise CompileError(Place.of(program.function), reason)
     weights = "any" if program.along_edge or used & {Callback.EDGE, Callback.IN_EDGE} else "ignored"
     in_edges = "followed" if used & ON_IN_EDGES else "ignored"
+    if Callback.IN_EDGE in used:
+        in_edges = "followed_and_listed" if Callback.SEND_TO_IN_NEIGHBOURS in used else "listed"
     return {
         "version": VERSION,
         "name": program.name,
@@ -49,7 +51,7 @@ def describe_program(host: Host) -> dict[str, Any]:
         ],
         "parameters": [describe_parameter(parameter) for parameter in program.parameters],
         "edges": "own" if Callback.EDGE in used else "both" if program.undirected else "out",
-        "in_edges": "listed" if Callback.IN_EDGE in used else in_edges,
+        "in_edges": in_edges,
         "weights": "non_negative" if program.non_negative_weights else weights,
         "delivery": "any_order" if program.priority else "next_superstep",
         "sends_by_id": Callback.SEND in used,

@@ -30,7 +30,7 @@ pub(super) struct ShardIndex {
     pub from_hubs: Vec<NumberedBlock>,
     /// Each member that has mirrors of the shard's vertices, and those vertices in ascending order.
     pub mirrored: Vec<(Rank, Page)>,
-    /// For each vertex, how many in-edges those before it have. The last item is the total.
+    /// For each vertex, how many in-edges those before it have, and then the total. The lists of hubs may follow.
     pub first_edges: Packed,
     /// It is empty unless the program lists in-edges.
     pub lists: Vec<Page>,
@@ -39,6 +39,28 @@ pub(super) struct ShardIndex {
 impl InEdgeIndex {
     /// All members call this together.
     pub fn agree(mesh: &Mesh, plan: &Plan, spill: &Arc<Spill>, need: InEdges) -> Result<InEdgeIndex> {
+        let mut index = if need.are_followed() {
+            InEdgeIndex::agree_on_mirrors(mesh, plan)?
+        } else {
+            let bare = |shard: &Shard| ShardIndex {
+                id: shard.id,
+                own: Vec::new(),
+                from_hubs: Vec::new(),
+                mirrored: Vec::new(),
+                first_edges: Packed::new(&[]),
+                lists: Vec::new(),
+            };
+            InEdgeIndex { mirrors: Vec::new(), shards: plan.shards.iter().map(bare).collect() }
+        };
+        if need.are_listed() {
+            for (shard, lists) in index.shards.iter_mut().zip(lists::transpose(mesh, plan, spill)?) {
+                (shard.first_edges, shard.lists) = lists;
+            }
+        }
+        Ok(index)
+    }
+
+    fn agree_on_mirrors(mesh: &Mesh, plan: &Plan) -> Result<InEdgeIndex> {
         let ids = distinct_targets(mesh, plan)?;
         let (mut mirrors, mut end) = (vec![0..0; ids.len()], 0u32);
         for partition in plan.cuts.in_id_order() {
@@ -54,7 +76,7 @@ impl InEdgeIndex {
             number_own_blocks(plan, shard, &targets, buffers)
         })?;
         let told = tell_owners(mesh, plan, targets)?;
-        let mut shards =
+        let shards =
             parallel_map(plan.shards.iter().zip(blocks).zip(told), |buffer, ((shard, own), told)| {
                 let Told { mut degrees, mirrored } = told;
                 let from_hubs = number_hub_blocks(plan, shard, &mut degrees, buffer)?;
@@ -70,12 +92,6 @@ impl InEdgeIndex {
                     lists: Vec::new(),
                 })
             })?;
-        if need == InEdges::Listed {
-            shards
-                .iter_mut()
-                .zip(lists::transpose(mesh, plan, spill)?)
-                .for_each(|(shard, pages)| shard.lists = pages);
-        }
         Ok(InEdgeIndex { mirrors, shards })
     }
 }

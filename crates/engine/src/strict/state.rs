@@ -147,7 +147,9 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             let value = &mut values[vertex];
             let edge = &move |nth| {
                 let (target, weight) = match in_edges {
-                    Some(in_edges) if nth >= out_degree => in_edges.in_edge(vertex, nth - out_degree),
+                    Some(lists) if nth >= out_degree => lists.edge(vertex, nth - out_degree),
+                    Some(lists) if outlet.degree == HUB => lists
+                        .edge(shard.ids.len() + outlet.place as usize - shard.partition.sender_count, nth),
                     _ => edges.out_edge(outlet.place as usize, nth as usize),
                 };
                 Edge { target, weight }

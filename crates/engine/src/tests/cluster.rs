@@ -226,7 +226,7 @@ fn partition_for(
     if traits.edges == Edges::Both {
         chunk.add_reversed();
     }
-    let cuts = Alone::cut(&chunk, 1, PARTITIONS, traits.edges != Edges::Own);
+    let cuts = Alone::cut(&chunk, 1, PARTITIONS, traits.allows_split_hubs());
     let ids: BTreeSet<u64> = chunk.sources.iter().chain(&chunk.targets).copied().collect();
     let name = |(id, mut partition): (PartitionId, Partition)| {
         partition.names = renumbering(id).map(|renumbering| {

@@ -1,6 +1,6 @@
 //! In-edges and waking all vertices, held to the harness.
 
-use lockstep_program::{InEdges, Master, Messages, Parameters, Program, Sum, Vertex, Weights};
+use lockstep_program::{Edges, InEdges, Master, Messages, Parameters, Program, Sum, Vertex, Weights};
 
 use super::cluster::{Cluster, Edge, THREE};
 use super::{assert_matches_serial_run, scramble, serial};
@@ -14,7 +14,8 @@ impl Program for Contrary {
     type Combiner = Sum<u64>;
     type Aggregator = ();
 
-    const IN_EDGES: InEdges = InEdges::Listed;
+    const EDGES: Edges = Edges::Own;
+    const IN_EDGES: InEdges = InEdges::FollowedAndListed;
     const WEIGHTS: Weights = Weights::Any;
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
@@ -23,6 +24,7 @@ impl Program for Contrary {
 
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         let listed = vertex.in_edges().flat_map(|edge| [edge.source, edge.weight.to_bits()]);
+        let listed = listed.chain(vertex.edges().flat_map(|edge| [edge.target, edge.weight.to_bits()]));
         let seen = listed.chain([vertex.id(), vertex.in_degree(), messages.combined()]);
         let dice = seen.fold(*vertex.value, |hash, item| scramble(hash ^ item));
         *vertex.value = dice;
