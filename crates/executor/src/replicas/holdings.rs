@@ -1,13 +1,13 @@
 //! Where the items that this member has received from its peers are kept.
 //!
 //! They are in memory up to an allowance, and beyond it in scratch files without names. A copy that finds no room is
-//! dropped, since a partition can be read or built again.
+//! dropped, since a partition can be read or built again. What arrives for its new owner waits in pages.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
-use lockstep_engine::{Error, Extent, Result, Scratch};
+use lockstep_engine::{Error, Extent, Page, PageBuffer, PageKind, Pager, Result, Scratch};
 use lockstep_protocol::Trouble;
 use lockstep_recovery::Item;
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ pub struct Replica {
 enum Frame {
     InMemory(Arc<Vec<u8>>),
     OnScratch(Arc<Extent>, u64),
+    Paged(Page),
 }
 
 /// Accounts for the copies that the state machine keeps for other members.
@@ -39,10 +40,15 @@ pub struct Holdings {
 
 /// The items of one round, as they arrive.
 pub struct Arrivals {
-    room: Room,
+    destination: Destination,
     whole: Vec<(Item, Arc<Replica>)>,
     /// `None` stands for an item that has been given up.
     partial: BTreeMap<Item, Option<Replica>>,
+}
+
+enum Destination {
+    Holder(Room),
+    Owner(Arc<Pager>),
 }
 
 /// What is left for the frames of one round. They share a file, which is freed with the last of them.
@@ -80,11 +86,12 @@ impl Replica {
         self.bytes().1 > 0
     }
 
-    /// Returns the bytes that it takes in memory, and on scratch.
+    /// Returns the bytes that it takes in memory, and on scratch. The pager accounts for its own.
     fn bytes(&self) -> (u64, u64) {
         self.frames.lock().iter().fold((0, 0), |(in_memory, on_scratch), frame| match frame {
             Frame::InMemory(bytes) => (in_memory + bytes.capacity() as u64, on_scratch),
             Frame::OnScratch(_, bytes) => (in_memory, on_scratch + bytes),
+            Frame::Paged(_) => (in_memory, on_scratch),
         })
     }
 
@@ -104,6 +111,7 @@ impl Frame {
         match self {
             Frame::InMemory(bytes) => Some(bytes.clone()),
             Frame::OnScratch(extent, _) => extent.read(&mut bytes).ok().map(|()| Arc::new(bytes)),
+            Frame::Paged(page) => page.read(&mut PageBuffer::default()).ok().map(|it| Arc::new(it.to_vec())),
         }
     }
 }
@@ -142,7 +150,7 @@ impl Holdings {
 
     pub(super) fn arrivals(&mut self) -> Arrivals {
         self.copies.retain(|copy| copy.strong_count() > 0);
-        Arrivals::new(self.room())
+        Arrivals::new(Destination::Holder(self.room()))
     }
 
     pub(super) fn count(&mut self, copy: &Arc<Replica>) {
@@ -166,26 +174,31 @@ impl Holdings {
 }
 
 impl Arrivals {
-    /// An owner's budget has room for its partitions.
-    pub fn for_owner() -> Arrivals {
-        Arrivals::new(Room { memory_bytes: u64::MAX, ..Room::default() })
+    pub fn for_owner(pager: Arc<Pager>) -> Arrivals {
+        Arrivals::new(Destination::Owner(pager))
     }
 
-    fn new(room: Room) -> Arrivals {
-        Arrivals { room, whole: Vec::new(), partial: BTreeMap::new() }
+    fn new(destination: Destination) -> Arrivals {
+        Arrivals { destination, whole: Vec::new(), partial: BTreeMap::new() }
     }
 
-    /// Takes the next frame of an item. An item that finds no room is given up.
-    pub fn receive(&mut self, Label { item, is_last }: Label, frame: Vec<u8>) {
+    /// Takes the next frame of an item. A holder gives up an item that finds no room.
+    pub fn receive(&mut self, Label { item, is_last }: Label, frame: Vec<u8>) -> Result<()> {
         let so_far = self.partial.remove(&item).unwrap_or_else(|| Some(Replica::default()));
-        let copy = so_far.and_then(|mut copy| {
-            copy.frames.get_mut().push(self.room.place(Arc::new(frame))?);
-            Some(copy)
+        let placed = match &mut self.destination {
+            _ if so_far.is_none() => None,
+            Destination::Holder(room) => room.place(Arc::new(frame)),
+            Destination::Owner(pager) => Some(Frame::Paged(pager.keep(PageKind::Temporary, frame)?)),
+        };
+        let copy = so_far.zip(placed).map(|(mut copy, frame)| {
+            copy.frames.get_mut().push(frame);
+            copy
         });
         match copy {
             Some(copy) if is_last => self.whole.push((item, Arc::new(copy))),
             copy => drop(self.partial.insert(item, copy)),
         }
+        Ok(())
     }
 
     /// Returns the items that have been kept, and whether those are all.
@@ -226,14 +239,15 @@ mod tests {
         (0..1_500_000u32).map(|it| (it % 251) as u8).collect()
     }
 
+    fn send_content(arrivals: &mut Arrivals) {
+        let mut receive = |frame: Vec<u8>| arrivals.receive(frames::split(&frame).unwrap().1, frame);
+        frames::encode(Item::Graph(PartitionId(3)), &content(), &mut receive).unwrap();
+    }
+
     /// Returns the copy, if it was kept.
     fn deliver(holdings: &mut Holdings) -> Option<Arc<Replica>> {
         let mut arrivals = holdings.arrivals();
-        let mut receive = |frame: Vec<u8>| {
-            arrivals.receive(frames::split(&frame).unwrap().1, frame);
-            Ok(())
-        };
-        frames::encode(Item::Graph(PartitionId(3)), &content(), &mut receive).unwrap();
+        send_content(&mut arrivals);
         let (mut copies, has_kept_all) = arrivals.finish();
         assert_eq!(has_kept_all, copies.len() == 1);
         copies.pop().map(|(_, copy)| copy).inspect(|copy| holdings.count(copy))
@@ -249,6 +263,16 @@ mod tests {
         assert_eq!((holdings.bytes().0, copy.read()), (0, Some(content())));
         drop(copy);
         assert_eq!(holdings.bytes(), (0, 0));
+    }
+
+    #[test]
+    fn what_arrives_for_its_owner_takes_no_more_memory_than_pages_may() {
+        let pager = Pager::new(std::env::temp_dir());
+        pager.allow(1 << 20).unwrap();
+        let mut arrivals = Arrivals::for_owner(pager.clone());
+        send_content(&mut arrivals);
+        assert!(pager.held_bytes() <= 1 << 20 && pager.scratch_bytes() > 400_000);
+        assert_eq!(arrivals.finish().0[0].1.read(), Some(content()));
     }
 
     #[test]
@@ -270,7 +294,7 @@ mod tests {
         let copy = deliver(&mut holdings).unwrap();
         match &mut copy.frames.lock()[2] {
             Frame::InMemory(frame) => Arc::make_mut(frame)[1000] ^= 1,
-            Frame::OnScratch(..) => unreachable!("there is memory for all"),
+            _ => unreachable!("there is memory for all"),
         }
         assert!(copy.read().is_none() && !copy.is_sound());
     }

@@ -33,7 +33,7 @@ pub fn transfer(
     survey: Option<&Survey>,
     outgoing: Vec<Outgoing>,
 ) -> Result<Event> {
-    exchange(mesh, budget, survey, outgoing, Arrivals::for_owner())
+    exchange(mesh, budget, survey, outgoing, Arrivals::for_owner(budget.pager.clone()))
 }
 
 /// Hands `send` the frames of an item, or gives the item back if its source is damaged.
@@ -72,8 +72,7 @@ fn exchange(
     let arrivals = Mutex::new(arrivals);
     let receive = |_, _, frame: Vec<u8>| {
         let (_, label) = frames::split(&frame).ok_or_else(Error::malformed_frame)?;
-        arrivals.lock().receive(label, frame);
-        Ok(())
+        arrivals.lock().receive(label, frame)
     };
     let partition_bytes = outgoing.iter().filter_map(|outgoing| match &outgoing.source {
         Source::Partition(partition) => Some(2 * partition.bytes()),
