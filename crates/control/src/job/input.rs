@@ -17,6 +17,11 @@ const EDGES_PER_PARTITION: u64 = 1 << 20;
 /// Every member keeps tables of all partitions, so a small graph on a wide cluster is not cut much finer.
 const AMPLE_PARTITIONS: u32 = 4096;
 
+/// Few workers may have more than this many partitions each, up to [`FEW_WORKERS_PARTITIONS`] in all. The memory for building one
+/// then does not grow with a worker's share.
+const USUAL_MOST_PARTITIONS_EACH: u32 = 256;
+const FEW_WORKERS_PARTITIONS: u32 = 16_384;
+
 /// A listing that is refused is tried once more after this long, since it may have met a remount or a misread.
 const SECOND_LISTING_DELAY: Duration = Duration::from_millis(250);
 
@@ -34,7 +39,8 @@ pub(super) fn partitions(pinned: &PinnedInput, input: &InputSpec, workers: u32) 
     }
     let fewest_each = (AMPLE_PARTITIONS / workers).clamp(4, 16);
     let each = (estimated_edges(pinned, input) / u64::from(workers)).div_ceil(EDGES_PER_PARTITION);
-    workers.saturating_mul(each.clamp(fewest_each.into(), 256) as u32).min(MOST_PARTITIONS)
+    let most_each = USUAL_MOST_PARTITIONS_EACH.max(FEW_WORKERS_PARTITIONS / workers);
+    workers.saturating_mul(each.clamp(fewest_each.into(), most_each.into()) as u32).min(MOST_PARTITIONS)
 }
 
 /// Gives a queued job's input, with a listing in the store that this build can read. Usually the submitter has put it there.
