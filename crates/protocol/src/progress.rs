@@ -234,6 +234,8 @@ pub struct Footprint {
     pub doubt_bytes: u64,
     /// The same for the pages.
     pub page_doubt_bytes: u64,
+    /// The same for the fixed bytes. It includes the slack that a job can do without.
+    pub fixed_doubt_bytes: u64,
 }
 
 impl Footprint {
@@ -241,7 +243,14 @@ impl Footprint {
     pub const THREAD_BYTES: u64 = 8 << 20;
 
     pub const fn in_memory(fixed_bytes: u64, partition_bytes: u64) -> Footprint {
-        Footprint { fixed_bytes, partition_bytes, page_bytes: 0, doubt_bytes: 0, page_doubt_bytes: 0 }
+        Footprint {
+            fixed_bytes,
+            partition_bytes,
+            page_bytes: 0,
+            doubt_bytes: 0,
+            page_doubt_bytes: 0,
+            fixed_doubt_bytes: 0,
+        }
     }
 
     /// Returns the least memory for so many `partitions`.
@@ -280,7 +289,7 @@ impl Footprint {
     pub fn in_doubt_up_to(self, enough: Footprint) -> Footprint {
         let enough = enough.max_without_doubt(self);
         Footprint {
-            fixed_bytes: enough.fixed_bytes,
+            fixed_doubt_bytes: enough.fixed_bytes - self.fixed_bytes,
             doubt_bytes: enough.partition_bytes - self.partition_bytes,
             page_doubt_bytes: enough.page_bytes.saturating_sub(self.page_bytes),
             ..self
@@ -291,7 +300,10 @@ impl Footprint {
     pub fn beyond_doubt(self) -> Footprint {
         Footprint {
             page_bytes: self.page_bytes.saturating_add(self.page_doubt_bytes),
-            ..Footprint::in_memory(self.fixed_bytes, self.partition_bytes.saturating_add(self.doubt_bytes))
+            ..Footprint::in_memory(
+                self.fixed_bytes.saturating_add(self.fixed_doubt_bytes),
+                self.partition_bytes.saturating_add(self.doubt_bytes),
+            )
         }
     }
 

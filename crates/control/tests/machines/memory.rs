@@ -168,3 +168,15 @@ fn a_job_pauses_while_the_scratch_space_of_the_survivors_cannot_hold_its_pages()
     world.run(MOMENT);
     world.assert_job(Running, 2, "");
 }
+
+#[test]
+fn the_slack_in_a_refusals_advice_leaves_out_no_worker_that_is_large_enough() {
+    let mut world = World::with_workers(2);
+    let small = world.add_worker_with(|config| config.memory_bytes = 50 << 20);
+    world.submit("job", spec("out", 3));
+    world.executor(small).progress.phase = Phase::Loading;
+    world.complain(small, Trouble::OutOfMemory(footprint(10, 3).in_doubt_up_to(footprint(54, 4))));
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.plan().members, 3);
+}
