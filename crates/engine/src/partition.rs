@@ -52,7 +52,13 @@ pub(crate) struct BlockPage {
 
 impl BlockPage {
     pub fn new(block: Block, pager: &Arc<Pager>, kind: PageKind) -> Result<BlockPage> {
-        Ok(BlockPage { rows: block.view().row_count(), page: pager.keep(kind, block.into_words())? })
+        let words = block.into_words();
+        // SAFETY: these are a block's words.
+        let view = unsafe { BlockView::new(&words) };
+        // Busy supersteps read the other kinds, and should not have to decompress them.
+        let (rows, ids) =
+            (view.row_count(), (kind == PageKind::Partition).then(|| view.targets.place_in(&words)));
+        Ok(BlockPage { rows, page: pager.keep_with_ids(kind, words, ids)? })
     }
 
     pub fn page(&self) -> &Page {
@@ -147,6 +153,11 @@ impl PagedPartition {
     /// Returns its whole size, wherever its pages lie.
     pub fn bytes(&self) -> usize {
         self.pages().map(Page::len).sum::<usize>() + self.resident_bytes()
+    }
+
+    /// Returns how much smaller its pages are for being compressed on scratch.
+    pub(crate) fn compression_gain_bytes(&self) -> usize {
+        self.pages().map(|page| page.len().saturating_sub(page.stored_bytes())).sum()
     }
 
     /// Returns the size of what is not in pages, without any index by sender.

@@ -15,7 +15,7 @@ pub use alone::Alone;
 pub use compact::ascending::Ascending;
 pub use compact::bytes;
 pub use compact::numbering::Numbering;
-pub use compact::packed::Packed;
+pub use compact::packed::{ListPlace, Packed};
 pub use compact::strings::{StringCursor, Strings};
 pub use compact::words;
 pub use cut::choose::{Resample, Team};

@@ -19,7 +19,7 @@ use crate::{Page, PageBuffer, PageKind, Pager, ReadAhead, Result, parallel_map_o
 
 /// What one block has in one wave.
 struct Cell {
-    /// This holds [`Run`]s in the order of their stripes, and then their targets.
+    /// This holds [`Run`]s in the order of their stripes, and then their targets in the order of their rows, which compresses.
     targets: Page,
     sparse: Option<Tile>,
     /// Each comes with its stripe, and they ascend.
@@ -95,11 +95,14 @@ impl Tiling<'_> {
 
     /// The `rows` of the block, which has this `place` among the shards' blocks, are in the order of their stripes.
     fn cell(&self, place: (u32, u32), block: BlockView, rows: &[(u32, Rows)]) -> Result<Cell> {
-        let (mut runs, mut first_target) = (Vec::with_capacity(rows.len()), 0);
-        for &(stripe, rows) in rows {
-            let len = rows.range().len() as u32;
-            runs.push(Run { stripe, first_row: 0, len, first_target });
-            first_target += len;
+        let run =
+            |&(stripe, rows): &(u32, Rows)| Run { stripe, len: rows.range().len() as u32, ..Run::zeroed() };
+        let (mut runs, mut by_row) = (Vec::from_iter(rows.iter().map(run)), Vec::from_iter(0..rows.len()));
+        by_row.sort_unstable_by_key(|&member| rows[member].1.range().start);
+        let mut first_target = 0;
+        for &member in &by_row {
+            runs[member].first_target = first_target;
+            first_target += runs[member].len;
         }
         let mut tile_of = |members: &[usize]| {
             let mut first_row = 0;
@@ -126,8 +129,14 @@ impl Tiling<'_> {
         let sparse = (!sparse.is_empty()).then(|| tile_of(&sparse)).transpose()?;
         let mut targets = Vec::new();
         words::put(&mut targets, &runs);
-        block.targets.put_words(rows.iter().map(|(_, rows)| rows.range()), &mut targets);
-        Ok(Cell { targets: self.pager.keep(PageKind::Temporary, targets)?, sparse, dense })
+        let start = targets.len();
+        block.targets.put_words(by_row.iter().map(|&member| rows[member].1.range()), &mut targets);
+        let ids = Packed::view(&mut &targets[start..]).place_in(&targets);
+        Ok(Cell {
+            targets: self.pager.keep_with_ids(PageKind::Temporary, targets, Some(ids))?,
+            sparse,
+            dense,
+        })
     }
 
     /// The `cells` are in the order of their blocks. `edges` has the member's edges to each partition.

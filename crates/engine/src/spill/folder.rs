@@ -35,16 +35,17 @@ impl Folder {
         *self.when_full.lock() = Some(maker);
     }
 
-    /// Lets `append` write to `scratch`, which is created if need be. If the disk is full, it tries again as room is made.
+    /// Lets `append` write to `scratch`, which is [opened](Scratch::open) if need be. If the disk is full, it tries again as room is made.
     pub fn write(
         &self,
         scratch: &mut Option<Scratch>,
+        is_direct: bool,
         own_bytes: u64,
         append: impl Fn(&mut Scratch) -> io::Result<Extent>,
     ) -> Result<Extent> {
         let mut append = || match &mut *scratch {
             Some(scratch) => append(scratch),
-            none => append(none.insert(Scratch::create(&self.path)?)),
+            none => append(none.insert(Scratch::open(&self.path, is_direct)?)),
         };
         let is_full = |written: &io::Result<Extent>| {
             written

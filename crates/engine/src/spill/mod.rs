@@ -2,6 +2,7 @@
 
 pub mod folder;
 pub mod pager;
+mod prefetcher;
 pub mod read_ahead;
 pub mod scratch;
 pub mod sorter;

@@ -13,14 +13,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use bytemuck::Pod;
+use lockstep_graph::ListPlace;
 use parking_lot::Mutex;
 
 use super::folder::{Folder, MakeRoom};
-use crate::{Caller, Error, Extent, Result, Scratch};
+use super::prefetcher::Prefetcher;
+use super::scratch::AlignedBuffer;
+use crate::{Caller, Error, Extent, Result, SCRATCH_USAGE, Scratch};
 
 /// A new file is begun once the last has this share of what its kind has on scratch, which keeps the open files few.
 const FILE_SHARE: u64 = 8;
 const LEAST_FILE_BYTES: u64 = 1 << 20;
+/// The buffers for reading ahead take up to this share of the allowance.
+const PREFETCH_SHARE: u64 = 4;
 
 /// What memory is used for, from the use that gains least by it to the one that gains most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +53,7 @@ impl PageKind {
         matches!(self, PageKind::Partition | PageKind::Temporary | PageKind::HubEdges)
     }
 
-    /// Such a page is dropped soon after it is read, so it would be a waste to have the page cache write it back then.
+    /// Such a page is read through the page cache, where it may still be. The others are read with direct I/O.
     fn is_read_once(self) -> bool {
         matches!(self, PageKind::Temporary | PageKind::Messages)
     }
@@ -57,7 +62,10 @@ impl PageKind {
 pub struct Pager {
     folder: Folder,
     allowance_bytes: AtomicU64,
+    /// This is what the prefetcher leaves of the allowance.
+    most_held_bytes: AtomicU64,
     held_bytes: AtomicU64,
+    prefetcher: Arc<Prefetcher>,
     serials: AtomicU64,
     failed_reads: AtomicU64,
     /// The pages that are in memory, in the order in which they are evicted.
@@ -91,6 +99,8 @@ struct Entry {
     pager: Arc<Pager>,
     key: Key,
     len: usize,
+    /// These are compressed while the page is on scratch.
+    ids: Option<ListPlace>,
     /// It is taken only when the entry is dropped.
     place: Mutex<Option<Place>>,
 }
@@ -122,7 +132,8 @@ impl<T: Pod + Send + Sync> Items for Vec<T> {
 #[derive(Default)]
 pub struct PageBuffer {
     held: Option<Arc<Held>>,
-    words: Vec<u64>,
+    from_scratch: AlignedBuffer,
+    decompressed: AlignedBuffer,
 }
 
 impl Pager {
@@ -131,7 +142,9 @@ impl Pager {
         Arc::new(Pager {
             folder: Folder::new(folder, "cannot spill the graph's pages to"),
             allowance_bytes: u64::MAX.into(),
+            most_held_bytes: u64::MAX.into(),
             held_bytes: 0.into(),
+            prefetcher: Arc::default(),
             serials: 0.into(),
             failed_reads: 0.into(),
             held: Mutex::default(),
@@ -142,6 +155,8 @@ impl Pager {
     /// Sets how much memory the pages and reservations may take together, and evicts the pages that exceed it.
     pub fn allow(&self, bytes: u64) -> Result<()> {
         self.allowance_bytes.store(bytes, Relaxed);
+        let bytes = bytes - self.prefetcher.allow(bytes / PREFETCH_SHARE);
+        self.most_held_bytes.store(bytes, Relaxed);
         while self.held_bytes() > bytes && self.evict_one_below(PageKind::Working)? {}
         Ok(())
     }
@@ -170,9 +185,10 @@ impl Pager {
 
     /// Takes so many `bytes` of the allowance, if that is possible by evicting pages of lower kinds.
     pub fn reserve(self: &Arc<Self>, kind: PageKind, bytes: u64) -> Result<Option<Reservation>> {
-        let fits = |held: u64| held.checked_add(bytes).filter(|&held| held <= self.allowance_bytes());
+        let most_bytes = self.most_held_bytes.load(Relaxed);
+        let fits = |held: u64| held.checked_add(bytes).filter(|&held| held <= most_bytes);
         while self.held_bytes.fetch_update(Relaxed, Relaxed, fits).is_err() {
-            if bytes > self.allowance_bytes() || !self.evict_one_below(kind)? {
+            if bytes > most_bytes || !self.evict_one_below(kind)? {
                 return Ok(None);
             }
         }
@@ -180,35 +196,49 @@ impl Pager {
     }
 
     /// Makes a page of the `items`, without copying them if there is room in memory.
-    pub fn keep<T: Pod + Send + Sync>(self: &Arc<Self>, kind: PageKind, mut items: Vec<T>) -> Result<Page> {
+    pub fn keep<T: Pod + Send + Sync>(self: &Arc<Self>, kind: PageKind, items: Vec<T>) -> Result<Page> {
+        self.keep_with_ids(kind, items, None)
+    }
+
+    /// As [`Self::keep`], for items that may hold a list of `ids`, which then takes less room on scratch.
+    pub fn keep_with_ids<T: Pod + Send + Sync>(
+        self: &Arc<Self>,
+        kind: PageKind,
+        mut items: Vec<T>,
+        ids: Option<ListPlace>,
+    ) -> Result<Page> {
         let len = items.bytes().len();
         let Some(_reservation) = self.reserve(kind, len as u64)? else {
-            return self.write(kind, items.bytes());
+            return Ok(self.page(kind, len, ids, self.append(kind, items.bytes(), ids)?));
         };
         items.shrink_to_fit();
         let page =
-            self.page(kind, len, Place::Memory(Arc::new(Held { items: Box::new(items), _reservation })));
+            self.page(kind, len, ids, Place::Memory(Arc::new(Held { items: Box::new(items), _reservation })));
         self.held.lock().insert(page.0.key, Arc::downgrade(&page.0));
         Ok(page)
     }
 
     /// Makes a page on scratch, whether or not there is room in memory.
     pub fn write(self: &Arc<Self>, kind: PageKind, bytes: &[u8]) -> Result<Page> {
-        Ok(self.page(kind, bytes.len(), self.append(kind, bytes)?))
+        Ok(self.page(kind, bytes.len(), None, self.append(kind, bytes, None)?))
     }
 
-    fn page(self: &Arc<Self>, kind: PageKind, len: usize, place: Place) -> Page {
+    fn page(self: &Arc<Self>, kind: PageKind, len: usize, ids: Option<ListPlace>, place: Place) -> Page {
         let key = (kind, self.serials.fetch_add(1, Relaxed).reverse_bits());
         let place = Mutex::new(Some(place));
-        Page(Arc::new(Entry { pager: self.clone(), key, len, place }))
+        Page(Arc::new(Entry { pager: self.clone(), key, len, ids, place }))
     }
 
-    fn append(&self, kind: PageKind, bytes: &[u8]) -> Result<Place> {
+    fn append(&self, kind: PageKind, bytes: &[u8], ids: Option<ListPlace>) -> Result<Place> {
+        let compressed = ids.map(|ids| ids.compress(bytes));
+        let bytes = compressed.as_deref().unwrap_or(bytes);
         let files = &self.files[kind as usize];
         let mut file = Caller::waiting(|| files.newest.lock());
         let own_bytes = self.scratch_bytes();
         file.take_if(|file| file.bytes() >= LEAST_FILE_BYTES.max(files.bytes.load(Relaxed) / FILE_SHARE));
-        let extent = self.folder.write(&mut file, own_bytes, |file| file.append_uncached(bytes))?;
+        let extent = self
+            .folder
+            .write(&mut file, !kind.is_read_once(), own_bytes, |file| file.append_uncached(bytes))?;
         files.bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(Place::Scratch(Arc::new(extent), self.failed_reads.load(Relaxed)))
     }
@@ -220,7 +250,7 @@ impl Pager {
         if let Some(entry) = victim.upgrade()
             && let Place::Memory(held) = entry.place()
         {
-            let written = self.append(entry.key.0, held.items.bytes());
+            let written = self.append(entry.key.0, held.items.bytes(), entry.ids);
             *entry.place.lock() =
                 Some(written.inspect_err(|_| _ = self.held.lock().insert(entry.key, victim))?);
         }
@@ -255,7 +285,7 @@ impl Drop for Entry {
         match self.place.get_mut().take() {
             Some(Place::Scratch(extent, _)) => {
                 let (kind, files) = (self.key.0, &self.pager.files[self.key.0 as usize]);
-                if files.bytes.fetch_sub(self.len as u64, Relaxed) == self.len as u64 {
+                if files.bytes.fetch_sub(extent.bytes() as u64, Relaxed) == extent.bytes() as u64 {
                     drop(files.newest.try_lock().and_then(|mut file| file.take()));
                 }
                 Caller::waiting(|| {
@@ -276,6 +306,14 @@ impl Page {
         self.len() == 0
     }
 
+    /// Returns the room that it takes where it lies now.
+    pub fn stored_bytes(&self) -> usize {
+        match self.0.place() {
+            Place::Memory(_) => self.len(),
+            Place::Scratch(extent, _) => extent.bytes(),
+        }
+    }
+
     /// Reads a page that was made of such items.
     pub fn read_as<'a, T: Pod>(&self, buffer: &'a mut PageBuffer) -> Result<&'a [T]> {
         self.read(buffer).map(bytemuck::cast_slice)
@@ -288,19 +326,25 @@ impl Page {
             Place::Memory(held) => return Ok(buffer.held.insert(held).items.bytes()),
             Place::Scratch(extent, _) => extent,
         };
-        let words = self.len().div_ceil(size_of::<u64>());
-        if buffer.words.len() < words {
-            buffer.words = Vec::new();
-            buffer.words = vec![0; words];
-        }
-        let bytes = &mut bytemuck::cast_slice_mut(&mut buffer.words)[..self.len()];
-        Caller::waiting(|| extent.read_page(bytes)).map_err(|error| {
-            self.0.pager.failed_reads.fetch_add(1, Relaxed);
-            let folder = self.0.pager.folder.path().display();
-            Error::broken(format!("cannot read a page of the graph back from {folder}: {error}"))
-        })?;
-        if !self.0.key.0.is_read_once() {
-            Caller::waiting(|| extent.uncache());
+        let Entry { pager, key: (kind, serial), len, ids, .. } = &*self.0;
+        let blocks = buffer.from_scratch.blocks(extent.bytes());
+        let read = || match extent.is_direct() {
+            true => pager.prefetcher.read(*serial, &extent, blocks),
+            false => extent.read_cached(blocks),
+        };
+        Caller::waiting(|| SCRATCH_USAGE.wait_for(read)).and_then(|()| extent.verify(blocks)).map_err(
+            |error| {
+                pager.failed_reads.fetch_add(1, Relaxed);
+                let folder = pager.folder.path().display();
+                Error::broken(format!("cannot read a page of the graph back from {folder}: {error}"))
+            },
+        )?;
+        let Some(ids) = ids else { return Ok(&buffer.from_scratch.blocks(*len)[..*len]) };
+        let bytes = &mut buffer.decompressed.blocks(*len)[..*len];
+        ids.decompress(&blocks[..extent.bytes()], bytes);
+        if kind.is_read_once() {
+            // The plan holds many of these at once.
+            buffer.from_scratch = AlignedBuffer::default();
         }
         Ok(bytes)
     }
@@ -315,16 +359,20 @@ impl Page {
         matches!(self.0.place(), Place::Scratch(..))
     }
 
-    /// Has the kernel begin to read the page if it is on scratch, and returns whether it is.
+    /// Begins to read the page in the background if it is on scratch, and returns whether it is.
     pub fn read_ahead(&self) -> bool {
         let Place::Scratch(extent, _) = self.0.place() else { return false };
-        Caller::waiting(|| extent.read_ahead());
+        Caller::waiting(|| match extent.is_direct() {
+            true => self.0.pager.prefetcher.request(self.0.key.1, &extent),
+            false => extent.read_ahead(),
+        });
         true
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use lockstep_graph::{Packed, words};
     use lockstep_protocol::Trouble;
 
     use super::PageKind::*;
@@ -360,6 +408,50 @@ mod tests {
         let [.., freed, _, last] = pages;
         drop(freed);
         assert_eq!(contents(&last), all[6]);
+    }
+
+    #[test]
+    fn pages_read_back_in_any_order_on_any_thread_whatever_was_read_ahead() {
+        let (pager, _folder) = pager(8 << 20);
+        let bytes = |nth: usize| Vec::from_iter((0..nth * nth * 997).map(|it| ((it + nth) % 251) as u8));
+        let mut pages = Vec::from_iter((0..40).map(|nth| pager.write(Tape, &bytes(nth)).unwrap()));
+        pages.iter().rev().for_each(|page| assert!(page.read_ahead()));
+        pages.truncate(37);
+        std::thread::scope(|scope| {
+            for step in [1, 5, 36] {
+                let pages = &pages;
+                scope.spawn(move || {
+                    for nth in (0..2 * pages.len()).map(|turn| turn * step % pages.len()) {
+                        pages[(nth + 1) % pages.len()].read_ahead();
+                        assert!(contents(&pages[nth]) == bytes(nth), "page {nth}");
+                    }
+                });
+            }
+        });
+    }
+
+    #[test]
+    fn ascending_runs_of_ids_take_less_room_on_scratch_and_read_back_the_same() {
+        for (count, gap, most_bits) in [(0, 1, 0), (1, 1, 0), (50_000, 3, 4), (50_000, u64::MAX / 50_000, 51)]
+        {
+            let ids =
+                Vec::from_iter([0..count, 0..count / 100].into_iter().flatten().map(|nth| nth * gap + 1));
+            let mut words = Vec::new();
+            words::put(&mut words, b"before");
+            let start = words.len();
+            Packed::new(&ids).put_words(std::iter::once(0..ids.len()), &mut words);
+            words::put(&mut words, b"after");
+            let place = Packed::view(&mut &words[start..]).place_in(&words);
+
+            let (pager, _folder) = pager(u64::MAX);
+            let evicted = pager.keep_with_ids(Partition, words.clone(), Some(place)).unwrap();
+            pager.allow(0).unwrap();
+            for page in [evicted, pager.keep_with_ids(Temporary, words.clone(), Some(place)).unwrap()] {
+                assert!(page.read_as::<u64>(&mut PageBuffer::default()).unwrap() == words);
+                assert!(page.stored_bytes() <= 100 + ids.len() * most_bits / 8, "{}", page.stored_bytes());
+            }
+            assert_eq!(pager.scratch_bytes(), 0);
+        }
     }
 
     #[test]

@@ -3,13 +3,14 @@
 use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use lockstep_store::calls::Calls;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Caller, SCRATCH_USAGE};
@@ -18,7 +19,7 @@ use crate::{Caller, SCRATCH_USAGE};
 pub static SCRATCH_CALLS: Calls = Calls::new();
 
 const FREED_AT_ONCE_BYTES: u64 = 256 << 20;
-/// The page cache and the file system free only whole blocks of this size.
+/// The page cache and the file system free only whole blocks of this size, and direct I/O reads only such.
 const BLOCK_BYTES: u64 = 4096;
 /// Writing back begins after each such step, and what was written this many steps before is dropped from the page cache.
 const WRITE_BEHIND_BYTES: u64 = 4 << 20;
@@ -43,15 +44,36 @@ struct OpenFile {
     folder: Arc<str>,
     /// It is taken only to be closed.
     file: Option<File>,
+    /// This is the same file, opened for direct I/O.
+    direct: Option<File>,
     /// Whether a read of it has failed.
     is_spoilt: AtomicBool,
     /// What it counts for in [`SCRATCH_USAGE`].
     charged_bytes: AtomicU64,
 }
 
+/// Memory that direct I/O can read into.
+#[derive(Default)]
+pub(super) struct AlignedBuffer(Vec<u8>);
+
+impl AlignedBuffer {
+    /// Returns whole blocks with room for so many `bytes`. They keep their contents unless the buffer has to grow.
+    pub fn blocks(&mut self, bytes: usize) -> &mut [u8] {
+        let block_bytes = BLOCK_BYTES as usize;
+        let bytes = bytes.next_multiple_of(block_bytes);
+        if self.0.len() < bytes + block_bytes {
+            // The old memory is freed first.
+            self.0 = Vec::new();
+            self.0 = vec![0; bytes + block_bytes];
+        }
+        let start = self.0.as_ptr().addr().wrapping_neg() % block_bytes;
+        &mut self.0[start..start + bytes]
+    }
+}
+
 impl OpenFile {
     fn new(folder: Arc<str>, file: File) -> OpenFile {
-        OpenFile { folder, file: Some(file), is_spoilt: false.into(), charged_bytes: 0.into() }
+        OpenFile { folder, file: Some(file), direct: None, is_spoilt: false.into(), charged_bytes: 0.into() }
     }
 
     fn call<T>(&self, call: impl FnOnce(&File) -> T) -> T {
@@ -90,7 +112,7 @@ impl Drop for OpenFile {
                 self.call(|file| file.set_len(bytes)).ok();
             }
             let _call = SCRATCH_CALLS.begin(&self.folder);
-            drop(self.file.take());
+            drop((self.direct.take(), self.file.take()));
         });
         self.refund(self.charged_bytes.load(Relaxed));
     }
@@ -105,10 +127,21 @@ impl Scratch {
     }
 
     pub fn create(folder: &Path) -> io::Result<Scratch> {
+        Scratch::open(folder, false)
+    }
+
+    /// With `is_direct`, its pages are read without the page cache, if the file system can do that.
+    pub(super) fn open(folder: &Path, is_direct: bool) -> io::Result<Scratch> {
         let name = folder.to_string_lossy().into();
         let _call = SCRATCH_CALLS.begin(&name);
         std::fs::create_dir_all(folder)?;
-        Ok(Scratch { file: Arc::new(OpenFile::new(name, tempfile::tempfile_in(folder)?)), bytes: 0 })
+        let file = tempfile::tempfile_in(folder)?;
+        let (link, mut file) = (format!("/proc/self/fd/{}", file.as_raw_fd()), OpenFile::new(name, file));
+        if is_direct {
+            file.direct =
+                File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(link).ok();
+        }
+        Ok(Scratch { file: Arc::new(file), bytes: 0 })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<Extent> {
@@ -151,17 +184,39 @@ impl Extent {
     /// Replaces the contents of `into`.
     pub fn read(&self, into: &mut Vec<u8>) -> io::Result<()> {
         into.resize(self.bytes, 0);
-        self.read_exactly(into)
+        self.read_cached(into).and_then(|()| self.verify(into))
     }
 
-    /// Fills `into`, which has the extent's length.
-    pub(super) fn read_page(&self, into: &mut [u8]) -> io::Result<()> {
-        SCRATCH_USAGE.wait_for(|| self.read_exactly(into))
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
     }
 
-    /// Drops the extent from the page cache. If it has not been written back yet, this only begins that.
-    pub(super) fn uncache(&self) {
-        self.file.advise(self.offset, self.disk_bytes(), Advice::DontNeed);
+    pub(super) fn is_direct(&self) -> bool {
+        self.file.direct.is_some()
+    }
+
+    /// Reads the extent into the start of `into`, by way of the page cache.
+    pub(super) fn read_cached(&self, into: &mut [u8]) -> io::Result<()> {
+        self.file
+            .call(|file| file.read_exact_at(&mut into[..self.bytes], self.offset))
+            .map_err(|it| self.spoil(it))
+    }
+
+    /// Reads as much of a [direct](Self::is_direct) extent from `start` on as the `blocks` of an [`AlignedBuffer`] hold.
+    pub(super) fn read_directly(&self, start: usize, blocks: &mut [u8]) -> io::Result<()> {
+        let (file, bytes) =
+            (self.file.direct.as_ref().expect("it is direct"), blocks.len().min(self.bytes - start));
+        // The file may end within the last block, so that cannot be read exactly.
+        let (blocks, mut done) = (&mut blocks[..bytes.next_multiple_of(BLOCK_BYTES as usize)], 0);
+        while done < bytes {
+            match self.file.call(|_| file.read_at(&mut blocks[done..], self.offset + (start + done) as u64)) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok(count) => done += count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Has the kernel begin to read the extent.
@@ -197,12 +252,20 @@ impl Extent {
         self.file.call(|file| file.write_all_at(b"damage!", self.offset)).unwrap();
     }
 
-    fn read_exactly(&self, into: &mut [u8]) -> io::Result<()> {
-        let mut read = self.file.call(|file| file.read_exact_at(into, self.offset));
-        if read.is_ok() && xxh3_64(into) != self.checksum {
-            read = Err(io::Error::new(io::ErrorKind::InvalidData, "a scratch file came back changed"));
+    /// Checks that `read` starts with the bytes that were written.
+    pub(super) fn verify(&self, read: &[u8]) -> io::Result<()> {
+        match xxh3_64(&read[..self.bytes]) == self.checksum {
+            true => Ok(()),
+            false => {
+                Err(self
+                    .spoil(io::Error::new(io::ErrorKind::InvalidData, "a scratch file came back changed")))
+            }
         }
-        read.inspect_err(|_| self.file.is_spoilt.store(true, Relaxed))
+    }
+
+    fn spoil(&self, error: io::Error) -> io::Error {
+        self.file.is_spoilt.store(true, Relaxed);
+        error
     }
 
     /// Whether any read of its file has failed.

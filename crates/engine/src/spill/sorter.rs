@@ -71,7 +71,7 @@ impl Spill {
         }
         self.spilled_bytes.fetch_add(page.len() as u64, Relaxed);
         let append = |scratch: &mut Scratch| scratch.append(page);
-        self.folder.write(scratch, self.scratch_bytes.load(Relaxed), append).map(Page::Spilled)
+        self.folder.write(scratch, false, self.scratch_bytes.load(Relaxed), append).map(Page::Spilled)
     }
 }
 

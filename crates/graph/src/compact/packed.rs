@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use crate::bytes::{put_count, take_bytes, take_count};
-use crate::words;
+use crate::{Ascending, words};
 
 /// Encoded as the count, the width, the common high bits, and each id's low `width` bytes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -215,6 +215,58 @@ impl<'a> Packed<&'a [u8]> {
         Packed {
             shape: Shape { len: (low_bytes.len() - SLACK) / width, width, high_bits: head[1] },
             low_bytes,
+        }
+    }
+
+    /// Returns where this view lies in the `words` that it was taken from.
+    pub fn place_in(&self, words: &[u64]) -> ListPlace {
+        let start = self.low_bytes.as_ptr().addr() - words.as_ptr().addr();
+        assert!(start + self.low_bytes.len() <= size_of_val(words));
+        ListPlace { start, shape: self.shape }
+    }
+}
+
+/// Where some bytes hold a [`Packed`] list that consists of a few ascending runs. Such bytes can be compressed.
+#[derive(Clone, Copy)]
+pub struct ListPlace {
+    start: usize,
+    shape: Shape,
+}
+
+impl ListPlace {
+    /// So many ids are coded at a time, which stay in the first-level cache.
+    const BATCH_IDS: usize = 2048;
+
+    /// Returns all of the `bytes` around the list, followed by the list's runs as [`Ascending`] ones.
+    pub fn compress(self, bytes: &[u8]) -> Vec<u8> {
+        let (mut out, mut ids) = (Vec::with_capacity(bytes.len()), Vec::new());
+        out.extend_from_slice(&bytes[..self.start]);
+        out.extend_from_slice(&bytes[self.start + self.shape.len * self.shape.width..]);
+        for first in (0..self.shape.len).step_by(Self::BATCH_IDS) {
+            ids.clear();
+            ids.extend(
+                self.shape.unpack(&bytes[self.start..], first..self.shape.len.min(first + Self::BATCH_IDS)),
+            );
+            ids.chunk_by(|a, b| a <= b).for_each(|run| Ascending::put(run, &mut out));
+        }
+        out
+    }
+
+    /// Restores the `bytes` from what [`Self::compress`] has returned.
+    pub fn decompress(self, compressed: &[u8], bytes: &mut [u8]) {
+        let (before, rest) = bytes.split_at_mut(self.start);
+        let (mut list, after) = rest.split_at_mut(self.shape.len * self.shape.width);
+        let (around, mut runs) = compressed.split_at(before.len() + after.len());
+        before.copy_from_slice(&around[..self.start]);
+        after.copy_from_slice(&around[self.start..]);
+        let (mut ids, mut packed) = (Vec::new(), Vec::new());
+        while !list.is_empty() {
+            ids.clear();
+            packed.clear();
+            Ascending::borrow(&mut runs).expect("the runs make up the list").append_to(&mut ids);
+            self.shape.pack(&ids, &mut packed);
+            let run = list.split_off_mut(..packed.len() - SLACK).expect("a run is part of the list");
+            run.copy_from_slice(&packed[..run.len()]);
         }
     }
 }
