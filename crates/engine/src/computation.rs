@@ -117,7 +117,7 @@ pub struct Settings {
     pub combine: bool,
     /// Unless this is none, all members must have the memory for their slots' histories.
     pub compression: Compression,
-    /// Whether there is memory to index edges by sender, and if not, what that would take.
+    /// Whether there is memory to index edges by sender, or to queue all vertices of a job that settles, and if not, what that would take.
     pub index: Result<(), Footprint>,
     pub spill: Arc<Spill>,
     /// Freed after superstep 0.
@@ -191,7 +191,7 @@ impl<P: Program> AnyProgram for P {
         let (program, own_plan) = (self.clone(), plan.clone());
         let engine: Box<dyn Engine<P>> = match P::DELIVERY {
             Delivery::AnyOrder if settings.settle => {
-                Box::new(Settling::new(program, own_plan, settings.initial)?)
+                Box::new(Settling::new(program, own_plan, settings.initial, settings.index.is_ok())?)
             }
             _ => Box::new(Strict::new(program, own_plan, settings)?),
         };

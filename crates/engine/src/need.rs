@@ -18,8 +18,9 @@ const LEAST_WAVE_ROWS: u64 = 1 << 20;
 const LEAST_PAGE_BYTES: u64 = 16 << 20;
 /// Each vertex has a bit in up to five sets.
 const FLAG_BYTES: u64 = 1;
-/// The queue of a job that settles has up to five entries for every four vertices.
-const QUEUE_BYTES: u64 = 15;
+/// The queue of a job that settles has an entry for every fourth vertex. With room, it may have one more for each vertex.
+const QUEUE_BYTES: u64 = 3;
+const QUEUE_ENTRY_BYTES: u64 = 12;
 /// A thread holds a message for each slot of a stripe this many times: in the totals, in a tray, and in entries and a frame that
 /// grow by doubling.
 const STRIPE_COPIES: u64 = 6;
@@ -41,6 +42,8 @@ pub struct Counts {
     pub partitions: u64,
     /// This is the size of the partitions' own pages.
     pub partition_bytes: u64,
+    /// They take this much less for being compressed on scratch.
+    pub compression_gain_bytes: u64,
     /// This is the size of the ids, names, strings and hubs' degrees, which are always in memory.
     pub resident_bytes: u64,
     pub vertices: u64,
@@ -93,7 +96,8 @@ pub struct Need {
     pub hub_bytes: u64,
     /// This memory is needed too, and grows with the share.
     pub share_bytes: u64,
-    /// An index by sender would take this much more. It is 0 for a job that cannot do without one, whose share includes it.
+    /// An index by sender would take this much more. It is 0 for a job without a combiner, whose share includes it.
+    /// So does that of a job that settles, for which this is what a queue of all vertices would take more.
     pub index_bytes: u64,
     /// The pager must be allowed this much on top.
     pub least_page_bytes: u64,
@@ -101,6 +105,10 @@ pub struct Need {
     pub busy_page_bytes: u64,
     /// With this allowance, no page goes to scratch. What an allowance lacks of it must fit there.
     pub all_page_bytes: u64,
+    /// The pages take about this much in memory and on scratch together, if both are short and all vertices send.
+    pub tight_page_bytes: u64,
+    /// The pages take this much at the most while the plan is made.
+    pub planning_page_bytes: u64,
 }
 
 impl Counts {
@@ -110,6 +118,7 @@ impl Counts {
         for partition in partitions {
             counts.partitions += 1;
             counts.partition_bytes += (partition.bytes() - partition.resident_bytes()) as u64;
+            counts.compression_gain_bytes += partition.compression_gain_bytes() as u64;
             counts.resident_bytes += partition.resident_bytes() as u64;
             counts.senders += partition.senders();
             counts.edges += partition.edges();
@@ -178,13 +187,10 @@ impl Need {
         }
         in_edge_bytes += if mode.in_edges.are_listed() { edges * (8 + weight_bytes) } else { 0 };
         // A job that settles indexes the hubs' edges once for each thread. Any other does for each partition, and keeps the rows' targets.
-        let (hub_indexes, target_bytes) = match mode.settle {
-            true => (mode.threads, 0),
-            false => (
-                partitions,
-                counts.partition_bytes.saturating_sub(edges * (2 + weight_bytes) + counts.senders * 4),
-            ),
-        };
+        let all_target_bytes =
+            counts.partition_bytes.saturating_sub(edges * (2 + weight_bytes) + counts.senders * 4);
+        let (hub_indexes, target_bytes) =
+            if mode.settle { (mode.threads, 0) } else { (partitions, all_target_bytes) };
         let kept_weight_bytes =
             if mode.settle && !counts.has_wide_weights { weight_bytes / 2 } else { weight_bytes };
         let index_bytes =
@@ -218,14 +224,27 @@ impl Need {
         share_bytes += if mode.property_bytes == [0; 2] { 0 } else { vertices * PROPERTY_PLACE_BYTES };
         let busy_page_bytes = busy_page_bytes + in_edge_bytes + property_bytes;
         let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
+        let all_page_bytes = busy_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes;
+        // Waves shrink with the memory for their bins, and a full parcel lists no slots.
+        let optional_bytes = if by_slot { bin_bytes + counts.inflow_slots * 6 + rows / 2 } else { 0 };
+        // The plan copies the edges to the tape, and the rows' targets to lists that last until those have slots.
+        let copied_bytes =
+            edges * (2 + weight_bytes) + all_target_bytes.saturating_sub(counts.compression_gain_bytes);
         Need {
             thread_bytes: stripe_bytes + reading_bytes + in_edge_thread_bytes,
             hub_bytes: hubs * HUB_BYTES,
             share_bytes: share_bytes + if needs_index { index_bytes } else { 0 },
-            index_bytes: if needs_index { 0 } else { index_bytes },
+            index_bytes: if needs_index {
+                vertices * QUEUE_ENTRY_BYTES * u64::from(mode.settle)
+            } else {
+                index_bytes
+            },
             least_page_bytes,
             busy_page_bytes: busy_page_bytes.max(least_page_bytes),
-            all_page_bytes: busy_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes,
+            all_page_bytes,
+            tight_page_bytes: all_page_bytes - optional_bytes - counts.compression_gain_bytes,
+            planning_page_bytes: counts.partition_bytes - counts.compression_gain_bytes
+                + if by_slot { copied_bytes } else { 0 },
         }
     }
 }

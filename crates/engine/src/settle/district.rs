@@ -8,7 +8,7 @@ use lockstep_program::{Aggregate, Combiner, Datum, Fold, Program, VertexId};
 
 use super::adjacency::Adjacency;
 use super::limit::{self, Front};
-use super::mail::Mail;
+use super::mail::{Mail, queue_capacity};
 use super::queue::Key;
 use crate::bits::Set;
 use crate::cache::{prefetch_past, scattered};
@@ -56,11 +56,11 @@ pub struct Scene<'a, P: Program> {
 }
 
 impl<P: Program> District<P> {
-    pub fn new(adjacency: Adjacency) -> Self {
+    pub fn new(adjacency: Adjacency, has_room_for_queue: bool) -> Self {
         let vertices = adjacency.vertices();
         District {
             values: scattered(P::Value::default(), vertices),
-            mail: Mail::new(&adjacency),
+            mail: Mail::new(&adjacency, queue_capacity(vertices, has_room_for_queue)),
             awake: bits::none(vertices),
             risers: Vec::new(),
             senders: bits::none(vertices),
@@ -86,10 +86,10 @@ impl<P: Program> District<P> {
             .run(|caller| self.call_all(scene, &mut outcome, caller))?;
         outcome.front.most_work = outcome.front.work + EXIT_WORK * self.mail.close_exits() as u64;
         let from_hubs = outcome.from_hubs.iter().map(|(_, message)| Key::of(scene.program.priority(message)));
-        outcome.front.lowest_held = self.mail.queue.lowest().unwrap_or(Key::MOST);
+        outcome.front.lowest_held = self.mail.lowest().unwrap_or(Key::MOST);
         outcome.front.lowest = from_hubs.fold(outcome.front.lowest_held, Key::min);
         outcome.front.fullness = outcome.front.work as f64 / self.allowance() as f64;
-        (outcome.any_awake, outcome.any_held) = (!self.risers.is_empty(), self.mail.queue.lowest().is_some());
+        (outcome.any_awake, outcome.any_held) = (!self.risers.is_empty(), self.mail.lowest().is_some());
         Ok(outcome)
     }
 
@@ -112,7 +112,7 @@ impl<P: Program> District<P> {
         }
         outcome.awake_work = std::mem::replace(&mut outcome.front, Front::NONE).work;
         let mut batch = Vec::new();
-        while outcome.front.work < self.allowance() && self.mail.queue.pop(scene.limit, &mut batch) {
+        while outcome.front.work < self.allowance() && self.mail.pop(scene.program, scene.limit, &mut batch) {
             // So that the waits for a batch's edges overlap.
             for entry in &batch {
                 let edge = self.adjacency.bounds[entry.vertex as usize] as usize;

@@ -11,20 +11,28 @@ use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::PartitionId;
 
 use super::adjacency::Adjacency;
-use super::queue::{Key, Queue};
+use super::queue::{Entry, Key, Queue};
 use crate::cache::{prefetch_past, scattered};
 use crate::slots::totals::along;
 use crate::{Caller, Error, Plan, Result, bits, frames, parallel_chores};
 
-/// The queue has an entry for each vertex at most, and one that was overtaken for each so many.
-const OVERTAKEN_SHARE: usize = 4;
+/// Returns the most entries that a queue for so many `vertices` may have.
+///
+/// With room, that is one for each vertex and a quarter more that were overtaken. Otherwise the queue has only the most urgent
+/// vertices, and the others are found by a scan when those run out.
+pub fn queue_capacity(vertices: usize, has_room: bool) -> usize {
+    if has_room { vertices + vertices / 4 } else { vertices / 4 }.max(2)
+}
 
 pub struct Mail<P: Program> {
     /// For each vertex, combined. The identity for one that has none.
     waiting: Vec<P::Message>,
-    /// The vertices that have any. Each is in the queue at least once.
+    /// The vertices that have any. Each is in the queue at least once, unless it is deferred.
     addressees: Vec<u64>,
     pub queue: Queue,
+    queue_capacity: usize,
+    /// If any vertices are deferred, none of them has a lower key than this, and no entry of the queue has a higher one.
+    deferred_from: Option<Key>,
     /// For each exit: this superstep's, combined, and how many they were.
     leaving: Vec<(P::Message, u64)>,
     /// The exits that have any.
@@ -34,11 +42,13 @@ pub struct Mail<P: Program> {
 }
 
 impl<P: Program> Mail<P> {
-    pub fn new(adjacency: &Adjacency) -> Self {
+    pub fn new(adjacency: &Adjacency, queue_capacity: usize) -> Self {
         Mail {
             waiting: scattered(P::Combiner::empty(), adjacency.vertices()),
             addressees: bits::none(adjacency.vertices()),
             queue: Queue::default(),
+            queue_capacity,
+            deferred_from: None,
             leaving: scattered((P::Combiner::empty(), 0), adjacency.exits.len()),
             used_exits: Vec::new(),
             received: 0,
@@ -81,21 +91,43 @@ impl<P: Program> Mail<P> {
         let (waiting, key) = (&mut self.waiting[vertex], Key::of(program.priority(&message)));
         if !bits::contains(&self.addressees, vertex) || key < Key::of(program.priority(waiting)) {
             bits::insert(&mut self.addressees, vertex);
-            self.queue.push(key, vertex as u32);
+            if self.deferred_from.is_none_or(|from| key <= from) {
+                self.queue.push(key, vertex as u32);
+            }
         }
         P::Combiner::combine(waiting, message);
-        if self.queue.len() > self.waiting.len() + self.waiting.len() / OVERTAKEN_SHARE {
+        if self.queue.len() > self.queue_capacity {
             self.requeue(program);
         }
     }
 
-    /// Drops the entries that were overtaken, which are otherwise bounded only by the edges.
+    /// Fills the queue anew with the most urgent vertices, and defers the others. This also drops the entries that were overtaken.
     #[cold]
     fn requeue(&mut self, program: &P) {
         self.queue = Queue::default();
-        for vertex in (0..self.waiting.len()).filter(|&vertex| bits::contains(&self.addressees, vertex)) {
-            self.queue.push(Key::of(program.priority(&self.waiting[vertex])), vertex as u32);
+        let words = self.addressees.iter().enumerate();
+        let vertices = words.flat_map(|(nth, &word)| bits::ones(word).map(move |bit| nth * 64 + bit));
+        let mut entries =
+            vertices.map(|vertex| (Key::of(program.priority(&self.waiting[vertex])), vertex as u32));
+        let count = if self.queue_capacity > self.waiting.len() {
+            self.waiting.len()
+        } else {
+            self.queue_capacity / 2
+        };
+        (self.queue, self.deferred_from) = Queue::of_lowest(&mut entries, count);
+    }
+
+    /// Returns a lower bound on the keys of the messages that wait for this district's vertices.
+    pub fn lowest(&self) -> Option<Key> {
+        self.queue.lowest().or(self.deferred_from)
+    }
+
+    /// See [`Queue::pop`].
+    pub fn pop(&mut self, program: &P, limit: Key, batch: &mut Vec<Entry>) -> bool {
+        if self.queue.len() == 0 && self.deferred_from.is_some_and(|from| from <= limit) {
+            self.requeue(program);
         }
+        self.queue.pop(limit, batch)
     }
 
     /// `None` for an entry of the queue that a more urgent one has overtaken.

@@ -128,10 +128,15 @@ impl<P: Program> Engine<P> for Settling<P> {
 }
 
 impl<P: Program> Settling<P> {
-    pub fn new(program: Arc<P>, plan: Arc<Plan>, initial: InitialValues) -> Result<Self> {
+    pub fn new(
+        program: Arc<P>,
+        plan: Arc<Plan>,
+        initial: InitialValues,
+        has_room_for_queue: bool,
+    ) -> Result<Self> {
         let districts = parallel_map(group(&plan), |(), shards| {
             let adjacency = Adjacency::new(&plan, shards)?;
-            Ok(Chore::Data.run(|| District::new(adjacency)))
+            Ok(Chore::Data.run(|| District::new(adjacency, has_room_for_queue)))
         })?;
         Ok(Settling {
             program,

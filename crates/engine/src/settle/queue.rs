@@ -56,6 +56,28 @@ impl Default for Queue {
 }
 
 impl Queue {
+    /// Returns a queue of the `count` lowest `entries`, and the lowest key among the rest.
+    pub fn of_lowest(entries: &mut dyn Iterator<Item = (Key, u32)>, count: usize) -> (Queue, Option<Key>) {
+        let mut entries = entries.map(|(key, vertex)| Entry { key, vertex });
+        let (mut kept, mut rest_from) = (Vec::<Entry>::new(), None);
+        loop {
+            let is_candidate = |entry: &Entry| rest_from.is_none_or(|from| from > { entry.key });
+            kept.extend(entries.by_ref().filter(is_candidate).take(2 * count - kept.len()));
+            if kept.len() <= count {
+                break;
+            }
+            rest_from = Some(kept.select_nth_unstable_by_key(count, |entry| entry.key).1.key);
+            kept.truncate(count);
+        }
+        let mut queue = Queue::default();
+        // The list shrinks as the queue grows, so that no entry is held twice.
+        while !kept.is_empty() {
+            kept.drain(kept.len() * 7 / 8..).for_each(|entry| queue.push(entry.key, entry.vertex));
+            kept.shrink_to_fit();
+        }
+        (queue, rest_from)
+    }
+
     /// A key below the floor counts as at the floor.
     #[inline]
     pub fn push(&mut self, key: Key, vertex: u32) {
@@ -131,6 +153,19 @@ mod tests {
         let priorities = [f64::NEG_INFINITY, -2.5, -1e-300, 0.0, 5e-324, 1.0, 1e300, f64::INFINITY];
         assert!(priorities.map(Key::of).is_sorted_by(|a, b| a < b));
         assert_eq!(priorities.map(|priority| Key::of(priority).priority()), priorities);
+    }
+
+    #[test]
+    fn only_the_lowest_entries_are_queued() {
+        for (count, rest_from) in
+            [(1, Some(Key(1))), (37, Some(Key(37))), (999, Some(Key(999))), (1000, None)]
+        {
+            let mut entries = (0..1000).map(|nth| (nth * 7 + 500) % 1000).map(|it| (Key(it), it as u32));
+            let ((mut queue, rest), mut batch) = (Queue::of_lowest(&mut entries, count), Vec::new());
+            assert_eq!((queue.len(), rest), (count, rest_from));
+            while queue.pop(Key(count as u64 - 1), &mut batch) {}
+            assert_eq!(queue.len(), 0);
+        }
     }
 
     #[test]

@@ -66,13 +66,20 @@ impl Budget {
         let enough = self.enough(assignment, survey, estimate.high);
         let stages = || later.iter().copied().chain([stage]);
         let all = stages().fold(stage, Footprint::max);
-        if stages().any(|stage| stage.capacity(self.limit_bytes, self.scratch_bytes) < owned) {
-            let need = all.in_doubt_up_to(enough);
+        // No stage needs all of that at once, so it is only advice.
+        let enough = enough.max(all);
+        let tightest = stages().min_by_key(|&stage| self.capacity(stage));
+        if let Some(need) = tightest.filter(|&stage| (self.capacity(stage) as u64) < owned) {
+            let need = need.in_doubt_up_to(enough);
             assignment.report(|progress| progress.own.footprint = Some(need));
             return Err(Error::Trouble(Trouble::OutOfMemory(need)));
         }
         let largest = stages().max_by_key(|stage| stage.memory_bytes(owned));
-        assignment.report(|progress| progress.own.footprint = largest);
+        let with_most_pages = |it: Footprint| Footprint {
+            page_bytes: all.partition_bytes + all.page_bytes - it.partition_bytes,
+            ..it
+        };
+        assignment.report(|progress| progress.own.footprint = largest.map(with_most_pages));
 
         // The estimate may be too low, which shows when the pages reach the limit.
         let fitting_bytes = (self.limit_bytes - stage.memory_bytes(owned)).saturating_add(self.scratch_bytes);
@@ -82,11 +89,18 @@ impl Budget {
         let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
         let least_bytes = stages().map(scratch_of).fold(0, u64::max);
         let room_bytes = scratch::admit(self.pager.folder(), least_bytes, scratch_of(enough))?;
-        let room_bytes = room_bytes.saturating_sub(self.kept_file_bytes(estimate.high));
         let spare_bytes = self.limit_bytes - stage.memory_bytes(owned);
         let page_bytes = stage.page_bytes * owned;
         self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);
-        let pinned_bytes = page_bytes.saturating_sub(room_bytes).max(LEAST_PINNED_BYTES).min(spare_bytes);
+        // Pages make way for all the checkpoints that a job would like, but only as far as that leaves the slack alone.
+        let displaced_bytes = (page_bytes + self.kept_file_bytes(estimate.high)).saturating_sub(room_bytes);
+        let displaced_bytes =
+            displaced_bytes.min(page_bytes).min(spare_bytes.saturating_sub(self.slack_bytes()));
+        let pinned_bytes = page_bytes
+            .saturating_sub(room_bytes)
+            .max(displaced_bytes)
+            .max(LEAST_PINNED_BYTES)
+            .min(spare_bytes);
         Ok(Spare {
             pinned_bytes,
             free_bytes: lend_to_links(

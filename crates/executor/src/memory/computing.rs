@@ -117,7 +117,7 @@ impl Budget {
             Compression { with_history: false, ..wanted }
         };
 
-        let all_bytes = spare.for_pages() - spare.free_bytes + spare.wanted_bytes;
+        let all_bytes = need.all_page_bytes;
         let beyond_bytes = spare.beyond(all_bytes + all_bytes / 4 + PAGE_SLACK_BYTES);
         let replicas = self.room_for_replicas(self.limit_bytes - beyond_bytes - message_bytes);
         message_bytes += spare.take(beyond_bytes);

@@ -32,6 +32,8 @@ const DECODING_BYTES: u64 = 24 * MIB;
 const CODING_BYTES: u64 = 28 * MIB;
 /// The segments and fragments that a worker keeps are as large as this many of its snapshots, at most.
 const KEPT_SNAPSHOTS: u64 = 10;
+/// Partitions are dealt so as to leave room for this many, which is two checkpoints with their fragments.
+const LEAST_KEPT_SNAPSHOTS: u64 = 4;
 
 impl Budget {
     /// Returns what the shuffle and the build need. No builder is at work during the shuffle, so they share some memory.
@@ -55,8 +57,7 @@ impl Budget {
         let need = self.engine_need(counts);
         let bytes = counts.resident_bytes;
         Footprint {
-            page_bytes: if self.computes { need.all_page_bytes } else { counts.partition_bytes }
-                / counts.partitions,
+            page_bytes: need.planning_page_bytes / counts.partitions,
             ..Footprint::in_memory(
                 self.fixed_bytes() + self.builder_bytes(cuts) + need.hub_bytes,
                 bytes / counts.partitions,
@@ -70,7 +71,9 @@ impl Budget {
         // A partition is read back whole to be saved.
         let saving_bytes = 2 * counts.partition_bytes / counts.partitions;
         let (state_bytes, page_bytes) = match self.computes {
-            true => (need.share_bytes, need.all_page_bytes - need.least_page_bytes),
+            true => {
+                (need.share_bytes, need.tight_page_bytes + self.snapshot_bytes(counts) * LEAST_KEPT_SNAPSHOTS)
+            }
             false => (counts.resident_bytes, counts.partition_bytes),
         };
         let bytes = state_bytes + counts.vertices * self.initial_bytes + self.decoding_bytes(counts);
@@ -92,11 +95,15 @@ impl Budget {
     /// Returns what a refusal advises: a footprint that is enough for all stages.
     pub(super) fn enough(&self, assignment: &Assignment, survey: &Survey, counts: Counts) -> Footprint {
         let settling = Budget { settles: self.may_settle, ..*self };
+        let with_all_pages = |budget: &Budget| Footprint {
+            page_bytes: budget.engine_need(counts).all_page_bytes / counts.partitions,
+            ..budget.computing(counts)
+        };
         let stages = [
             self.loading(assignment, survey, counts),
             self.planning(&survey.cuts, counts),
-            self.computing(counts),
-            settling.computing(counts),
+            with_all_pages(self),
+            with_all_pages(&settling),
         ];
         let all = stages.into_iter().fold(Footprint::default(), Footprint::max);
         let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
@@ -156,7 +163,11 @@ impl Budget {
 
     /// Returns the scratch space that checkpoints should have. A job can run without it, but then has fewer of them.
     pub(super) fn kept_file_bytes(&self, counts: Counts) -> u64 {
-        KEPT_SNAPSHOTS * counts.vertices * self.value_bytes * u64::from(self.snapshots)
+        KEPT_SNAPSHOTS * self.snapshot_bytes(counts)
+    }
+
+    fn snapshot_bytes(&self, counts: Counts) -> u64 {
+        counts.vertices * self.value_bytes * u64::from(self.snapshots)
     }
 }
 
