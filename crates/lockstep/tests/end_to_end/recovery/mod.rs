@@ -7,6 +7,7 @@ mod control_connections;
 mod coordinator_faults;
 mod crashes;
 mod frequent;
+mod from_disk;
 mod handover;
 mod handshakes;
 mod losses;
