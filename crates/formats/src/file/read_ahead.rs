@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::{BUCKET_READ_BYTES, GLANCE_BYTES};
 use crate::Result;
 
-/// This serves one thread's reads of one file. By default it reads nothing ahead.
+/// This serves one thread's reads, of one file at a time. By default it reads nothing ahead.
 #[derive(Clone, Default)]
 pub struct ReadAhead {
     /// The bytes before this offset are all wanted.
@@ -21,8 +21,15 @@ pub struct ReadAhead {
 }
 
 impl ReadAhead {
-    pub(crate) fn up_to(end: u64) -> ReadAhead {
-        ReadAhead { end, held: Arc::default() }
+    /// Turns to another file, or another part of one, and keeps only its buffer.
+    pub(crate) fn begin(&mut self, end: u64) {
+        self.end = end;
+        self.held.lock().1.clear();
+    }
+
+    /// Returns how far a read that ends at `end` is continued in a file of so many bytes, if all of that block is wanted.
+    pub(crate) fn block_end(&self, end: u64, file_bytes: u64) -> Option<u64> {
+        Some(end.next_multiple_of(BUCKET_READ_BYTES).min(file_bytes)).filter(|&end| end <= self.end)
     }
 
     /// Appends a `range` of a file of so many bytes to `into`. What is not held comes from `fetch`, which appends too.
@@ -42,10 +49,9 @@ impl ReadAhead {
         if range.is_empty() {
             return Ok(());
         }
-        let block_end = range.end.next_multiple_of(BUCKET_READ_BYTES).min(file_bytes);
-        if block_end == range.end || block_end > self.end {
+        let Some(block_end) = self.block_end(range.end, file_bytes).filter(|&end| end > range.end) else {
             return fetch(range, into);
-        }
+        };
         // A split of text is read a little beyond its end, so the next one may begin in the last bytes of the old block.
         let follows = *start + held.len() as u64 == range.start;
         let kept = if follows { held.len().min(2 * GLANCE_BYTES as usize) } else { 0 };

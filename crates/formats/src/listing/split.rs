@@ -40,9 +40,9 @@ impl Split {
         *self == Split { piece: other.piece + 1, ..*other }
     }
 
-    /// Returns the read-ahead for some splits that [follow](Self::follows) each other, of which this is the last.
-    pub fn read_ahead(&self) -> ReadAhead {
-        ReadAhead::up_to(self.share_of(self.file_bytes).end)
+    /// Prepares `ahead` for some splits that [follow](Self::follows) each other, of which this is the last.
+    pub fn begin_read_ahead(&self, ahead: &mut ReadAhead) {
+        ahead.begin(self.share_of(self.file_bytes).end);
     }
 
     /// This split's part of `0..total`. The parts of a file's splits tile it.

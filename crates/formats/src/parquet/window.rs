@@ -80,12 +80,15 @@ impl Window {
         let (held_start, held) = &mut *self.held.lock();
         if start < *held_start || start + bytes > *held_start + held.len() as u64 {
             let file = &self.shared.file;
-            // From a folder, a page is read when its header has told its size.
-            let block_bytes = if file.reads_ahead() { BUCKET_READ_BYTES } else { 1 };
+            // From a folder or a read-ahead, a page is read when its header has told its size.
+            let end = start + bytes + GLANCE_BYTES;
+            let is_request =
+                file.reads_ahead() && file.read_ahead.block_end(end, file.object.bytes).is_none();
+            let block_bytes = if is_request { BUCKET_READ_BYTES } else { 1 };
             let passed =
                 start.checked_sub(*held_start).map_or(held.len(), |passed| held.len().min(passed as usize));
             let mut buffer = rest_of(std::mem::take(held), passed);
-            let end = (start + bytes + GLANCE_BYTES).next_multiple_of(block_bytes);
+            let end = end.next_multiple_of(block_bytes);
             // A small remainder is not worth another request.
             let end = if end + block_bytes / 4 < self.end { end } else { self.end };
             let unread = start + buffer.len() as u64..end;

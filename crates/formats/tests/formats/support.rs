@@ -6,7 +6,7 @@ use std::io::Write;
 use std::ops::ControlFlow;
 use std::process::Command;
 
-use lockstep_formats::{Batch, EdgeWriter, Error, Listing, Reader, Result, Split, Weights};
+use lockstep_formats::{Batch, EdgeWriter, Error, Listing, ReadAhead, Reader, Result, Split, Weights};
 use lockstep_protocol::{Ids, InputSpec, OutputFormat};
 use tempfile::TempDir;
 
@@ -50,10 +50,12 @@ pub struct Graph {
 
 pub fn read_splits(reader: &Reader, splits: &[Split]) -> Result<Graph> {
     let mut graph = Graph::default();
+    let mut ahead = ReadAhead::default();
     let runs = splits.chunk_by(|one, next| next.follows(one));
-    for (split, ahead) in
-        runs.flat_map(|run| run.iter().zip(std::iter::repeat(run[run.len() - 1].read_ahead())))
-    {
+    for (split, run) in runs.flat_map(|run| run.iter().map(move |split| (split, run))) {
+        if *split == run[0] {
+            run[run.len() - 1].begin_read_ahead(&mut ahead);
+        }
         reader.read_with(split, &ahead, None, &mut |batch| {
             match batch {
                 Batch::Vertices(ids) => graph.vertices.extend(ids),

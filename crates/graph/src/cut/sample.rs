@@ -3,6 +3,8 @@
 //! Invariant: a split's sample depends on that split alone, not on who reads it or when. So the cuts
 //! come out the same in every attempt, and can be found again from the input if they are lost.
 
+use multiversion::multiversion;
+
 use crate::Chunk;
 
 /// Each sampled edge or vertex stands for `stride` of its kind.
@@ -47,6 +49,18 @@ pub struct Sampler {
 
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
+/// Few ids are sampled, so vector instructions first look whether any of so many is.
+const GROUP_IDS: usize = 128;
+
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
+fn least_hash(ids: &[u64]) -> u64 {
+    let mut least = u64::MAX;
+    for id in ids {
+        least = least.min(id.wrapping_mul(GOLDEN));
+    }
+    least
+}
+
 impl Sampler {
     pub fn new(stride: u64, split: usize) -> Sampler {
         let seed = (split as u64) << 40;
@@ -86,7 +100,8 @@ impl Sampler {
 
     fn observe_vertices(&mut self, chunk: &Chunk) {
         let threshold = u64::MAX / self.stride;
-        for ids in [&chunk.sources, &chunk.targets, &chunk.vertices] {
+        let groups = [&chunk.sources, &chunk.targets, &chunk.vertices].map(|ids| ids.chunks(GROUP_IDS));
+        for ids in groups.into_iter().flatten().filter(|ids| least_hash(ids) <= threshold) {
             for &id in ids.iter().filter(|id| id.wrapping_mul(GOLDEN) <= threshold) {
                 if self.recent[(id % 1021) as usize].replace(id) != Some(id) {
                     self.sample.vertices.push(id);

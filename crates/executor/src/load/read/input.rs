@@ -86,9 +86,9 @@ impl Input {
         self.splits.iter().map(Split::cost).collect()
     }
 
-    /// Divides some ascending `splits` into runs that so many `readers` of a bucket take in turn, each run with its read-ahead.
+    /// Divides some ascending `splits` into runs that so many `readers` of a bucket take in turn.
     /// Runs get shorter towards the end, so that the readers finish together. That is known as guided self-scheduling.
-    pub fn runs<'a>(&self, mut splits: &'a [usize], readers: usize) -> Vec<(&'a [usize], ReadAhead)> {
+    pub fn runs<'a>(&self, mut splits: &'a [usize], readers: usize) -> Vec<&'a [usize]> {
         let mut left_bytes: u64 = splits.iter().map(|&split| self.splits[split].bytes()).sum();
         let (least_bytes, mut runs) = (LEAST_RUN_BYTES.min(left_bytes / readers as u64), Vec::new());
         while let Some(mut last) = splits.first().map(|&split| &self.splits[split]) {
@@ -102,9 +102,13 @@ impl Input {
                 (count, bytes, last) = (count + 1, bytes + next.bytes(), next);
             }
             left_bytes -= bytes;
-            runs.push((splits.split_off(..count).expect("they were counted"), last.read_ahead()));
+            runs.push(splits.split_off(..count).expect("they were counted"));
         }
         runs
+    }
+
+    pub fn begin_run(&self, run: &[usize], ahead: &mut ReadAhead) {
+        self.splits[run[run.len() - 1]].begin_read_ahead(ahead);
     }
 
     pub fn is_remote(&self) -> bool {

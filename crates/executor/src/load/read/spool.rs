@@ -72,6 +72,14 @@ struct Stored {
     is_weighted: bool,
 }
 
+/// What a reading thread keeps from one split to the next.
+#[derive(Default)]
+struct Spooler {
+    ahead: ReadAhead,
+    encoder: Encoder,
+    scratch: Option<Scratch>,
+}
+
 /// A chunk as the shuffle gets it.
 pub enum Replayed<'a> {
     Decoded(&'a mut Chunk),
@@ -179,9 +187,10 @@ impl Spools {
         let runs = self.input().runs(&unread, readers);
         let (stretch, sampled) = (Stretch::new(assignment, READING, unread.len()), AtomicUsize::new(0));
         overlap::on_threads(readers.min(runs.len()), || {
-            parallel_map(runs, |writer, (run, ahead)| {
+            parallel_map(runs, |spooler: &mut Spooler, run| {
+                self.input().begin_run(run, &mut spooler.ahead);
                 run.iter().try_for_each(|&split| {
-                    let spool = self.read(assignment, split, &ahead, writer, &sampled)?;
+                    let spool = self.read(assignment, split, spooler, &sampled)?;
                     self.by_split.lock().insert(split, Arc::new(spool));
                     stretch.step();
                     Ok(())
@@ -214,8 +223,7 @@ impl Spools {
         &self,
         assignment: &Assignment,
         split: usize,
-        ahead: &ReadAhead,
-        (scratch, encoder): &mut (Option<Scratch>, Encoder),
+        Spooler { ahead, encoder, scratch }: &mut Spooler,
         sampled: &AtomicUsize,
     ) -> Result<Spool> {
         assignment.check()?;
