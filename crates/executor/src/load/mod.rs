@@ -275,8 +275,15 @@ impl Loader {
                     Some(grouping) => (survey, grouping, true),
                     None => {
                         let (layout, supersteps) = (self.layout, self.supersteps);
-                        let grouping =
-                            renumber::prospect(mesh, layout, supersteps, &survey.cuts, &sample, share)?;
+                        let grouping = renumber::prospect(
+                            mesh,
+                            layout,
+                            supersteps,
+                            self.budget.limit_bytes(),
+                            &survey.cuts,
+                            &sample,
+                            share,
+                        )?;
                         (survey, grouping, false)
                     }
                 }

@@ -38,11 +38,12 @@ pub struct Outcome<'a> {
 }
 
 /// Which of the groupings that the `layout` allows is worth its cost over so many `supersteps`, if any. All members
-/// call this together, each with its `sample` and `share` of the graph, and get the same answer.
+/// call this together, each with its memory limit and its `sample` and `share` of the graph, and get the same answer.
 pub fn prospect(
     mesh: &Mesh,
     layout: Layout,
     supersteps: u64,
+    memory_bytes: u64,
     cuts: &Cuts,
     sample: &Sample,
     share: Share,
@@ -50,7 +51,8 @@ pub fn prospect(
     if layout.regions && regions::would_pay(mesh, cuts, sample, share)? {
         return Ok(Some(Grouping::Regions));
     }
-    let pays = layout.communities && communities::would_pay(mesh, supersteps, cuts, sample, share)?;
+    let pays =
+        layout.communities && communities::would_pay(mesh, supersteps, memory_bytes, cuts, sample, share)?;
     Ok(pays.then_some(Grouping::Communities))
 }
 

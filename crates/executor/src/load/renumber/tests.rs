@@ -148,10 +148,10 @@ impl Team {
     }
 
     fn would_pay(self, edges: Edges) -> bool {
-        self.would_pay_within(u64::MAX, edges)
+        self.would_pay_within(u64::MAX, u64::MAX, edges)
     }
 
-    fn would_pay_within(self, supersteps: u64, edges: Edges) -> bool {
+    fn would_pay_within(self, supersteps: u64, memory_bytes: u64, edges: Edges) -> bool {
         let cuts = Alone::cut(&chunk_of(&edges), 4, PARTITIONS, true);
         let answers = self.run(&splits_of(&edges), |mesh, share| {
             let mut sampler = Sampler::new(4, 0);
@@ -159,7 +159,7 @@ impl Team {
             share.splits.iter().try_for_each(|&split| (share.replay)(split, &mut observe)).unwrap();
             let (regions, communities) = (self.grouping == Regions, self.grouping == Communities);
             let layout = Layout { both_ways: false, split_hubs: true, regions, communities };
-            prospect(mesh, layout, supersteps, &cuts, &sampler.finish(), share).unwrap()
+            prospect(mesh, layout, supersteps, memory_bytes, &cuts, &sampler.finish(), share).unwrap()
                 == Some(self.grouping)
         });
         assert!(answers.iter().all(|&answer| answer == answers[0]));
@@ -330,9 +330,16 @@ fn communities_are_sought_only_where_there_are_some_and_the_ids_hide_them() {
 }
 
 #[test]
+fn communities_are_not_sought_if_the_members_have_far_too_little_memory_for_them() {
+    let would_pay = |bytes| THREE_FOR_COMMUNITIES.would_pay_within(u64::MAX, bytes, scrambled(crawl(40_000)));
+    assert_eq!([64, 170].map(|vertex_bytes| would_pay(vertex_bytes * 40_000 / 3)), [false, true]);
+}
+
+#[test]
 fn on_one_machine_a_small_graph_needs_more_supersteps_and_scattered_edges_more_still() {
-    let answers =
-        |edges: Edges| [50, 60, 100].map(|it| THREE_FOR_COMMUNITIES.would_pay_within(it, edges.clone()));
+    let answers = |edges: Edges| {
+        [50, 60, 100].map(|it| THREE_FOR_COMMUNITIES.would_pay_within(it, u64::MAX, edges.clone()))
+    };
     assert_eq!(answers(scrambled(crawl(40_000))), [false, true, true]);
     assert_eq!(answers(shuffled(scrambled(crawl(40_000)))), [false, false, true]);
 }

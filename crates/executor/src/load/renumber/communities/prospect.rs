@@ -25,6 +25,9 @@ const LEAST_SUPERSTEPS_WITHIN_THE_CACHE: u64 = 60;
 /// On one machine, if the edges of a vertex are not together in the input. All must then be sent to be sampled.
 const LEAST_SUPERSTEPS_FOR_SCATTERED_EDGES: u64 = 100;
 const LEAST_VERTICES: u64 = 1 << 15;
+/// Finding communities takes about twice this much memory for each vertex. With less, the passes over the edges that come
+/// before the refusal would be wasted, and such a job reads them from disk.
+const LEAST_VERTEX_BYTES: u64 = 85;
 /// With fewer, most parcels are nearly empty, and the stage's 50 or so rounds cost more than it can save.
 const LEAST_EDGES_A_PAIR_OF_PARTITIONS: u64 = 32;
 /// Ids are local enough if one edge in this many stays within its partition.
@@ -42,8 +45,16 @@ const TARGET_SALT: u64 = 10;
 /// The least hashes of one vertex's targets, ascending (a MinHash sketch).
 type Sketch = Vec<u32>;
 
-/// All members call this together, each with its `sample` and `share` of the graph, and get the same answer.
-pub fn would_pay(mesh: &Mesh, supersteps: u64, cuts: &Cuts, sample: &Sample, share: Share) -> Result<bool> {
+/// All members call this together, each with its memory limit and its `sample` and `share` of the graph, and get the same
+/// answer.
+pub fn would_pay(
+    mesh: &Mesh,
+    supersteps: u64,
+    memory_bytes: u64,
+    cuts: &Cuts,
+    sample: &Sample,
+    share: Share,
+) -> Result<bool> {
     let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|counts| counts.iter().sum::<u64>());
     let least_edges = LEAST_EDGES_A_PAIR_OF_PARTITIONS * (cuts.partitions() as u64).pow(2);
     let is_one_machine = mesh.routes().is_one_machine();
@@ -56,6 +67,14 @@ pub fn would_pay(mesh: &Mesh, supersteps: u64, cuts: &Cuts, sample: &Sample, sha
         || edges < least_edges
         || is_local(mesh, cuts, sample)?
     {
+        return Ok(false);
+    }
+    if mesh.all_reduce(memory_bytes, u64::saturating_add)? / vertices < LEAST_VERTEX_BYTES {
+        if mesh.rank().index() == 0 {
+            tracing::info!(
+                "the ids have no locality, and there is too little memory to look for communities"
+            );
+        }
         return Ok(false);
     }
     if is_one_machine && supersteps < LEAST_SUPERSTEPS_FOR_SCATTERED_EDGES && are_scattered(mesh, share)? {
