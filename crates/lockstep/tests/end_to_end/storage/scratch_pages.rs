@@ -20,10 +20,7 @@ fn run_with(strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus
     let site = Site::new();
     let mut cluster = Cluster::new(&site, "store");
     cluster.add_coordinator("--failure-timeout 2s");
-    let line = format!("worker --name w0 --threads 1 --machine m0 {TIGHT} --scratch faulty --store store");
-    let mut faulty = site.command(&line);
-    faulty.env("LD_PRELOAD", build_shim("storage/scratch_reads.c"));
-    cluster.workers.insert("w0".into(), Process::spawn(faulty));
+    add_faulty_worker(&site, &mut cluster, TIGHT);
     (1..3).for_each(|number| AMPLE.add_worker(&mut cluster, number));
     cluster.await_workers(3);
 
@@ -34,6 +31,13 @@ fn run_with(strike: impl FnOnce(&Site, &Cluster, &str)) -> (JobStatus, JobStatus
     let report = cluster.await_done(&job);
     site.lockstep(&format!("verify {QUESTION} --output out")).succeeded();
     (before, report)
+}
+
+fn add_faulty_worker(site: &Site, cluster: &mut Cluster, limits: Limits) {
+    let line = format!("worker --name w0 --threads 1 --machine m0 {limits} --scratch faulty --store store");
+    let mut faulty = site.command(&line);
+    faulty.env("LD_PRELOAD", build_shim("storage/scratch_reads.c"));
+    cluster.workers.insert("w0".into(), Process::spawn(faulty));
 }
 
 fn has_faulty_worker(status: &JobStatus) -> bool {
@@ -99,4 +103,23 @@ fn a_slow_scratch_disk_costs_no_rollback_and_shows_in_the_status() {
         fs::remove_file(site.path("faulty.slow")).unwrap();
     });
     assert!(has_faulty_worker(&report) && report.attempt == before.attempt, "{report:?}");
+}
+
+#[test]
+fn a_worker_that_cannot_read_its_spools_back_builds_its_partitions_from_the_input() {
+    let site = Site::new();
+    // Each split has several chunks, of which some lie in one partition and some in two.
+    site.lockstep("generate web --scale 17 --files 3 --format parquet --output edges").succeeded();
+    let files = fs::read_dir(site.path("edges")).unwrap();
+    let input_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    site.write("faulty.broken", "");
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("");
+    add_faulty_worker(&site, &mut cluster, AMPLE);
+    cluster.await_workers(1);
+
+    let question = "checksum --iterations 2 --input edges --output out";
+    let report = cluster.await_done(&cluster.submit(&format!("{question} --workers 1 --checkpoint-every 0")));
+    site.lockstep(&format!("verify {question}")).succeeded();
+    assert!(report.attempt.0 == 1 && report.input_bytes_read > 2 * input_bytes, "{report:?}");
 }
