@@ -87,20 +87,20 @@ impl Footer {
     /// read side by side instead.
     pub(crate) fn is_read_through(
         &self,
-        url: &str,
+        file: &InputFile,
         request: &Request,
         strings: Option<NumberOf<'_>>,
     ) -> bool {
-        let Some(group) = self.metadata.row_groups().first().filter(|_| !self.has_no_rows()) else {
+        let Ok(chosen) = choose_columns(&file.url, self.metadata.file_metadata(), request, strings) else {
             return false;
         };
-        let Ok(chosen) = choose_columns(url, self.metadata.file_metadata(), request, strings) else {
-            return false;
+        let sizes = self.metadata.row_groups().iter().map(|group| chosen.bytes_in(group));
+        let add = |(all, most): (u64, u64), range: Range<u64>| {
+            let bytes = range.end.saturating_sub(range.start);
+            (all.saturating_add(bytes), most.max(bytes))
         };
-        let all_bytes =
-            group.columns().iter().map(|it| it.compressed_size() as u64).fold(0, u64::saturating_add);
-        let wanted_bytes = guarded(|| Ok(chosen.bytes_in(group))).map(|it| it.end.saturating_sub(it.start));
-        wanted_bytes.is_ok_and(|bytes| (all_bytes - all_bytes / 8..=BUCKET_READ_BYTES).contains(&bytes))
+        guarded(|| Ok(sizes.fold((0, 0), add)))
+            .is_ok_and(|(all, most)| all >= file.object.bytes / 8 * 7 && most <= BUCKET_READ_BYTES)
     }
 
     pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {

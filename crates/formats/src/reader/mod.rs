@@ -283,7 +283,7 @@ impl Reader {
             rows_a_byte.get_or_init(|| footer.rows() as f64 / file.object.bytes as f64);
         }
         let goes_through = match &*opened {
-            Opened::Parquet(footer) => footer.is_read_through(&file.url, request, strings),
+            Opened::Parquet(footer) => is_remote && footer.is_read_through(&file, request, strings),
             Opened::Text { .. } => true,
         };
         is_read_through.store(goes_through, Ordering::Relaxed);
