@@ -74,6 +74,8 @@ class Options(LoadOptions, total=False):
     """Supersteps between checkpoints, or 0 for none. By default, by their measured cost."""
     max_supersteps: int
     """Fail the job if it has not halted after this many supersteps."""
+    priority: int
+    """Put the job ahead of those with less, and pause them if it needs their workers. By default 0."""
     strict: bool
     """Keep to strict supersteps, even if the program takes its messages in any order."""
     compress: Literal["auto", "always", "never"]
@@ -164,6 +166,7 @@ def staged(
                 "min_workers",
                 "checkpoint_every",
                 "max_supersteps",
+                "priority",
                 "missing_seeds",
                 "compress",
                 "delimiter",

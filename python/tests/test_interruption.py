@@ -78,6 +78,13 @@ def test_a_python_that_ends_without_ctrl_c_leaves_its_job_and_its_table(ending, 
     assert len(list(tmp_path.glob("store/clients/*/edges.parquet"))) == 1
 
 
+def test_a_priority_reaches_the_cluster(idle_store: str) -> None:
+    with lockstep.connect(idle_store) as cluster:
+        job = cluster.submit("wcc", [(1, 2)], priority=-3)
+        assert job.status()["options"]["priority"] == "-3"
+        job.cancel()
+
+
 def test_a_full_queue_is_an_error_of_its_own_kind_unless_the_call_waits_for_room(tmp_path: Path) -> None:
     store = str(tmp_path / "store")
     with subprocess.Popen(["lockstep", "coordinator", "--store", store, "--max-queued-jobs=1"]) as leader:

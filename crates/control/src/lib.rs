@@ -7,6 +7,7 @@
 //! | Module | Subject |
 //! |---|---|
 //! | [`coordinator`] | Leadership, membership, admission, permits, and answers to clients |
+//! | `scheduler` | Which job gets which workers |
 //! | `job` | One job: its attempts, their health and staffing, checkpoints and status |
 //! | `output` | The claim on an output folder, and the commit |
 //! | [`log`], [`ledger`] | The create-only log of decisions, and what its entries add up to |
@@ -22,6 +23,7 @@ pub mod ledger;
 pub mod log;
 mod output;
 mod periods;
+mod scheduler;
 pub mod sealed;
 mod time;
 pub mod worker;

@@ -1,7 +1,7 @@
 // Pieces that both pages are made of.
 
 import { el } from "./dom.js";
-import { exact, percent } from "./format.js";
+import { duration, exact, percent } from "./format.js";
 
 export const hasEnded = (job) => ["done", "failed", "cancelled"].includes(job.state);
 export const sum = (items, measure) => items.reduce((total, item) => total + measure(item), 0);
@@ -43,7 +43,8 @@ export function progress(job) {
   if (job.state === "loading") return shown(`${percent(job.loaded_fraction)} loaded`, job.loaded_fraction);
   const superstep = `superstep ${exact(job.superstep)}`;
   if (!job.last_superstep || hasEnded(job)) return shown(superstep);
-  return shown(`${superstep} of ${exact(job.last_superstep)}`, job.superstep / job.last_superstep);
+  const left = job.seconds_left >= 1 ? `, about ${duration(Math.round(job.seconds_left))} left` : "";
+  return shown(`${superstep} of ${exact(job.last_superstep)}${left}`, job.superstep / job.last_superstep);
 }
 
 /** The first few of what may be hundreds. */

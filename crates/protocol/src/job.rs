@@ -35,6 +35,9 @@ pub struct JobSpec {
     pub vertex_timeout: Option<Duration>,
     /// The job fails if it has not halted after this many supersteps.
     pub max_supersteps: Option<u64>,
+    /// The job is served before those with less, and may pause them.
+    #[serde(default)]
+    pub priority: i32,
     /// Makes the job a checkup, which reads no input, runs no program, and has an empty output.
     pub checkup: Option<Box<CheckupSpec>>,
     /// Makes the job run no program, and write the graph itself, loaded in this layout, as its output.
@@ -65,6 +68,7 @@ impl JobSpec {
             repeatable: false,
             vertex_timeout: None,
             max_supersteps: None,
+            priority: 0,
             checkup: None,
             prepare: None,
         }

@@ -143,6 +143,9 @@ pub struct JobStatus {
     pub superstep: u64,
     /// The last superstep, for a program that knows it in advance.
     pub last_superstep: Option<u64>,
+    /// An estimate of the time until the last superstep ends, while the job is running and knows which that is.
+    #[serde(default)]
+    pub seconds_left: Option<f64>,
     /// Of the newest complete checkpoint in the store.
     pub checkpoint_superstep: Option<u64>,
     /// Of the newest checkpoint that the workers keep among themselves, in two places for each partition.

@@ -33,7 +33,7 @@ sightings! {
     CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
     CheckpointOfPreparedGraph, RelayedOnUnevenMachines, Done, OutputEmptied, UserLeft,
     // Recovery.
-    CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, StoredWhilePaused, Yielded, OutOfMemory,
+    CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, StoredWhilePaused, Yielded, Preempted, BackfillPreempted, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
     // Copies on peers.

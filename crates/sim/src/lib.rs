@@ -60,6 +60,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::BadControlConnections => " --bad-control-connections".to_owned(),
         Scale::LostParts => " --lost-parts".to_owned(),
         Scale::Crowd => " --crowd".to_owned(),
+        Scale::Priorities => " --priorities".to_owned(),
         Scale::Rivals => " --rivals".to_owned(),
         Scale::Runs => " --runs".to_owned(),
         Scale::Exodus => " --exodus".to_owned(),

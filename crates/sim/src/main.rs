@@ -78,6 +78,9 @@ struct Options {
     /// Lose machines or a zone with their disks, or every process, which must not cost the checkpoint that is called safe
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled", "runs", "exodus"])]
     disks: bool,
+    /// Have five jobs of different priorities and sizes compete, so that they backfill and preempt each other
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled", "runs", "exodus", "disks"])]
+    priorities: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -102,6 +105,7 @@ fn main() -> ExitCode {
         Options { abandonment: true, .. } => Scale::Abandonment,
         Options { divide: true, .. } => Scale::Divide,
         Options { crowd: true, .. } => Scale::Crowd,
+        Options { priorities: true, .. } => Scale::Priorities,
         Options { rivals: true, .. } => Scale::Rivals,
         Options { runs: true, .. } => Scale::Runs,
         Options { exodus: true, .. } => Scale::Exodus,

@@ -37,6 +37,8 @@ pub enum Scale {
     Crowd,
     /// Jobs that fill the cluster each lose a member for long, with their checkpoints on the peers alone. Other faults follow.
     Rivals,
+    /// Five jobs of different priorities and sizes compete for one cluster, with or without faults.
+    Priorities,
     /// As rivals, but each job after the first has workers that serve it alone, as those of `lockstep run` do.
     Runs,
     /// As rivals, but all workers are given notice once the jobs have paused.
@@ -204,6 +206,7 @@ impl Scenario {
                 Scenario { loses_parts: true, theme, ..scenario }
             }
             Scale::Crowd => Scenario::crowd(dice),
+            Scale::Priorities => Scenario::priorities(dice),
             Scale::Rivals => Scenario::rivals(dice),
             Scale::Runs => {
                 let mut scenario = Scenario::rivals(dice);
@@ -419,6 +422,17 @@ impl Scenario {
         for job in &mut scenario.jobs {
             job.spec.workers = Some(dice.among(1..=most_workers) as u32);
             (job.spec.min_workers, job.superstep_time) = (job.spec.workers, millis(400));
+        }
+        Scenario { max_queued_jobs: 8, ..scenario }
+    }
+
+    fn priorities(dice: &Dice) -> Scenario {
+        let is_plain =
+            |it: &Scenario| matches!(it.theme, Theme::Calm | Theme::Faults) && it.clusters.len() == 1;
+        let mut scenario = std::iter::repeat_with(|| Scenario::small(dice)).find(is_plain).expect("endless");
+        (scenario.jobs.len()..5).for_each(|output| scenario.add_job(dice, 0, output, None));
+        for job in &mut scenario.jobs {
+            (job.spec.priority, job.superstep_time) = (dice.pick(&[-1, 0, 0, 1, 2]), millis(400));
         }
         Scenario { max_queued_jobs: 8, ..scenario }
     }

@@ -236,6 +236,14 @@ fn a_job_that_yields_its_workers_keeps_the_checkpoint_that_they_had() {
 }
 
 #[test]
+fn jobs_preempt_only_those_after_them_and_all_end() {
+    let summary = run_all(0..200, Scale::Priorities);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::Preempted) > 20, "{}", summary.coverage);
+}
+
+#[test]
 fn workers_that_were_started_for_one_job_serve_no_other_and_all_jobs_end() {
     let summary = run_all(0..100, Scale::Runs);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();

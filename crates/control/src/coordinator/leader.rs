@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_protocol::{CoordinatorId, FileOrders, Incarnation, JobId, JobKey, KeptFiles, Request, Work};
+use lockstep_protocol::{
+    CoordinatorId, FileOrders, Incarnation, JobId, JobKey, KeptFiles, Request, Work, WorkerInfo,
+};
 use rustc_hash::FxHashSet;
 
 use super::desk::{Desk, View};
@@ -20,6 +22,7 @@ use crate::job::status::narrator;
 use crate::job::{Context, Job};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
+use crate::scheduler::{Grant, PoolWorker, Turn, schedule};
 use crate::{ConnectionId, Tick};
 
 pub(super) struct Leader {
@@ -168,38 +171,16 @@ impl Leader {
         self.historians.retain_mut(|it| ledger.jobs[it.job()].stage == Stage::Ended && it.linger());
     }
 
-    /// Oldest first, so that older jobs have first call on free workers.
+    /// Steps the jobs in the order in which the scheduler serves them, each with what it is granted.
     fn step_jobs(&mut self, config: &Config, log: &Log, membership: &Membership) -> Vec<Entry> {
         let ledger = log.ledger();
-        let seats = ledger.open_records().flat_map(JobRecord::seats);
-        let seated: FxHashSet<Incarnation> = seats.map(|seat| seat.worker.incarnation).collect();
-        let free = membership.joined().filter(|worker| {
-            !seated.contains(&worker.incarnation) && membership.standing(worker) == Standing::Present
-        });
         let checkups = ledger.open_records().filter(|job| job.spec.checkup.is_some());
-        let lent = BTreeSet::from_iter(checkups.flat_map(JobRecord::seats).map(|it| it.worker.incarnation));
-        let paused = self.jobs.iter().filter(|job| ledger.jobs[job.id()].paused_for().is_some());
-        let idle: FxHashSet<Incarnation> = paused.flat_map(Job::idle_members).collect();
-        let lendable = membership.joined().filter(|worker| {
-            idle.contains(&worker.incarnation)
-                && !lent.contains(&worker.incarnation)
-                && membership.standing(worker) == Standing::Present
-        });
-        let stranded = self.jobs.iter().filter(|job| job.is_stranded()).map(|job| &ledger.jobs[job.id()]);
-        let stranded =
-            stranded.flat_map(|job| job.seats().iter().map(move |it| (it.worker.incarnation, job)));
         let mut context = Context {
-            stranded: stranded.collect(),
-            several_wait: self.jobs.iter().filter(|job| job.lacks_workers() && !job.is_checkup()).count() > 1,
-            lendable: lendable.collect(),
-            lent,
             config,
             membership,
-            free: free.collect(),
-            ahead: None,
-            older_needs_workers: false,
-            has_several_jobs: self.jobs.len() > 1,
-            has_queue: ledger.open_records().any(|job| job.start.is_none() && job.spec.checkup.is_none()),
+            free: Vec::new(),
+            turn: Turn::default(),
+            taken: checkups.flat_map(JobRecord::seats).map(|it| it.worker.incarnation).collect(),
             unlogged_size: membership.unlogged_size(ledger),
             log_obstacle: log.obstacle(),
             is_in_doubt: self.in_doubt,
@@ -208,17 +189,32 @@ impl Leader {
         };
         let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
         let mut entries = Vec::new();
-        for job in &mut self.jobs {
+        let open_jobs = self.jobs.iter().map(|job| job.for_scheduler(&ledger.jobs[job.id()], &context));
+        let grants = schedule(&Vec::from_iter(open_jobs), &self.pool(membership));
+        for Grant { job, mut offer, turn } in grants {
+            let job = &mut self.jobs[job];
             if cancelled.contains(job.id()) {
                 job.cancel();
             }
-            let record = &ledger.jobs[job.id()];
-            let withheld =
-                Vec::from_iter(context.free.extract_if(.., |it| !membership.may_serve(it, record)));
-            entries.extend(job.step(record, &mut context));
-            context.free.extend(withheld);
+            offer.retain(|worker| !context.taken.contains(&worker.incarnation));
+            (context.free, context.turn) = (offer, turn);
+            entries.extend(job.step(&ledger.jobs[job.id()], &mut context));
         }
         entries
+    }
+
+    fn pool<'a>(&self, membership: &'a Membership) -> Vec<PoolWorker<'a>> {
+        let halted: FxHashSet<Incarnation> = self.jobs.iter().flat_map(Job::idle_members).collect();
+        let describe = |info: &'a WorkerInfo| {
+            let standing = Some(membership.standing(info)).filter(|&it| it != Standing::Leaving)?;
+            Some(PoolWorker {
+                info,
+                only_job: membership.only_job(info),
+                is_responsive: standing == Standing::Present,
+                is_halted: halted.contains(&info.incarnation),
+            })
+        };
+        membership.joined().filter_map(describe).collect()
     }
 
     /// Merges what the jobs want done with a worker's `files`. The files of all other jobs are released.

@@ -1,20 +1,15 @@
 //! When a queued job starts, and on how many workers.
 //!
-//! Jobs start in the order of submission. A job waits for as long as waiting could give it all the
-//! workers that it asked for: while others hold them, or while more are arriving. A job that has started on
-//! fewer takes the others in as they join. One that could not start even on all the workers that are left waits for
-//! more, but lets younger jobs pass meanwhile. The members of a job that is stranded count as gone.
-//!
-//! A worker that was started for one job does not count for any other. That job passes the queue, but only on such workers.
-//!
-//! A checkup may also borrow the members of paused jobs. It then passes the queue, which may be waiting for those jobs.
+//! The scheduler decides which workers it is offered. A job waits for as long as waiting could give it all the workers that
+//! it asked for: while others hold them, or while more are arriving. A job that has started on fewer takes the others in as
+//! they join.
 //!
 //! A job takes the build of the coordinator that starts it. Workers of other builds count as workers that the cluster
 //! has but that are not free, so a job does not start on the first few that an upgrade has replaced.
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobId, JobSpec, PinnedInput};
+use lockstep_protocol::{JobSpec, PinnedInput, WorkerInfo};
 use lockstep_store::Error;
 
 use super::{Context, input, staffing};
@@ -25,6 +20,7 @@ use crate::io::{Io, Task};
 use crate::ledger::{JobRecord, Roster, Start};
 use crate::output::Output;
 use crate::output::claim::{self, Claim};
+use crate::scheduler::Demand;
 
 /// How long after the last arrival a job that takes every worker believes that it has them all.
 pub(super) const ARRIVAL_GAP: Duration = Duration::from_millis(500);
@@ -41,7 +37,7 @@ pub(super) enum Admission {
     Start(Start, Roster),
     Wait {
         reason: String,
-        keeps_its_turn: bool,
+        demand: Demand,
     },
     Fail(String),
 }
@@ -52,6 +48,8 @@ pub(super) struct Preparation {
     since: Tick,
     claim: Task<Result<(), Error>>,
     listing: Task<Result<PinnedInput, Error>>,
+    /// How many workers the job last waited for.
+    awaited_workers: u32,
 }
 
 impl Preparation {
@@ -63,11 +61,16 @@ impl Preparation {
             since: io.now(),
             claim: Task::start(io, |io| claim::acquire(io, output.clone(), key, claim, timeout)),
             listing: input::pin(io, config, record),
+            awaited_workers: 0,
         }
     }
 
     pub fn obstacle(&self) -> Option<String> {
         self.claim.obstacle().or(self.listing.obstacle())
+    }
+
+    pub fn fits(&self, workers: &[&WorkerInfo], config: &Config) -> bool {
+        workers.iter().filter(|worker| worker.build == config.build).count() as u32 >= self.awaited_workers
     }
 
     pub fn admit(&mut self, record: &JobRecord, context: &Context) -> Admission {
@@ -80,26 +83,18 @@ impl Preparation {
             _ => {
                 let obstacle = self.obstacle();
                 let is_slow = self.claim.poll().is_none() && self.io.has_reached(self.since + CLAIM_TURN);
-                let keeps_its_turn = obstacle.is_none() && !is_slow;
+                let demand = if obstacle.is_none() && !is_slow { Demand::Imminent } else { Demand::Nothing };
                 let reason =
                     obstacle.unwrap_or_else(|| "claiming the output and listing the input".to_owned());
-                return Admission::Wait { reason, keeps_its_turn };
+                return Admission::Wait { reason, demand };
             }
         };
         let membership = context.membership;
         let present = membership.joined_for(record).count() as u32;
         let stopped_for = |gap| !membership.expects_anyone() && membership.arrivals_have_stopped(gap);
         let build = context.config.build;
-        let lendable = if record.spec.checkup.is_some() { &context.lendable[..] } else { &[] };
-        let mut available = [&context.free, lendable].concat();
-        let passes = context.ahead.is_some() && available.iter().any(|it| membership.is_kept_for(it, record));
-        available.retain(|it| !passes || membership.is_kept_for(it, record));
-        let stranded =
-            membership.joined_for(record).filter(|it| it.build == build && record.spec.checkup.is_none());
-        let stranded = stranded.filter_map(|worker| Some(&context.stranded.get(&worker.incarnation)?.id));
         let cluster = Cluster {
-            stranded: stranded.collect(),
-            free: available.iter().filter(|worker| worker.build == build).count() as u32,
+            free: context.free.iter().filter(|worker| worker.build == build).count() as u32,
             of_other_builds: membership.joined_for(record).filter(|worker| worker.build != build).count()
                 as u32,
             present,
@@ -112,7 +107,6 @@ impl Preparation {
             is_complete: stopped_for(SHORTFALL_GRACE) && self.io.has_reached(self.since + SHORTFALL_GRACE),
             could_all_have_come: context.store_contact >= SHORTFALL_GRACE.max(context.config.failure_timeout),
         };
-        let wait = |reason| Admission::Wait { reason, keeps_its_turn: true };
         let with_builds = |reason| match membership.describe_others(build) {
             Some(others) => format!(
                 "{reason}; only workers of the coordinator's build {build} can take the job, but {others}; \
@@ -120,17 +114,22 @@ impl Preparation {
             ),
             None => reason,
         };
-        match (
-            size(&record.spec, &cluster),
-            context.ahead.as_ref().filter(|_| lendable.is_empty() && !passes),
-        ) {
-            (Size::Never(reason), _) => Admission::Fail(with_builds(reason)),
-            (Size::TooFew(reason), _) => {
-                Admission::Wait { reason: with_builds(reason), keeps_its_turn: false }
+        let wait = |reason, demand| {
+            let behind = context.turn.behind.map(|earlier| format!("waiting behind job {earlier}"));
+            Admission::Wait { reason: behind.unwrap_or_else(|| with_builds(reason)), demand }
+        };
+        match size(&record.spec, &cluster) {
+            Size::Never(reason) => Admission::Fail(with_builds(reason)),
+            Size::TooFew(reason) => Admission::Wait { reason: with_builds(reason), demand: Demand::Nothing },
+            Size::Unsettled(reason) => wait(reason, Demand::Imminent),
+            Size::Busy { reason, awaited } => {
+                self.awaited_workers = awaited;
+                wait(
+                    reason,
+                    Demand::Workers { may_preempt: record.spec.checkup.is_none(), is_overdue: false },
+                )
             }
-            (_, Some(ahead)) => wait(format!("waiting behind job {ahead}")),
-            (Size::NotYet(reason), None) => wait(with_builds(reason)),
-            (Size::Now { workers, min_workers }, None) => {
+            Size::Now { workers, min_workers } => {
                 let partitions = input::partitions(&listed, &record.spec.input, workers);
                 let estimated_edges = input::estimated_edges(&listed, &record.spec.input);
                 let start = Start {
@@ -145,7 +144,7 @@ impl Preparation {
                     cluster_workers: cluster.most,
                     build,
                 };
-                let roster = staffing::first_roster(&start, &available);
+                let roster = staffing::first_roster(&start, &context.free);
                 Admission::Start(start, roster)
             }
         }
@@ -153,14 +152,12 @@ impl Preparation {
 }
 
 /// Numbers of workers.
-struct Cluster<'a> {
+struct Cluster {
     /// These have the coordinator's build, and no job.
     free: u32,
     present: u32,
     /// These are among those present.
     of_other_builds: u32,
-    /// So are these, of the coordinator's build. Each is given by the job that keeps it.
-    stranded: Vec<&'a JobId>,
     most: u32,
     /// None has arrived just now or, if the cluster has had more, for as long as those may take to come back.
     is_steady: bool,
@@ -176,20 +173,26 @@ enum Size {
         workers: u32,
         min_workers: u32,
     },
-    NotYet(String),
+    /// More workers may be about to arrive.
+    Unsettled(String),
+    /// The job starts once so many workers are free.
+    Busy {
+        reason: String,
+        awaited: u32,
+    },
     /// The cluster has shrunk so far that no wait for other jobs would help.
     TooFew(String),
     Never(String),
 }
 
 fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
-    let Cluster { free, present, of_other_builds, ref stranded, most, is_steady, is_complete, .. } = *cluster;
-    let within_reach = present - stranded.len() as u32;
+    let Cluster { free, present, of_other_builds, most, is_steady, is_complete, .. } = *cluster;
+    let usable = present - of_other_builds;
     if present == 0 {
-        return Size::NotYet("the cluster has no workers; start some with `lockstep worker`".to_owned());
+        return Size::Unsettled("the cluster has no workers; start some with `lockstep worker`".to_owned());
     }
     if spec.workers.is_none() && !is_steady {
-        return Size::NotYet(format!("workers are still arriving; there are {present}"));
+        return Size::Unsettled(format!("workers are still arriving; there are {present}"));
     }
     let workers = spec.workers.unwrap_or(present.max(spec.min_workers.unwrap_or(1)));
     let min_workers = spec.min_workers.unwrap_or(workers.div_ceil(2));
@@ -209,14 +212,13 @@ fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
             "waiting for {workers} workers, or at least {min_workers}; the cluster has only {present} now, so \
              younger jobs go first; start more workers, or submit the job again with fewer"
         ))
-    } else if let Some(keeper) = stranded.first().filter(|_| within_reach < min_workers) {
-        Size::TooFew(format!(
-            "waiting for {workers} workers, or at least {min_workers}; job {keeper} is paused and keeps some of the \
-             cluster's {present}, so younger jobs go first; start more workers, or cancel that job"
-        ))
-    } else if is_complete && free + of_other_builds == within_reach && free >= min_workers {
+    } else if is_complete && free == usable && free >= min_workers {
         Size::Now { workers, min_workers }
     } else {
-        Size::NotYet(format!("waiting for {workers} workers; {free} of the cluster's {present} are free"))
+        let reason = format!("waiting for {workers} workers; {free} of the cluster's {present} are free");
+        match if usable >= workers { is_steady } else { is_complete } {
+            true => Size::Busy { reason, awaited: usable.min(workers).max(min_workers) },
+            false => Size::Unsettled(reason),
+        }
     }
 }

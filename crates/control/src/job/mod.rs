@@ -21,6 +21,7 @@
 mod admission;
 mod attempt;
 mod checkpoints;
+mod context;
 mod durability;
 mod ending;
 mod health;
@@ -32,26 +33,27 @@ mod staffing;
 pub(crate) mod status;
 mod succession;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
     FileOrders, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, STOP_PATIENCE, Work,
-    WorkerInfo, abridged,
+    WorkerInfo,
 };
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
 use self::checkpoints::{RollCall, Sweeper};
+pub(crate) use self::context::Context;
 use self::durability::Durability;
 use self::ending::{Ending, Precommit, Recognition};
 use self::health::{Health, Monitor};
 use self::history::Historian;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
-use self::staffing::{Prospects, Vacancies};
+use self::staffing::Prospects;
 use self::status::{Holdup, InheritedAge, Meter, Narrator, Unsaved};
+use self::succession::{Interrupted, Succession};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::Membership;
@@ -59,47 +61,7 @@ use crate::coordinator::permits::Transfer;
 use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
 use crate::output::Output;
-
-/// What jobs share in one step. Each job in turn takes from it.
-#[derive(Clone)]
-pub(crate) struct Context<'a> {
-    pub config: &'a Config,
-    pub membership: &'a Membership,
-    /// Present, and in no job's attempt.
-    pub free: Vec<&'a WorkerInfo>,
-    /// The members of paused jobs that a checkup may borrow.
-    pub lendable: Vec<&'a WorkerInfo>,
-    /// The members of checkups. A paused job stays so while any of its own is among them.
-    pub lent: BTreeSet<Incarnation>,
-    /// The members of stranded jobs, each with its job. Other jobs wait in line for them no longer.
-    pub stranded: BTreeMap<Incarnation, &'a JobRecord>,
-    /// An older job that may want the free workers, so that no queued job may have them.
-    pub ahead: Option<JobId>,
-    /// Whether an older job could resume with the workers of others, so that no paused job may keep its own for long.
-    pub older_needs_workers: bool,
-    pub has_several_jobs: bool,
-    /// Whether more than one job lacks workers.
-    pub several_wait: bool,
-    /// Whether any job has yet to start.
-    pub has_queue: bool,
-    /// See [`Membership::unlogged_size`]. The first queued job that logs it takes it.
-    pub unlogged_size: Option<u32>,
-    pub log_obstacle: Option<String>,
-    /// Whether this leader has not seen the log lately, and may have been deposed.
-    pub is_in_doubt: bool,
-    /// Whether the entries of this step will be appended. Otherwise an earlier append is still on its way.
-    pub is_log_ready: bool,
-    /// For how long the store has answered this coordinator without a break.
-    pub store_contact: Duration,
-}
-
-impl Context<'_> {
-    fn take_workers(&mut self, roster: &Roster) {
-        let taken: BTreeSet<_> = roster.seats.iter().map(|seat| seat.worker.incarnation).collect();
-        self.free.retain(|worker| !taken.contains(&worker.incarnation));
-        self.lendable.retain(|worker| !taken.contains(&worker.incarnation));
-    }
-}
+use crate::scheduler::{Demand, OpenJob, Release};
 
 pub(crate) struct Job {
     io: Io,
@@ -117,12 +79,8 @@ pub(crate) struct Job {
     /// The attempt whose parts are committed. Its members keep their last checkpoint until the output is whole.
     committed_attempt: Option<LiveAttempt>,
     keeps_workers: bool,
-    /// When it last kept any.
-    kept_workers_at: Tick,
-    /// When it first paused without getting further since, and at which superstep.
-    first_pause: Option<(Tick, u64)>,
     /// As of the last step.
-    is_stranded: bool,
+    demand: Demand,
     pace: Pace,
     monitor: Monitor,
     mover: Mover,
@@ -130,7 +88,7 @@ pub(crate) struct Job {
     move_on_its_way: Option<(Roster, Tick)>,
     holdup: Holdup,
     unsaved: Unsaved,
-    vacancies: Vacancies,
+    succession: Succession,
     /// This is `None` once the job can have no further attempt.
     durability: Option<Durability>,
     roll_call: RollCall,
@@ -162,16 +120,14 @@ impl Job {
             attempt: None,
             committed_attempt: None,
             keeps_workers: false,
-            kept_workers_at: io.now(),
-            first_pause: None,
-            is_stranded: false,
+            demand: Demand::Imminent,
             pace: Pace::default(),
             monitor: Monitor::new(io, record),
             mover: Mover::default(),
             move_on_its_way: None,
             holdup: Holdup::default(),
             unsaved: Unsaved::default(),
-            vacancies: Vacancies::default(),
+            succession: Succession::new(io),
             durability: Some(Durability::new(io, record)),
             roll_call: RollCall::default(),
             sweeper: Sweeper::default(),
@@ -223,6 +179,9 @@ impl Job {
         let attempt = self.attempt.as_ref().filter(|_| self.keeps_workers);
         let mut status = self.meter.status(attempt, membership);
         status.saving.obstacle = attempt.and(self.unsaved.obstacle());
+        let supersteps_left =
+            attempt.filter(|_| status.state == JobState::Running).and_then(LiveAttempt::supersteps_left);
+        status.seconds_left = supersteps_left.and_then(|left| self.pace.seconds_left(self.io.now(), left));
         status
     }
 
@@ -247,9 +206,21 @@ impl Job {
             || self.durability.as_ref().is_some_and(Durability::is_waiting)
     }
 
-    /// Whether the job has long been paused, and no other job's workers would help it.
-    pub fn is_stranded(&self) -> bool {
-        self.is_stranded
+    pub fn for_scheduler<'a: 'f, 'f>(
+        &'f self,
+        record: &'a JobRecord,
+        context: &'f Context,
+    ) -> OpenJob<'a, 'f> {
+        let fits = move |mut free: Vec<&'f WorkerInfo>| {
+            let Some(attempt) = &self.attempt else {
+                return self.preparation.as_ref().is_some_and(|it| it.fits(&free, context.config));
+            };
+            free.retain(|worker| record.seats().is_empty() || attempt.rank_of(worker.incarnation).is_none());
+            let context = &Context { free, ..context.clone() };
+            let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
+            self.succession.can_staff(&Prospects { record, attempt, bars, footprint, context }, &self.meter)
+        };
+        OpenJob { record, demand: self.demand, lacks_workers: self.lacks_workers(), fits: Box::new(fits) }
     }
 
     /// Whether this coordinator's own calls to storage hold the job up.
@@ -300,7 +271,7 @@ impl Job {
         self.meter.advance();
         self.move_on_its_way
             .take_if(|(_, since)| context.is_log_ready || self.io.has_reached(*since + STOP_PATIENCE));
-        self.is_stranded = false;
+        let last_demand = std::mem::replace(&mut self.demand, Demand::Nothing);
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
         self.durability.take_if(|_| !record.may_compute());
@@ -321,6 +292,10 @@ impl Job {
         } else {
             self.step_attempt(record, context)
         };
+        if self.demand != last_demand {
+            self.io.step_shortly();
+        }
+        self.attempt.iter().for_each(|attempt| self.meter.show_losses(attempt, context.membership));
         self.meter.show_obstacle(self.precommit.as_ref().and_then(Precommit::obstacle));
         let is_refused = self.precommit.as_mut().is_some_and(Precommit::is_refused_its_output);
         self.recognition.overrule(record, is_refused, &mut events, &mut self.meter);
@@ -375,9 +350,7 @@ impl Job {
 
     /// Acts on whatever the log has decided since the last step, or before this leader's time.
     fn follow(&mut self, record: &JobRecord, context: &Context) {
-        if std::mem::replace(&mut self.keeps_workers, !record.seats().is_empty()) {
-            self.kept_workers_at = self.io.now();
-        }
+        self.keeps_workers = !record.seats().is_empty();
         self.narrator.tell_checkpoint(self.io.now(), record);
         if record.stage != Stage::Active {
             let inherit = || LiveAttempt::new(&self.io, context.config, record, &self.output, true);
@@ -402,7 +375,7 @@ impl Job {
             self.narrator.tell_attempt(record);
         }
         if let Some(over) = &self.attempt {
-            self.vacancies.end_attempt(over);
+            self.succession.end_attempt(over);
             let is_unheard = over.is_inherited() && (over.furthest().is_none() || over.is_halted());
             if let Some(reached) = self.historian.reached_by(over.shown()).filter(|_| is_unheard) {
                 self.meter.catch_up(reached);
@@ -434,32 +407,28 @@ impl Job {
 
     fn step_queued(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         if let Some(reason) = health::enforce_time_limit(&self.io, record, &mut self.meter) {
-            return vec![failure(reason)];
+            return vec![JobEvent::failure(reason)];
         }
         let start = || Preparation::start(&self.io, context.config, record, &self.output);
         match self.preparation.get_or_insert_with(start).admit(record, context) {
             Admission::Pin(pinned) => {
-                context.ahead.get_or_insert_with(|| self.id.clone());
+                self.demand = Demand::Imminent;
                 vec![JobEvent::InputPinned(Box::new(pinned))]
             }
             Admission::Start(start, roster) => {
                 context.take_workers(&roster);
-                if self.is_checkup {
-                    context.lent.extend(roster.seats.iter().map(|seat| seat.worker.incarnation));
-                }
+                self.demand = Demand::Imminent;
                 self.meter.show(JobState::Queued, Some("about to start".to_owned()));
                 vec![JobEvent::Started(start), JobEvent::Attempt { roster, reason: None, resume_from: None }]
             }
-            Admission::Wait { reason, keeps_its_turn } => {
-                if keeps_its_turn {
-                    context.ahead.get_or_insert_with(|| self.id.clone());
-                }
+            Admission::Wait { reason, demand } => {
+                self.demand = demand;
                 self.meter.show(JobState::Queued, Some(reason));
                 // The next leader will judge the job by the cluster's size. One entry serves for a whole wave of workers.
                 let is_due = context.is_log_ready && context.membership.arrivals_have_stopped(ARRIVAL_GAP);
                 Vec::from_iter(context.unlogged_size.take_if(|_| is_due).map(JobEvent::ClusterGrew))
             }
-            Admission::Fail(reason) => vec![failure(reason)],
+            Admission::Fail(reason) => vec![JobEvent::failure(reason)],
         }
     }
 
@@ -484,10 +453,16 @@ impl Job {
             durability.upload_obstacle().or(log_obstacle),
         );
         self.sweeper.step(&self.io, &context.config.store_url, record);
+        // A preempted attempt ends once that loses no superstep. Past its last superstep, it finishes instead.
+        if let Some(reason) = preemption(context)
+            && (attempt.has_stopped() || (attempt.furthest().is_none() && !attempt.is_being_taken_over()))
+        {
+            self.monitor.preempt(record, reason);
+        }
         let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
         attempt.order(record.newest_checkpoint(), checkpoints::is_graph_saved(record, attempt));
         if let Health::Hopeless(reason) = health {
-            return vec![failure(reason)];
+            return vec![JobEvent::failure(reason)];
         }
         if let Some(resumed_superstep) = self.meter.failed_move(record, attempt) {
             let reason = format!("a move could not resume at superstep {}", self.meter.counters().superstep);
@@ -529,11 +504,23 @@ impl Job {
                 self.meter.show_obstacle(Some(reason));
             }
             Health::Failing(reason) => {
-                context.ahead.get_or_insert_with(|| self.id.clone());
+                self.demand = Demand::Imminent;
                 self.meter.show_recovery(record, attempt, reason);
             }
             Health::Over(reason) => {
-                let next = self.succeed_attempt(record, reason, &events, context);
+                let job = Interrupted {
+                    record,
+                    attempt,
+                    reason,
+                    news: &events,
+                    is_log_obstructed: log_obstacle.is_some(),
+                    monitor: &self.monitor,
+                    pace: &self.pace,
+                    meter: &mut self.meter,
+                    durability: self.durability.as_mut().expect("an active job has that"),
+                };
+                let next;
+                (next, self.demand) = self.succession.step(job, context);
                 events.extend(next);
                 self.take_newcomers(context);
             }
@@ -551,7 +538,7 @@ impl Job {
                         congestion,
                     ));
                     if self.monitor.wants_snapshot() {
-                        context.ahead.get_or_insert_with(|| self.id.clone());
+                        self.demand = Demand::Imminent;
                     }
                 }
             }
@@ -578,9 +565,12 @@ impl Job {
         let prospects = Prospects { record, attempt, bars, footprint, context };
         let step = match may_move {
             true => {
-                let (departure, wants_snapshot) =
-                    (self.monitor.departure(&prospects), self.monitor.wants_snapshot());
-                self.mover.step(&self.io, &prospects, &self.pace, departure, wants_snapshot)
+                let leaver =
+                    self.monitor.wants_snapshot().then(|| attempt.leavers(context.membership).next());
+                let drain = leaver.flatten().map(|rank| format!("worker {} is leaving", attempt.name(rank)));
+                let preemption = preemption(context);
+                let departure = self.monitor.departure(&prospects).filter(|_| preemption.is_none());
+                self.mover.step(&self.io, &prospects, &self.pace, departure, drain.or(preemption))
             }
             false => self.mover.withdraw(),
         };
@@ -600,6 +590,8 @@ impl Job {
     }
 }
 
-fn failure(reason: String) -> JobEvent {
-    JobEvent::Stopping { state: JobState::Failed, reason: Some(abridged(reason)) }
+/// Returns why the job must pause, if the scheduler has given its workers to another.
+fn preemption(context: &Context) -> Option<String> {
+    let Release::For(other) = context.turn.release else { return None };
+    Some(format!("the job makes room for job {other}"))
 }

@@ -63,6 +63,15 @@ impl Pace {
         mean(first, last).filter(|_| last.1 - first.1 >= supersteps)
     }
 
+    /// Estimates the seconds that the rest of the present superstep and so many `further` ones will take.
+    pub fn seconds_left(&self, now: Tick, further: u64) -> Option<f64> {
+        let each = self.of_attempt(1).or(self.usual)?;
+        Some(
+            each.as_secs_f64() * further as f64
+                + each.saturating_sub(now - self.superstep_began()?).as_secs_f64(),
+        )
+    }
+
     pub fn computing_since(&self) -> Option<Tick> {
         self.first.map(|(began, _)| began)
     }

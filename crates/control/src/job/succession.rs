@@ -1,23 +1,29 @@
 //! What follows an attempt that is over.
 //!
 //! ```text
-//!            ┌─ no team can ever fit ─────────────────────────────▶ fail
-//! over ─▶ staff ─ too few workers ─▶ pause ─ an older job needs ──▶ yield
-//!            │                                its workers
-//!            └─ a team ─▶ choose a checkpoint ─ holders absent ───▶ wait
-//!                                  └──────────────────────────────▶ begin
+//!          ┌─ no team can ever fit ────────────────────────────────────────────▶ fail
+//! over ─▶ staff ─ no team, or preempted ─▶ halting ─▶ paused ─ told to release ─▶ yielded
+//!          └─ a team ─▶ choose a checkpoint ─ its holders are absent ──────────▶ wait
+//!                                └─────────────────────────────────────────────▶ begin
 //! ```
 //!
-//! Each step works this out anew, so a job that waits, is paused or has yielded begins as soon as it can. None of these loses
-//! a checkpoint, which is on the workers' disks whoever they serve.
+//! Each step starts again at `staff`, so a job in any of these states begins its next attempt as soon as it can. `paused` and
+//! `yielded` are entries in the log. No state loses a checkpoint, which is on the workers' disks whoever they serve.
 
-use lockstep_protocol::{CheckpointId, JobState};
+use lockstep_protocol::{Attempt, CheckpointId, JobState};
 
-use super::durability::Resumption;
-use super::staffing::{self, Prospects, Staffing};
-use super::{Context, Job, LiveAttempt, failure};
+use super::attempt::LiveAttempt;
+use super::context::Context;
+use super::durability::{Durability, Resumption};
+use super::health::Monitor;
+use super::pace::Pace;
+use super::staffing::{self, Prospects, Staffing, Vacancies};
+use super::status::Meter;
+use crate::Tick;
 use crate::coordinator::membership::WAVE_GAP;
+use crate::io::Io;
 use crate::ledger::{JobEvent, JobRecord, Roster};
+use crate::scheduler::{Demand, Release};
 
 /// Yielding costs a job the graph that its members hold in memory, so restarting workers get this long to return.
 const YIELD_AFTER_TIMEOUTS: u32 = 4;
@@ -25,148 +31,209 @@ const YIELD_AFTER_TIMEOUTS: u32 = 4;
 /// That time may have passed in an outage, so it must also be this long since the store and the last worker have returned.
 const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
 
-/// A job is stranded once it has waited this long for workers that the cluster does not have, or has tried bad ones in vain.
-const STRANDED_TIMEOUTS: u32 = 24;
+/// A job is stuck once it has waited this long for workers, or has tried bad ones in vain.
+const STUCK_TIMEOUTS: u32 = 24;
 
-/// A job that has stalled leaves the workers that it has let go to the queue for this long.
-const QUEUES_TURN_TIMEOUTS: u32 = 2;
+/// A job that has stalled leaves the workers that it has released to the other jobs for this long.
+const STALLED_BACKOFF_TIMEOUTS: u32 = 2;
+
+/// A job preempts no others once so many attempts after a pause have brought it no further.
+const MOST_FUTILE_ATTEMPTS: u32 = 3;
+
+/// A job whose attempt is over.
+pub(super) struct Interrupted<'a> {
+    pub record: &'a JobRecord,
+    pub attempt: &'a mut LiveAttempt,
+    /// Why the attempt is over.
+    pub reason: String,
+    /// The events that go first in the same entry.
+    pub news: &'a [JobEvent],
+    pub is_log_obstructed: bool,
+    pub monitor: &'a Monitor,
+    pub pace: &'a Pace,
+    pub meter: &'a mut Meter,
+    pub durability: &'a mut Durability,
+}
 
 enum Next {
     Begin(Roster, Option<CheckpointId>),
     /// The job could go on, but does better to wait for this.
     Wait(String),
-    /// The job lacks this.
-    Pause(String),
+    Pause(Cause),
     Fail(String),
 }
 
-impl Job {
-    /// Returns the event to log, if any. `reason` says why the attempt is over, and `news` goes first in the same entry.
-    pub(super) fn succeed_attempt(
-        &mut self,
-        record: &JobRecord,
-        reason: String,
-        news: &[JobEvent],
-        context: &mut Context,
-    ) -> Option<JobEvent> {
-        let next = self.decide(record, news, context);
-        let is_obstructed = self.log_obstacle(context).is_some();
-        let attempt = self.attempt.as_mut().expect("the caller has checked");
-        match next {
-            Next::Begin(roster, resume_from) => {
-                context.take_workers(&roster);
-                // The job then shows as paused, and a member that only this leader has lost must not keep it going.
-                if is_obstructed {
-                    attempt.halt();
-                }
-                self.meter.show_recovery(record, attempt, reason.clone());
-                Some(JobEvent::Attempt { roster, reason: Some(reason), resume_from })
-            }
-            Next::Wait(need) => {
-                context.ahead.get_or_insert_with(|| self.id.clone());
-                match attempt.is_halted() {
-                    true => self.meter.show(JobState::Paused, Some(format!("{reason}; {need}"))),
-                    false => self.meter.show_recovery(record, attempt, format!("{reason}; {need}")),
-                }
-                None
-            }
-            Next::Pause(need) => {
-                attempt.halt();
-                self.meter.show(JobState::Paused, Some(format!("{reason}; {need}")));
-                self.pause(record, reason, context)
-            }
-            Next::Fail(reason) => Some(failure(reason)),
+enum Cause {
+    /// The job lacks this.
+    Shortage(String),
+    /// The scheduler has given its workers to another job.
+    Preempted,
+    /// It could only try the same workers in vain, while other jobs wait.
+    Stalled,
+}
+
+/// The first pause since the job last advanced.
+#[derive(Clone, Copy)]
+struct FirstPause {
+    since: Tick,
+    superstep: u64,
+    attempt: Attempt,
+}
+
+pub(super) struct Succession {
+    io: Io,
+    vacancies: Vacancies,
+    first_pause: Option<FirstPause>,
+    /// When the job last had workers while it was paused.
+    kept_workers_at: Tick,
+}
+
+impl Succession {
+    pub fn new(io: &Io) -> Succession {
+        Succession {
+            io: io.clone(),
+            vacancies: Vacancies::default(),
+            first_pause: None,
+            kept_workers_at: io.now(),
         }
     }
 
-    fn decide(&mut self, record: &JobRecord, news: &[JobEvent], context: &Context) -> Next {
-        let gives_way = self.gives_way(record, context);
-        let attempt = self.attempt.as_ref().expect("the caller has checked");
-        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
-        let prospects = Prospects { record, attempt, bars, footprint, context };
-        let staffing = self.vacancies.fill(&self.io, &prospects, &self.meter, &self.pace);
+    pub fn end_attempt(&mut self, attempt: &LiveAttempt) {
+        self.vacancies.end_attempt(attempt);
+    }
+
+    pub fn can_staff(&self, prospects: &Prospects, meter: &Meter) -> bool {
+        self.vacancies.can_be_filled(&self.io, prospects, meter)
+    }
+
+    /// Returns the event to log, if any, and what the job asks of the scheduler.
+    pub fn step(&mut self, mut job: Interrupted, context: &mut Context) -> (Option<JobEvent>, Demand) {
+        match self.decide(&mut job, context) {
+            Next::Begin(roster, resume_from) => {
+                context.take_workers(&roster);
+                // The job then shows as paused, and a member that only this leader has lost must not keep it going.
+                if job.is_log_obstructed {
+                    job.attempt.halt();
+                }
+                job.meter.show_recovery(job.record, job.attempt, job.reason.clone());
+                (Some(JobEvent::Attempt { roster, reason: Some(job.reason), resume_from }), Demand::Imminent)
+            }
+            Next::Wait(need) => {
+                let reason = format!("{}; {need}", job.reason);
+                match job.attempt.is_halted() && job.attempt.await_halt(context.membership) {
+                    true => job.meter.show(JobState::Paused, Some(reason)),
+                    false => job.meter.show_recovery(job.record, job.attempt, reason),
+                }
+                (None, Demand::Imminent)
+            }
+            Next::Pause(_) if !job.attempt.await_halt(context.membership) => {
+                job.meter.show_recovery(job.record, job.attempt, job.reason);
+                (None, Demand::Imminent)
+            }
+            Next::Pause(cause) => self.pause(job, cause, context),
+            Next::Fail(reason) => (Some(JobEvent::failure(reason)), Demand::Nothing),
+        }
+    }
+
+    fn decide(&mut self, job: &mut Interrupted, context: &Context) -> Next {
+        let (record, attempt, bars) = (job.record, &*job.attempt, job.monitor.bars());
+        let prospects = Prospects { record, attempt, bars, footprint: job.meter.footprint(), context };
+        let staffing = self.vacancies.fill(&self.io, &prospects, job.meter, job.pace);
         let (roster, falls_back, starts_over) = match staffing {
+            Staffing::Impossible(reason) => return Next::Fail(reason),
+            _ if matches!(context.turn.release, Release::For(_)) => return Next::Pause(Cause::Preempted),
+            _ if job.monitor.has_stalled() && self.must_back_off(&prospects) => {
+                return Next::Pause(Cause::Stalled);
+            }
+            Staffing::Pause(need) => return Next::Pause(Cause::Shortage(need)),
             Staffing::Ready(roster) => (roster, false, false),
             Staffing::FallBack(roster) => (roster, true, false),
             Staffing::Afresh(roster) => (roster, true, true),
-            Staffing::Pause(need) => return Next::Pause(need),
-            Staffing::Impossible(reason) => return Next::Fail(reason),
         };
-        if record.seats().iter().any(|seat| context.lent.contains(&seat.worker.incarnation)) {
-            return Next::Pause("the job will resume once a checkup has tried its workers".into());
-        } else if gives_way {
-            return Next::Pause("the job lets younger ones go first, and will then be tried again".into());
+        if record.seats().iter().any(|seat| context.taken.contains(&seat.worker.incarnation)) {
+            let need = "the job will resume once a checkup has tried its workers";
+            return Next::Pause(Cause::Shortage(need.to_owned()));
         }
-        let stored = stored_after(record, news).and_then(|id| record.name_of(id));
-        let stake = |superstep| staffing::stake(&prospects, &self.meter, &self.pace, Some(superstep));
-        let durability = self.durability.as_mut().expect("an active job has that");
+        let stored = stored_after(record, job.news).and_then(|id| record.name_of(id));
+        let stake = |superstep| staffing::stake(&prospects, job.meter, job.pace, Some(superstep));
         let resume_from = match starts_over {
             true => stored,
-            false => match durability.choose((record, attempt), (&roster, bars), stored, stake, context) {
-                Resumption::From(checkpoint) => checkpoint,
-                Resumption::Wait(need) => return Next::Wait(need),
-            },
+            false => {
+                match job.durability.choose((record, attempt), (&roster, bars), stored, stake, context) {
+                    Resumption::From(checkpoint) => checkpoint,
+                    Resumption::Wait(need) => return Next::Wait(need),
+                }
+            }
         };
         if falls_back {
-            self.meter.fall_back(attempt);
+            job.meter.fall_back(attempt);
         }
         Next::Begin(roster, resume_from.map(|name| name.id()))
     }
 
-    /// A job that can only try the same workers in vain must not hold the queue up.
-    fn gives_way(&self, record: &JobRecord, context: &Context) -> bool {
-        let turn_ends = self.kept_workers_at + QUEUES_TURN_TIMEOUTS * context.config.failure_timeout;
-        context.has_queue
-            && self.monitor.has_stalled()
-            && !self.prospects(record, context).can_spare(&[])
-            && (self.keeps_workers || !self.io.has_reached(turn_ends))
+    /// Whether a job that has stalled must leave its workers to others for now.
+    fn must_back_off(&self, prospects: &Prospects) -> bool {
+        let Prospects { record, context, .. } = *prospects;
+        let backoff_ends = self.kept_workers_at + STALLED_BACKOFF_TIMEOUTS * context.config.failure_timeout;
+        context.turn.release == Release::IfStuck
+            && !prospects.can_spare(&[])
+            && (!record.seats().is_empty() || !self.io.has_reached(backoff_ends))
     }
 
-    /// Logs the pause, keeps the job's place in line, and gives its workers up to a job that needs them more.
-    fn pause(&mut self, record: &JobRecord, reason: String, context: &mut Context) -> Option<JobEvent> {
+    fn pause(&mut self, job: Interrupted, cause: Cause, context: &Context) -> (Option<JobEvent>, Demand) {
+        let Interrupted { record, attempt, reason, meter, .. } = job;
         let (membership, timeout) = (context.membership, context.config.failure_timeout);
-        let gives_way = self.gives_way(record, context);
-        let needs_only_busy_workers = !gives_way
-            && self.vacancies.need_only_busy_workers(&self.io, &self.prospects(record, context), &self.meter);
+        let (now, superstep, has_workers) =
+            (self.io.now(), meter.counters().superstep, !record.seats().is_empty());
+        self.first_pause.take_if(|first| superstep > first.superstep);
+        let first = *self.first_pause.get_or_insert(FirstPause {
+            since: now,
+            superstep,
+            attempt: record.last_attempt,
+        });
+        if has_workers {
+            self.kept_workers_at = now;
+        }
+
+        let is_overdue = self.is_overdue(context);
+        let may_preempt =
+            !job.monitor.has_stalled() && record.last_attempt.0 < first.attempt.0 + MOST_FUTILE_ATTEMPTS;
         // Workers return one by one, and each alone may be enough for a job in the queue.
         let are_returning =
             record.started().build == context.config.build && !membership.arrivals_have_stopped(WAVE_GAP);
-        if needs_only_busy_workers || are_returning {
-            context.ahead.get_or_insert_with(|| self.id.clone());
-        }
+        let demand =
+            if are_returning { Demand::Imminent } else { Demand::Workers { may_preempt, is_overdue } };
+        let is_stuck = is_overdue && self.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
+        let (need, yields, demand) = match (cause, context.turn.behind.filter(|_| !has_workers)) {
+            (Cause::Shortage(_), Some(earlier)) => (format!("waiting behind job {earlier}"), false, demand),
+            (Cause::Shortage(need), None) => {
+                (need, is_stuck && context.turn.release == Release::IfStuck, demand)
+            }
+            (Cause::Preempted, _) => ("it will resume where it was".to_owned(), true, demand),
+            (Cause::Stalled, _) => (
+                "the job lets younger ones go first, and will then be tried again".to_owned(),
+                true,
+                Demand::Nothing,
+            ),
+        };
+        meter.show(JobState::Paused, Some(format!("{reason}; {need}")));
 
-        let superstep = self.meter.counters().superstep;
-        self.first_pause.take_if(|(_, paused_at)| superstep > *paused_at);
-        let (since, _) = *self.first_pause.get_or_insert((self.io.now(), superstep));
-        let has_lasted = self.vacancies.have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * timeout)
-            && membership.arrivals_have_stopped(YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout);
-        self.is_stranded = has_lasted
-            && !needs_only_busy_workers
-            && self.io.has_reached(since + STRANDED_TIMEOUTS * timeout);
-        // A worker that has restarted finds the coordinator only through the store.
-        let could_have_returned = context.store_contact >= YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout;
-        let yields = gives_way
-            || (context.older_needs_workers && has_lasted && could_have_returned)
-            || (context.several_wait && self.is_stranded);
-        context.older_needs_workers |= needs_only_busy_workers;
-
-        let attempt = self.attempt.as_mut().expect("the caller has checked");
         if record.paused_for().is_none() {
             // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
-            return is_heard(attempt, context).then_some(JobEvent::Paused(reason));
+            let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, membership));
+            return (is_heard.then_some(JobEvent::Paused(reason)), demand);
         }
         attempt.dismiss_leavers(membership);
-        (yields && self.keeps_workers).then_some(JobEvent::Yielded)
+        ((yields && has_workers).then_some(JobEvent::Yielded), demand)
     }
 
-    fn prospects<'a>(&'a self, record: &'a JobRecord, context: &'a Context) -> Prospects<'a> {
-        let attempt = self.attempt.as_ref().expect("the caller has checked");
-        Prospects { record, attempt, bars: self.monitor.bars(), footprint: self.meter.footprint(), context }
+    /// Whether the lost workers have had the time to restart. They find the coordinator only through the store.
+    fn is_overdue(&self, context: &Context) -> bool {
+        let timeout = context.config.failure_timeout;
+        self.vacancies.have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * timeout)
+            && context.membership.arrivals_have_stopped(YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout)
+            && context.store_contact >= YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout
     }
-}
-
-fn is_heard(attempt: &LiveAttempt, context: &Context) -> bool {
-    attempt.ranks().any(|rank| !attempt.is_lost(rank, context.membership))
 }
 
 /// Returns the newest checkpoint that the store has once these events are logged.

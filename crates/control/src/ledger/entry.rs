@@ -87,8 +87,7 @@ pub enum JobEvent {
     },
     /// The attempt is over for this reason, and the job lacks the workers for the next.
     Paused(String),
-    /// The paused job lets its workers go, since an older job is paused too and they might otherwise
-    /// wait for each other for ever. So does a job that has stalled while others are queued, and a committed job whose output keeps it waiting.
+    /// The job releases its workers to others. It is paused, or it is committed and its output keeps it waiting.
     Yielded,
     GraphSaved(Vec<SavedFile>),
     CheckpointComplete(Checkpoint),
@@ -115,6 +114,12 @@ pub enum JobEvent {
     Recounted,
     /// While the job was queued, the cluster has come to have this many workers, which is more than the log had.
     ClusterGrew(u32),
+}
+
+impl JobEvent {
+    pub(crate) fn failure(reason: String) -> JobEvent {
+        JobEvent::Stopping { state: JobState::Failed, reason: Some(lockstep_protocol::abridged(reason)) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

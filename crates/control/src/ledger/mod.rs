@@ -59,6 +59,10 @@ pub struct JobRecord {
     pub is_resumed: bool,
     pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
+    /// The position of the log since which the job has been queued or paused, if it is.
+    pub waiting_since: Option<u64>,
+    /// The position at which it last stopped waiting.
+    pub running_since: u64,
     pub start: Option<Start>,
     pub attempt: Option<AttemptRecord>,
     /// The number of the newest attempt, or 0. It outlives the job, and unlike the status's it counts moves.
@@ -201,7 +205,7 @@ impl Ledger {
                     earlier_runs.push((folder, key));
                     record.earlier_runs = earlier_runs;
                 }
-                record.submitted_at_position = self.length;
+                (record.submitted_at_position, record.waiting_since) = (self.length, Some(self.length));
                 record.input = input;
                 record.tally.status.submitted_unix_seconds = unix_seconds;
                 self.jobs.insert(id.clone(), record);
@@ -220,6 +224,11 @@ impl Ledger {
                         self.most_workers = self.most_workers.max(cluster_workers);
                     }
                     record.apply(event, author);
+                }
+                if record.start.is_none() || record.paused_for().is_some() {
+                    record.waiting_since.get_or_insert(self.length);
+                } else if record.waiting_since.take().is_some() {
+                    record.running_since = self.length;
                 }
                 if record.stage == Stage::Ended {
                     (record.ended_at_position, record.is_held) = (Some(self.length), false);
@@ -267,6 +276,8 @@ impl JobRecord {
             is_resumed: false,
             submitted_at_position: 0,
             ended_at_position: None,
+            waiting_since: None,
+            running_since: 0,
             start: None,
             attempt: None,
             last_attempt: Attempt(0),
@@ -337,6 +348,11 @@ impl JobRecord {
     /// Whether the job may yet need an attempt. A committed job does if it loses a part.
     pub fn may_compute(&self) -> bool {
         matches!(self.stage, Stage::Active | Stage::Committed | Stage::Verified(_) | Stage::Retracting(_))
+    }
+
+    /// A worker that was started for `only_job` serves no other, although a checkup may borrow it.
+    pub fn may_use(&self, only_job: Option<&JobId>) -> bool {
+        self.spec.checkup.is_some() || only_job.is_none_or(|id| *id == self.id)
     }
 
     /// The workers that this job keeps from others, whether or not they are alive.

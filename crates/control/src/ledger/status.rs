@@ -34,6 +34,8 @@ pub(super) struct StoredStatus {
     moves: u32,
     superstep: u64,
     last_superstep: Option<u64>,
+    #[serde(skip)]
+    seconds_left: Option<f64>,
     checkpoint_superstep: Option<u64>,
     peer_checkpoint_superstep: Option<u64>,
     supersteps_redone: u64,

@@ -18,7 +18,7 @@ fn one_id_names_one_job() {
 fn jobs_start_in_order_from_a_bounded_queue() {
     let mut world = World::running(3, spec("out", 2));
     world.submit("large", spec("large", 3));
-    world.submit("small", spec("small", 1));
+    world.submit("small", spec("small", 2));
     assert_refused(world.submit("extra", spec("extra", 1)), "queue");
     world.run(4 * TIMEOUT);
     assert_eq!(world.status_of("small").reason.unwrap(), "waiting behind job large");
@@ -186,7 +186,7 @@ fn a_job_for_which_the_cluster_has_shrunk_too_far_lets_others_pass_until_the_wor
     (0..3).for_each(|_| world.add_worker());
     world.run(2 * TIMEOUT);
     assert_eq!(world.status_of("later").reason.unwrap(), "waiting behind job job");
-    world.finish();
+    assert_eq!(world.status_of("small").state, Paused);
     world.assert_job(Running, 1, "");
 }
 

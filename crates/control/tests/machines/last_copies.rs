@@ -197,26 +197,35 @@ fn paused_before_its_checkpoint_is_reported() -> World {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the superstep is behind the checkpoint")]
 fn a_paused_job_shows_no_superstep_behind_its_checkpoint() {
-    let mut world = paused_before_its_checkpoint_is_reported();
-    world.open_store();
-    world.run(TIMEOUT);
-    let status = world.status();
-    assert!(
-        Some(status.superstep) >= status.checkpoint_superstep,
-        "known bug: the superstep is behind the checkpoint"
-    );
-}
-
-#[test]
-fn a_paused_job_saves_a_checkpoint_that_was_taken_after_the_last_report() {
     let mut world = paused_before_its_checkpoint_is_reported();
     let superstep = world.status().superstep;
     world.open_store();
     world.run(TIMEOUT);
     let status = world.status();
-    assert_eq!((status.state, status.superstep, status.checkpoint_superstep), (Paused, superstep, Some(51)));
+    assert_eq!((status.state, status.superstep), (Paused, superstep));
+    assert!(Some(superstep) >= status.checkpoint_superstep.max(status.peer_checkpoint_superstep));
+    let stored = world.coordinators[0].machine.ledger().jobs[&id("job")].newest_checkpoint();
+    assert_eq!(stored.map(|it| it.superstep), Some(51));
+    world.assert_resumes_from(51);
+    assert_eq!(world.status().checkpoint_superstep, Some(51));
+}
+
+#[test]
+fn a_paused_job_saves_a_checkpoint_that_was_taken_after_the_last_report() {
+    let mut world = unsaved(2, 2, 2);
+    let name = world.write_segment(0, 51);
+    world.kill_worker(0);
+    while !world.executor(1).orders.halt {
+        world.run(MOMENT / 8);
+    }
+    assert_ne!(world.status().state, Paused);
+    world.executor(1).progress.superstep = 51;
+    (0..2).for_each(|rank| world.keep(1, name.segment(lockstep_protocol::Rank(rank)).into()));
+    world.open_store();
+    world.run(TIMEOUT);
+    let status = world.status();
+    assert_eq!((status.state, status.superstep, status.checkpoint_superstep), (Paused, 51, Some(51)));
     world.assert_resumes_from(51);
 }
 

@@ -500,3 +500,24 @@ fn a_new_leader_knows_how_long_a_job_has_been_paused_or_queued_whatever_its_cloc
         assert!(gains.iter().all(|gain| (20.0 - tolerance..20.2).contains(gain)), "{gains:?}");
     }
 }
+
+#[test]
+fn a_new_leader_shows_no_job_as_running_with_only_some_of_its_workers() {
+    for is_cancelled in [false, true] {
+        let mut world = World::running(4, spec("out", 4));
+        world.checkpoint(7);
+        world.kill_coordinator(0);
+        world.add_coordinator();
+        world.run(TIMEOUT);
+        world.hanging_prefix = Some("log");
+        if is_cancelled {
+            world.send(1, Request::Cancel(id("job")));
+        }
+        (1..4).for_each(|worker| world.kill_worker(worker));
+        for _ in 0..20 {
+            world.run(MOMENT / 8);
+            let status = world.status();
+            assert!(status.state != Running || status.workers.len() == 4, "{status:?}");
+        }
+    }
+}

@@ -22,6 +22,7 @@ mod recovery;
 mod restores;
 mod resubmission;
 mod retention;
+mod scheduling;
 mod silence;
 mod slowness;
 mod staffing;

@@ -180,3 +180,18 @@ fn the_slack_in_a_refusals_advice_leaves_out_no_worker_that_is_large_enough() {
     world.assert_job(Running, 2, "");
     assert_eq!(world.plan().members, 3);
 }
+
+#[test]
+fn a_refusal_that_the_job_has_got_past_keeps_no_worker_out_that_is_large_enough() {
+    let mut world = World::running(1, spec("out", 1));
+    let large = world.add_worker_with(|config| config.memory_bytes = 400 << 20);
+    world.add_worker_with(|config| config.memory_bytes = 120 << 20);
+    world.complain(0, Trouble::OutOfMemory(footprint(0, 9)));
+    world.run(MOMENT);
+    world.executor(large).progress.own.footprint = Some(footprint(0, 7));
+    world.checkpoint(5);
+    world.kill_worker(large);
+    world.run(MOMENT);
+    world.assert_job(Running, 3, "");
+    assert_eq!(world.member_names(), ["w2"]);
+}

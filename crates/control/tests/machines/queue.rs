@@ -10,7 +10,7 @@ fn all_of(output: &str, workers: u32) -> JobSpec {
     JobSpec { min_workers: Some(workers), ..spec(output, workers) }
 }
 
-fn states<const N: usize>(world: &mut World, names: [&str; N]) -> [JobState; N] {
+pub fn states<const N: usize>(world: &mut World, names: [&str; N]) -> [JobState; N] {
     names.map(|name| world.status_of(name).state)
 }
 

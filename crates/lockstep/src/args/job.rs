@@ -149,6 +149,9 @@ pub struct JobArgs<P: Choice> {
     // knows how many are too many. Give it in scheduled jobs. See journal/convergence.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     max_supersteps: Option<u64>,
+    /// Put the job ahead of those with less, and pause them if it needs their workers
+    #[arg(long, value_name = "N", default_value_t = 0, allow_negative_numbers = true)]
+    priority: i32,
     /// Name the job; submitting the same job under this name again gives that job, not a second
     // A name makes it safe to submit again after a lost reply, a gain that was not measured. It is off
     // because only the user knows which submissions are one job. Give it in any script that retries. See
@@ -187,6 +190,7 @@ impl<P: Choice> JobArgs<P> {
             repeatable: self.repeatable,
             vertex_timeout: self.vertex_timeout,
             max_supersteps: self.max_supersteps,
+            priority: self.priority,
             checkup: None,
             prepare: None,
         };

@@ -75,6 +75,12 @@ impl Progress {
     }
 }
 
+fn time_left(status: &JobStatus) -> String {
+    let left = status.seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    left.filter(|left| left.as_secs() > 0)
+        .map_or(String::new(), |left| format!(", about {} left", indicatif::HumanDuration(left)))
+}
+
 /// What the job is doing and, if that can be known, how much of it is behind.
 fn describe(status: &JobStatus) -> (String, Option<f64>) {
     let state = status.state.name();
@@ -83,7 +89,7 @@ fn describe(status: &JobStatus) -> (String, Option<f64>) {
             (format!("{state}, {:.0}%", 100.0 * status.loaded_fraction), Some(status.loaded_fraction))
         }
         JobState::Running if status.reason.is_none() => (
-            format!("{state}, superstep {}{}", superstep(status), unsaved(status)),
+            format!("{state}, superstep {}{}{}", superstep(status), time_left(status), unsaved(status)),
             status.last_superstep.map(|last| status.superstep as f64 / last.max(1) as f64),
         ),
         _ => (state_and_reason(status), None),

@@ -26,6 +26,7 @@ pub fn job_ended(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
     match status.state {
         JobState::Done => {
             ensure!(job.has_published_success, "the job is done without _SUCCESS");
+            super::scheduling::check_cost(world, job, status)?;
             world.see(Seen::Done);
         }
         JobState::Cancelled => {
@@ -109,7 +110,8 @@ pub fn at_the_end(world: &World, calm_since: Duration) -> Verdict {
 
 fn check_attempts(world: &World, job: &JobFacts, calm_since: Duration) -> Verdict {
     let (theme, evictions) = (world.scenario.theme, world.checks.evictions_allowed.get());
-    let late = job.attempts.iter().skip(1).filter(|attempt| attempt.logged_at > calm_since);
+    let late = (1..job.attempts.len()).filter(|index| !job.resumptions.contains(index));
+    let late = late.map(|index| &job.attempts[index]).filter(|attempt| attempt.logged_at > calm_since);
     // Where members report their speeds, the job may still be taking workers in and evening out their loads.
     let (late, moves): (Vec<_>, Vec<_>) =
         late.partition(|it| it.is_rollback() || !world.scenario.has_speeds());

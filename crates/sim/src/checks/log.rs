@@ -7,7 +7,7 @@ use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat, Start};
 use lockstep_control::log;
 use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, JobKey, JobSpec, PartitionId, SavedFile, Term};
 
-use super::{AttemptFacts, JobFacts, Verdict, ending, judge, moves, output, segments, wide};
+use super::{AttemptFacts, JobFacts, Verdict, ending, judge, moves, output, scheduling, segments, wide};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
 use crate::scenario::{AMPLE_MEMORY_BYTES, STORES, Theme};
@@ -66,6 +66,7 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
                 ..JobFacts::default()
             };
             ensure!(jobs.insert(index, job).is_none(), "one submission of {id} makes two jobs");
+            world.checks.submitted.borrow_mut().push(index);
             world.see(Seen::Submitted);
         }
         Entry::Migrated { .. } | Entry::Adopted { .. } | Entry::Resumed { .. } => {
@@ -122,7 +123,8 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.reference = graph.reference();
             ensure!(job.start.replace(start).is_none(), "the job starts twice");
         }
-        JobEvent::Attempt { roster, resume_from, .. } => {
+        JobEvent::Attempt { roster, resume_from, reason } => {
+            scheduling::check_preemption(world, job, reason.as_deref())?;
             let term = world.checks.logs.borrow()[plan.cluster].term;
             segments::check_choice(world, job, term, resume_from)
                 .map_err(|it| format!("an attempt is to resume from {resume_from:?}, but {it}"))?;

@@ -34,6 +34,7 @@ mod permits;
 mod reach;
 mod replies;
 mod restore;
+mod scheduling;
 mod segments;
 mod wide;
 
@@ -64,6 +65,8 @@ type Verdict = Result<(), String>;
 
 #[derive(Default)]
 pub struct Checks {
+    /// The jobs, in the order of the log.
+    submitted: RefCell<Vec<usize>>,
     pub permits: permits::Permits,
     pub reach: reach::Reach,
     pub disks: segments::Disks,
@@ -92,6 +95,8 @@ pub struct Checks {
 
 #[derive(Default)]
 struct JobFacts {
+    /// The indices of the attempts that follow a preemption.
+    resumptions: BTreeSet<usize>,
     index: usize,
     key: JobKey,
     store_url: &'static str,

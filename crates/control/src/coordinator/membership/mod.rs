@@ -412,22 +412,13 @@ impl Membership {
         joined.map(|contact| (contact.worker.incarnation, &contact.files, contact.heard_at))
     }
 
-    /// Those of [`Self::joined`] that [may serve](Self::may_serve) the job.
+    /// Returns those of [`Self::joined`] that the job [may use](JobRecord::may_use).
     pub fn joined_for(&self, job: &JobRecord) -> impl Iterator<Item = &WorkerInfo> {
-        self.joined().filter(move |worker| self.may_serve(worker, job))
+        self.joined().filter(move |worker| job.may_use(self.only_job(worker)))
     }
 
-    /// A worker that was started for one job serves no other, although a checkup may borrow it.
-    pub fn may_serve(&self, worker: &WorkerInfo, job: &JobRecord) -> bool {
-        job.spec.checkup.is_some() || self.only_job(worker).is_none_or(|id| *id == job.id)
-    }
-
-    /// Whether the worker was started for this job, which therefore need not wait its turn for it.
-    pub fn is_kept_for(&self, worker: &WorkerInfo, job: &JobRecord) -> bool {
-        self.only_job(worker) == Some(&job.id)
-    }
-
-    fn only_job(&self, worker: &WorkerInfo) -> Option<&JobId> {
+    /// Returns the job that the worker was started for, if there is one.
+    pub fn only_job(&self, worker: &WorkerInfo) -> Option<&JobId> {
         self.contact(worker.incarnation)?.only_job.as_ref()
     }
 

@@ -25,7 +25,7 @@ use crate::coordinator::permits::{Transfer, Wish};
 use crate::io::Io;
 use crate::ledger::{JobRecord, Plan, Seat};
 use crate::output::Output;
-use crate::periods::wait_report_limit;
+use crate::periods::{beat_interval, longest_report_gap, wait_report_limit};
 
 pub(crate) struct LiveAttempt {
     io: Io,
@@ -39,6 +39,8 @@ pub(crate) struct LiveAttempt {
     heard: Vec<Option<Heard>>,
     orders: Orders,
     stop: Option<StopOrder>,
+    /// When the members were ordered to halt, until their last reports are in.
+    halting_since: Option<Tick>,
     /// The newest checkpoint that the workers have all of, and the superstep of the newest that is protected.
     local: Option<CheckpointId>,
     protected: Option<u64>,
@@ -118,6 +120,7 @@ impl LiveAttempt {
                 ..Orders::default()
             },
             stop: None,
+            halting_since: None,
             dismissed: FxHashSet::default(),
             rejected: None,
             input_witnesses: Vec::new(),
@@ -280,7 +283,24 @@ impl LiveAttempt {
     }
 
     pub(super) fn halt(&mut self) {
+        (self.orders.halt, self.halting_since) = (true, None);
+    }
+
+    /// Orders a halt, and returns whether the members within reach have since reported how far they came.
+    pub(super) fn await_halt(&mut self, membership: &Membership) -> bool {
+        if !self.is_halted() && !self.has_come_to_rest() {
+            self.halting_since = Some(self.io.now());
+        }
         self.orders.halt = true;
+        let Some(since) = self.halting_since else { return true };
+        let due = since + longest_report_gap(self.seats.len() as u32);
+        let has_reported = |rank| self.work(rank).is_some_and(|work| work.halted) && self.io.has_reached(due);
+        if self.ranks().all(|rank| self.is_lost(rank, membership) || has_reported(rank))
+            || self.io.has_reached(due + beat_interval(self.setup.failure_timeout))
+        {
+            self.halt();
+        }
+        self.halting_since.is_none()
     }
 
     pub(super) fn dismiss_leavers(&mut self, membership: &Membership) {
@@ -342,6 +362,11 @@ impl LiveAttempt {
 
     pub(super) fn is_halted(&self) -> bool {
         self.orders.halt
+    }
+
+    /// Whether this leader or an earlier one, which may not have been able to log that, has shown the job as paused.
+    pub(super) fn has_come_to_rest(&self) -> bool {
+        self.halting_since.is_none() && (self.is_halted() || self.reports().any(|(_, work)| work.halted))
     }
 
     pub(super) fn is_dismissed(&self, rank: Rank) -> bool {

@@ -41,7 +41,7 @@ impl<'a> Catalogue<'a> {
             }
             let is_staying = role == Role::Keeper
                 && files.cannot_keep.is_none()
-                && membership.may_serve(worker, record)
+                && record.may_use(membership.only_job(worker))
                 && membership.standing(worker) != Standing::Leaving;
             sites.push(Site { address: &worker.address, machine: &worker.machine, zone, is_staying, files });
             workers.push(worker);

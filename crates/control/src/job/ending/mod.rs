@@ -22,8 +22,8 @@ use lockstep_store::Error;
 
 pub(super) use self::precommit::Precommit;
 pub(super) use self::recognition::Recognition;
+use super::Context;
 use super::status::Meter;
-use super::{Context, failure};
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::ledger::{JobEvent, JobRecord, Stage};
@@ -33,6 +33,7 @@ use crate::output::receipt::Receipt;
 use crate::output::retraction::{self, Cause};
 use crate::output::tenure::Tenure;
 use crate::output::{Output, claim, commit};
+use crate::scheduler::Release;
 
 /// How long a job that has nothing to publish waits for its output's store. Its claim then stays behind,
 /// for the next job to find stale.
@@ -99,11 +100,11 @@ impl Ending {
             meter.obstruct(publication.obstacle());
             let since = *self.committed_since.get_or_insert(io.now());
             let Some(result) = result else {
-                let is_in_the_way = context.has_several_jobs && !record.seats().is_empty();
+                let is_in_the_way = context.turn.release != Release::No && !record.seats().is_empty();
                 return (is_in_the_way && io.has_reached(since + YIELD_PATIENCE))
                     .then_some(JobEvent::Yielded);
             };
-            return Some(result.unwrap_or_else(|error| failure(error.to_string())));
+            return Some(result.unwrap_or_else(|error| JobEvent::failure(error.to_string())));
         }
         self.publication = None;
 
@@ -114,7 +115,7 @@ impl Ending {
             let outcome = withdrawal.poll().cloned();
             meter.obstruct(withdrawal.obstacle());
             if let Err(error) = outcome? {
-                return Some(failure(error.to_string()));
+                return Some(JobEvent::failure(error.to_string()));
             }
         }
         let since = *self.stopping_since.get_or_insert(io.now());

@@ -8,8 +8,8 @@ use lockstep_store::Error;
 use super::input_check::InputCheck;
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
+use crate::job::LiveAttempt;
 use crate::job::status::Meter;
-use crate::job::{LiveAttempt, failure};
 use crate::ledger::{Commit, JobEvent, JobRecord};
 use crate::output::Output;
 use crate::output::commit::{self, Flaw};
@@ -59,7 +59,7 @@ impl Precommit {
         meter: &mut Meter,
     ) -> ControlFlow<Option<JobEvent>> {
         if let Some(refusal) = self.keeper.poll() {
-            return ControlFlow::Break(Some(failure(refusal.to_string())));
+            return ControlFlow::Break(Some(JobEvent::failure(refusal.to_string())));
         }
         let parts = attempt.finished_parts();
         // Writing can take long, and the input may change meanwhile.
@@ -69,7 +69,7 @@ impl Precommit {
         let input = self.input.as_mut().and_then(|it| it.poll(io, config, attempt));
         let (is_folder_checked, is_input_checked) = match (self.folder.poll(), input.as_ref()) {
             (Some(Err(error)), _) | (_, Some(Err(error))) => {
-                return ControlFlow::Break(Some(failure(error.to_string())));
+                return ControlFlow::Break(Some(JobEvent::failure(error.to_string())));
             }
             (folder, input) => (folder.is_some(), input.is_some()),
         };
@@ -95,7 +95,7 @@ impl Precommit {
                 meter.obstruct(staging.obstacle());
                 None
             }
-            Some(Err(error)) => Some(failure(error.to_string())),
+            Some(Err(error)) => Some(JobEvent::failure(error.to_string())),
             Some(Ok(Ok(commit))) => is_input_checked.then_some(JobEvent::Committed(commit)),
             Some(Ok(Err(Flaw::NoMarker))) => {
                 *self = Precommit::start(io, config, record, &self.output);

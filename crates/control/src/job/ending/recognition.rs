@@ -7,7 +7,6 @@ use lockstep_store::{Error, Object};
 
 use crate::Tick;
 use crate::io::{Io, Task};
-use crate::job::failure;
 use crate::job::status::Meter;
 use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Stage};
 use crate::output::receipt::{self, Receipt};
@@ -52,7 +51,7 @@ impl Recognition {
             }
             (Some(_), _) => {
                 (*events, is_refused_its_output) =
-                    (vec![failure(self.output.holds_a_result().to_string())], true)
+                    (vec![JobEvent::failure(self.output.holds_a_result().to_string())], true)
             }
             (None, _) => {}
         }

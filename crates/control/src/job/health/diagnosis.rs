@@ -240,6 +240,10 @@ impl Diagnosis {
         self.lacks_checkpoint_files || self.misreads.believes_a_complaint(attempt)
     }
 
+    pub fn is_sound(&self) -> bool {
+        self.verdict.is_none() && self.failing_since.is_none()
+    }
+
     pub fn has_stalled(&self) -> bool {
         self.troubled_attempts >= STALLING_ATTEMPTS
     }

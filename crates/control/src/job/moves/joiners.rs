@@ -49,12 +49,12 @@ impl Joiners {
     ) -> Option<(Vec<WorkerInfo>, Vec<u32>)> {
         let Prospects { record, attempt, bars, context, .. } = *prospects;
         let vacancies = (record.started().workers as usize).saturating_sub(attempt.seats().len());
-        let is_kept = |worker: &WorkerInfo| context.membership.is_kept_for(worker, record);
-        if vacancies == 0 || (context.ahead.is_some() && !context.free.iter().any(|it| is_kept(it))) {
+        let is_kept = |worker: &WorkerInfo| context.membership.only_job(worker) == Some(&record.id);
+        if vacancies == 0 || (context.turn.is_blocked && !context.free.iter().any(|it| is_kept(it))) {
             return None;
         }
         let weigh = |is_eligible: &dyn Fn(&WorkerInfo) -> bool| {
-            let may_join = |it: &WorkerInfo| is_eligible(it) && (context.ahead.is_none() || is_kept(it));
+            let may_join = |it: &WorkerInfo| is_eligible(it) && (!context.turn.is_blocked || is_kept(it));
             let workers = Some(prospects.newcomers(vacancies, &may_join)).filter(|it| !it.is_empty())?;
             let candidates = candidates(&workers);
             let quotas = balance::quotas(&candidates, 0.0)?;

@@ -83,8 +83,9 @@ struct Order {
 enum Purpose {
     /// These members leave, in ascending order. The monitor sets the deadline.
     Departure(Vec<Rank>),
-    /// The members take a checkpoint, because the job cannot go on without its leavers. No move follows.
-    Snapshot,
+    /// The members take a checkpoint, because the job is about to pause. No move follows. The order is renewed at the
+    /// deadline, since the members may have computed on.
+    Snapshot { deadline: Tick },
     /// Nobody leaves. Either there are joiners, or there are new slownesses by rank.
     Balance { roster: Roster, joiners: Vec<WorkerInfo>, slownesses: Option<Vec<f64>>, deadline: Tick },
 }
@@ -102,7 +103,7 @@ impl Mover {
         let Order { id, purpose, reason, .. } = self.order.as_ref()?;
         let leavers = match purpose {
             Purpose::Departure(leavers) => leavers.clone(),
-            Purpose::Snapshot | Purpose::Balance { .. } => Vec::new(),
+            Purpose::Snapshot { .. } | Purpose::Balance { .. } => Vec::new(),
         };
         Some(StopOrder { id: *id, leavers, reason: reason.clone() })
     }
@@ -120,7 +121,7 @@ impl Mover {
         prospects: &Prospects,
         pace: &Pace,
         departure: Option<Departure>,
-        wants_snapshot: bool,
+        snapshot_reason: Option<String>,
     ) -> Step {
         let Prospects { record, attempt, context, .. } = *prospects;
         if !attempt.all_compute() {
@@ -133,12 +134,18 @@ impl Mover {
             Some(departure) => self.order_departure(io, departure),
             None => drop(self.order.take_if(|order| matches!(order.purpose, Purpose::Departure(_)))),
         }
-        let is_ordered = matches!(self.order, Some(Order { purpose: Purpose::Snapshot, .. }));
-        if wants_snapshot && !is_ordered {
-            let leaver = attempt.leavers(context.membership).next().unwrap_or_default();
-            self.give_order(io, Purpose::Snapshot, format!("worker {} is leaving", attempt.name(leaver)));
-        } else if is_ordered && !wants_snapshot {
-            self.order = None;
+        let ordered_until = match self.order {
+            Some(Order { purpose: Purpose::Snapshot { deadline }, .. }) => Some(deadline),
+            _ => None,
+        };
+        match snapshot_reason {
+            Some(reason) if ordered_until.is_none_or(|deadline| io.has_reached(deadline)) => {
+                self.failed_orders = ordered_until.map_or(0, |_| self.failed_orders + 1);
+                let deadline = deadline(io, pace, STOP_PATIENCE * (4 << self.failed_orders.min(8)));
+                self.give_order(io, Purpose::Snapshot { deadline }, reason);
+            }
+            None if ordered_until.is_some() => self.order = None,
+            _ => {}
         }
         let anyone_leaves = attempt.leavers(context.membership).next().is_some();
         let may_order = self.order.is_none() && io.now() >= self.next_order && !anyone_leaves;
@@ -227,7 +234,7 @@ impl Mover {
         let (order, attempt) = (self.order.as_mut()?, prospects.attempt);
         let roster = match &order.purpose {
             Purpose::Departure(leavers) => prospects.roster_without(leavers),
-            Purpose::Snapshot => return None,
+            Purpose::Snapshot { .. } => return None,
             Purpose::Balance { roster, joiners, deadline, .. } => {
                 let are_free = joiners.iter().all(|joiner| prospects.context.free.contains(&joiner));
                 (are_free && !io.has_reached(*deadline)).then(|| roster.clone())

@@ -20,7 +20,6 @@ use self::shortage::Shortage;
 use self::team::Team;
 pub(super) use self::vacancies::{Vacancies, stake};
 use super::{Context, LiveAttempt};
-use crate::coordinator::membership::Standing;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
 
 pub(super) enum Staffing {
@@ -103,20 +102,6 @@ impl<'a> Prospects<'a> {
     /// Whether a next attempt could begin now without these workers, be they members or spares.
     pub fn can_do_without(&self, is_unwanted: impl Fn(&WorkerInfo) -> bool) -> bool {
         self.team(|worker| !is_unwanted(worker) && self.bars.on(worker).is_none()).is_ok()
-    }
-
-    /// Gives the context as it would be if other jobs gave their workers up. An older job that is stranded never does.
-    fn context_without_other_jobs(&self) -> Context<'a> {
-        let membership = self.context.membership;
-        let is_own = |worker: &WorkerInfo| {
-            !self.record.seats().is_empty() && self.attempt.rank_of(worker.incarnation).is_some()
-        };
-        let is_out_of_reach = |worker: &WorkerInfo| {
-            self.context.stranded.get(&worker.incarnation).is_some_and(|job| job.number < self.record.number)
-                || membership.standing(worker) == Standing::Leaving
-        };
-        let others = membership.joined_for(self.record).filter(|it| !is_own(it) && !is_out_of_reach(it));
-        Context { free: others.collect(), ..self.context.clone() }
     }
 
     /// A job that has not said how many workers it wants may have all of the cluster's.

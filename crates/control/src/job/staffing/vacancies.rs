@@ -90,10 +90,9 @@ impl Vacancies {
         ready(roster)
     }
 
-    /// Whether [`Self::fill`] would find a team if other jobs gave their workers up.
-    pub fn need_only_busy_workers(&self, io: &Io, prospects: &Prospects, meter: &Meter) -> bool {
-        let prospects = Prospects { context: &prospects.context_without_other_jobs(), ..*prospects };
-        best_team(io, &prospects, |_| true).is_ok() || self.fall_back(io, &prospects, meter).is_some()
+    /// Whether [`Self::fill`] would find a team.
+    pub fn can_be_filled(&self, io: &Io, prospects: &Prospects, meter: &Meter) -> bool {
+        best_team(io, prospects, |_| true).is_ok() || self.fall_back(io, prospects, meter).is_some()
     }
 
     fn note_fit(&mut self, attempt: &LiveAttempt) {

@@ -57,6 +57,7 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         repeatable,
         vertex_timeout,
         max_supersteps,
+        priority,
         checkup: _,
         prepare: _,
     } = spec;
@@ -83,6 +84,7 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         ("compress", Some(word(compress))),
         ("repeatable", Some(Flag(*repeatable))),
         ("max_supersteps", max_supersteps.map(Count)),
+        ("priority", (*priority != 0).then(|| Text(priority.to_string()))),
         ("missing_seeds", skips_missing_seeds.then(|| Text("skip".into()))),
         ("vertex_timeout", vertex_timeout.map(|timeout| Text(format!("{}s", timeout.as_secs_f64())))),
     ];

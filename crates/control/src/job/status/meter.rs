@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Checkpoint, CheckupStatus, Exchange, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases,
+    Checkpoint, CheckupStatus, Exchange, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Rank,
     Summary, Trouble, seconds,
 };
 
@@ -22,6 +22,10 @@ use crate::output::receipt::Receipt;
 pub(crate) struct Meter {
     io: Io,
     tally: Tally,
+    /// The largest footprint with which a member has been admitted. Unlike the tally's, it leaves refusals out.
+    admitted: Option<Footprint>,
+    /// The furthest superstep in which a member has been refused memory.
+    refused_in: u64,
     /// The real time up to which the job's age is counted.
     counted_to: Tick,
     /// What holds the job up for now. It shows as a pause, whatever the job is doing.
@@ -49,6 +53,8 @@ impl Meter {
         Meter {
             io: io.clone(),
             tally: record.tally.clone(),
+            admitted: record.tally.fitted.map(|(footprint, _)| footprint),
+            refused_in: record.tally.status.superstep,
             counted_to: io.clock().real,
             obstacle: None,
             is_held_up_here: false,
@@ -80,7 +86,7 @@ impl Meter {
     /// Forgets what the attempts since the members last computed have needed, and goes back to their exchange.
     pub fn fall_back(&mut self, attempt: &LiveAttempt) {
         if let Some((footprint, exchange)) = self.tally.fitted {
-            self.tally.footprint = Some(footprint);
+            (self.tally.footprint, self.admitted) = (Some(footprint), Some(footprint));
             self.tally.exchange =
                 (exchange != attempt.routes().exchange()).then_some(exchange).or(self.tally.exchange);
         }
@@ -168,8 +174,10 @@ impl Meter {
         // The superstep falls only together with a rise of the attempt, and that must be in the log.
         let awaits_log = self.failed_move(record, attempt).is_some();
         let status = &mut self.tally.status;
-        // An earlier leader may have shown a pause that it could not log.
-        let is_halted = attempt.is_halted() || attempt.reports().any(|(_, work)| work.halted);
+        let is_halted = attempt.has_come_to_rest();
+        // A new leader that hears no member learns only from the checkpoints how far the job had come.
+        let is_unheard =
+            attempt.is_inherited() && attempt.furthest().is_none() && record.paused_for().is_none();
         if is_halted {
             self.halted_superstep.get_or_insert(status.superstep);
         }
@@ -191,15 +199,22 @@ impl Meter {
             status.network_bytes_between_machines = totals.network_bytes_between_machines;
         }
         // The members may have taken a checkpoint beyond the superstep that they last reported. A paused job stands still.
-        if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted) {
+        if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted || is_unheard) {
             status.superstep = status.superstep.max(shown(superstep, status));
+            self.halted_superstep = self.halted_superstep.and(Some(status.superstep));
         }
         (status.exchange, status.exchange_rows) =
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
-        status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
         self.tally.has_local_checkpoints |= attempt.local_superstep().is_some();
-        status.peer_checkpoint_superstep =
-            attempt.protected_superstep().map(|superstep| shown(superstep, status));
+        // A member that was out of reach at the halt may yet complete a later checkpoint, which shows once the job resumes.
+        let update = |before: Option<u64>, newest: Option<u64>| match newest.map(|it| shown(it, status)) {
+            newest if is_void && newest > self.halted_superstep => before,
+            newest => newest,
+        };
+        (status.checkpoint_superstep, status.peer_checkpoint_superstep) = (
+            update(status.checkpoint_superstep, record.newest_checkpoint().map(|id| id.superstep)),
+            update(None, attempt.protected_superstep()),
+        );
         status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();
         let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
         let mut loaded = 0.0;
@@ -219,6 +234,15 @@ impl Meter {
                 ..it
             });
             self.tally.footprint = self.tally.footprint.into_iter().chain(footprint).reduce(Footprint::max);
+            if !matches!(progress.trouble, Some(Trouble::OutOfMemory(_))) {
+                self.admitted = self.admitted.into_iter().chain(footprint).reduce(Footprint::max);
+            }
+        }
+        // A refusal's figures are estimates with a margin, so they count only until the job has got past the refusal.
+        if attempt.ran_out_of_memory() {
+            self.refused_in = self.refused_in.max(status.superstep);
+        } else if attempt.all_compute() && status.superstep > self.refused_in {
+            self.tally.footprint = self.admitted.or(self.tally.footprint);
         }
         if attempt.furthest().is_some() && !attempt.ran_out_of_memory() {
             self.tally.fitted =
@@ -299,6 +323,15 @@ impl Meter {
     pub fn show_holdup(&mut self, holdup: Option<String>) {
         let reason = &mut self.tally.status.reason;
         *reason = reason.take().into_iter().chain(holdup).reduce(|why, holdup| format!("{why}; {holdup}"));
+    }
+
+    /// A job that has lost members is not running, even if its step has not looked at them, as when it is being cancelled.
+    pub fn show_losses(&mut self, attempt: &LiveAttempt, membership: &Membership) {
+        if self.tally.status.state == JobState::Running
+            && let Some(rank) = attempt.ranks().find(|&rank| !holds_part(attempt, rank, membership))
+        {
+            self.show(JobState::Recovering, Some(format!("worker {} was lost", attempt.name(rank))));
+        }
     }
 
     /// For an attempt that is not sound.
@@ -476,10 +509,12 @@ fn summarise(attempt: &LiveAttempt, status: &mut JobStatus) {
     }
 }
 
-/// Those that hold part of the job: the living, and any that wrote their part of the output first.
+/// Whether a member is alive, or wrote its part of the output before it was lost.
+fn holds_part(attempt: &LiveAttempt, rank: Rank, membership: &Membership) -> bool {
+    !attempt.is_lost(rank, membership) || attempt.progress(rank).is_some_and(|it| it.phase == Phase::Finished)
+}
+
 fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> {
-    let has_finished =
-        |rank| attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
     let member = |rank| {
         let own = attempt.progress(rank).map(|progress| progress.own).unwrap_or_default();
         MemberStatus {
@@ -499,9 +534,5 @@ fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> 
             peak_scratch_bytes: own.peak_scratch_bytes,
         }
     };
-    attempt
-        .ranks()
-        .filter(|&rank| has_finished(rank) || !attempt.is_lost(rank, membership))
-        .map(member)
-        .collect()
+    attempt.ranks().filter(|&rank| holds_part(attempt, rank, membership)).map(member).collect()
 }

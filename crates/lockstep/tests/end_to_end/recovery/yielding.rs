@@ -52,3 +52,23 @@ fn a_job_that_gives_its_workers_to_an_older_one_resumes_from_the_checkpoint_that
         assert!(resumed.iter().min() >= before.peer_checkpoint_superstep.as_ref(), "{resumed:?}, {before:?}");
     });
 }
+
+#[test]
+fn an_urgent_job_pauses_a_lesser_one_which_redoes_no_superstep() {
+    side_by_side([CHECKSUM, ("pagerank --iterations 300 --damping 0.99", "")], |program| {
+        let rig = NetworkRig::start(Bucket, 3);
+        let mut lesser = rig.submit("lesser", program, [3, 3], "--priority -1");
+        let before = lesser.advance_until(|status| status.superstep >= 2);
+        let question = format!("{} --input {}", CHECKSUM.0, rig.place.url("edges"));
+        let (id, output, how) = ("urgent".to_owned(), "other".to_owned(), String::new());
+        let mut urgent =
+            Job::submit(&rig.place, Order { id, question, output, workers: 3, min_workers: 3, how });
+        lesser.until(|status| {
+            status.reason.as_ref().is_some_and(|it| it.contains("makes room for job urgent"))
+        });
+        let (first, second) = (urgent.finish(), lesser.finish());
+        assert!(first.attempt.0 == 1 && second.attempt.0 == 2, "{first:?}, {second:?}");
+        assert_eq!(second.supersteps_redone, 0);
+        assert!(lesser.resumed_supersteps()[0] >= before.superstep);
+    });
+}

@@ -1,0 +1,38 @@
+//! What the leader gives a job for one step.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lockstep_protocol::{Incarnation, WorkerInfo};
+
+use crate::coordinator::Config;
+use crate::coordinator::membership::Membership;
+use crate::ledger::Roster;
+use crate::scheduler::Turn;
+
+#[derive(Clone)]
+pub(crate) struct Context<'a> {
+    pub config: &'a Config,
+    pub membership: &'a Membership,
+    /// The workers that the scheduler offers this job, less those that are `taken`.
+    pub free: Vec<&'a WorkerInfo>,
+    pub turn: Turn<'a>,
+    /// The members of checkups, and of the attempts that have been proposed in this step.
+    pub taken: BTreeSet<Incarnation>,
+    /// See [`Membership::unlogged_size`]. The first queued job that logs it takes it.
+    pub unlogged_size: Option<u32>,
+    pub log_obstacle: Option<String>,
+    /// Whether this leader has not seen the log lately, and may have been deposed.
+    pub is_in_doubt: bool,
+    /// Whether the entries of this step will be appended. Otherwise an earlier append is still on its way.
+    pub is_log_ready: bool,
+    /// For how long the store has answered this coordinator without a break.
+    pub store_contact: Duration,
+}
+
+impl Context<'_> {
+    pub(super) fn take_workers(&mut self, roster: &Roster) {
+        self.taken.extend(roster.seats.iter().map(|seat| seat.worker.incarnation));
+        self.free.retain(|worker| !self.taken.contains(&worker.incarnation));
+    }
+}

@@ -1,0 +1,161 @@
+//! Priorities, preemption and backfill.
+
+use lockstep_protocol::JobState::{Done, Paused, Queued, Running};
+use lockstep_protocol::{JobSpec, Phase, Request};
+
+use crate::queue::states;
+use crate::world::*;
+
+fn job(name: &str, workers: u32, priority: i32) -> JobSpec {
+    JobSpec { min_workers: Some(workers), priority, ..spec(name, workers) }
+}
+
+fn submit(world: &mut World, name: &str, workers: u32, priority: i32) {
+    world.submit(name, job(name, workers, priority));
+    world.run(SECOND);
+}
+
+fn finish(world: &mut World, name: &str) {
+    let members = world.executors.iter().filter(|(_, it)| it.setup.as_ref().unwrap().id == id(name));
+    Vec::from_iter(members.map(|(&worker, _)| worker))
+        .into_iter()
+        .for_each(|worker| world.write_part(worker));
+    world.run(2 * SECOND);
+    assert_eq!(world.status_of(name).state, Done);
+}
+
+#[track_caller]
+fn assert_resumed_at(world: &mut World, name: &str, superstep: u64) {
+    let status = world.status_of(name);
+    assert_eq!(
+        (status.state, status.superstep, status.supersteps_redone),
+        (Running, superstep, 0),
+        "{status:?}"
+    );
+}
+
+#[test]
+fn priority_orders_the_queue() {
+    let mut world = World::running(2, job("out", 2, 5));
+    submit(&mut world, "low", 2, -1);
+    submit(&mut world, "high", 2, 5);
+    assert_eq!(states(&mut world, ["job", "low", "high"]), [Running, Queued, Queued]);
+    finish(&mut world, "job");
+    assert_eq!(states(&mut world, ["low", "high"]), [Queued, Running]);
+}
+
+#[test]
+fn an_urgent_job_pauses_a_lesser_one_which_resumes_where_it_was_under_any_leader() {
+    for changes_leader in [false, true] {
+        let mut world = World::running(3, job("out", 3, 0));
+        world.advance_to(12);
+        submit(&mut world, "urgent", 2, 1);
+        assert_eq!(world.status_of("urgent").state, Running);
+        world.assert_job(Paused, 1, "makes room for job urgent");
+        if changes_leader {
+            world.kill_coordinator(0);
+            world.add_coordinator();
+        }
+        world.run(40 * TIMEOUT);
+        assert_eq!(states(&mut world, ["job", "urgent"]), [Paused, Running]);
+        finish(&mut world, "urgent");
+        assert_resumed_at(&mut world, "job", 12);
+    }
+}
+
+#[test]
+fn only_as_many_jobs_are_paused_as_needed_and_the_least_urgent_first() {
+    let mut world = World::running(6, job("out", 2, 0));
+    submit(&mut world, "middle", 2, 1);
+    submit(&mut world, "tiny", 1, -1);
+    submit(&mut world, "urgent", 3, 2);
+    assert_eq!(states(&mut world, ["job", "middle", "tiny", "urgent"]), [Paused, Running, Running, Running]);
+    assert_eq!(["middle", "tiny"].map(|name| world.status_of(name).attempt.0), [1, 1]);
+}
+
+#[test]
+fn no_job_is_paused_while_that_would_not_be_enough() {
+    let mut world = World::running(4, job("out", 2, 0));
+    submit(&mut world, "equal", 2, 1);
+    submit(&mut world, "urgent", 3, 1);
+    world.run(10 * TIMEOUT);
+    world.assert_job(Running, 1, "");
+    finish(&mut world, "equal");
+    assert_eq!(states(&mut world, ["job", "urgent"]), [Paused, Running]);
+}
+
+#[test]
+fn a_job_that_writes_its_output_or_saves_nothing_is_not_paused() {
+    for (checkpoint_every, phase) in [(None, Phase::Writing), (Some(0), Phase::Running)] {
+        let mut world = World::running(2, JobSpec { checkpoint_every, ..job("out", 2, 0) });
+        world.executors.values_mut().for_each(|it| it.progress.phase = phase);
+        submit(&mut world, "urgent", 2, 1);
+        world.run(10 * TIMEOUT);
+        finish(&mut world, "job");
+        world.assert_job(Done, 1, "");
+        assert_eq!(world.status_of("urgent").state, Running);
+    }
+}
+
+#[test]
+fn a_job_computes_on_if_the_urgent_one_is_cancelled_before_its_next_barrier() {
+    let mut world = World::running(2, job("out", 2, 0));
+    world.ignores_stops = true;
+    submit(&mut world, "urgent", 2, 1);
+    assert!(world.executor(0).orders.stop.is_some());
+    world.ask(Request::Cancel(id("urgent")));
+    world.run(SECOND);
+    assert!(world.executor(0).orders.stop.is_none());
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
+fn small_jobs_use_idle_workers_while_a_large_one_waits_and_do_not_delay_it() {
+    let mut world = World::running(3, job("out", 2, 0));
+    submit(&mut world, "large", 3, 0);
+    submit(&mut world, "first", 1, 0);
+    finish(&mut world, "first");
+    submit(&mut world, "second", 1, 0);
+    submit(&mut world, "third", 1, 0);
+    world.advance_to(9);
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    finish(&mut world, "job");
+    assert_eq!(states(&mut world, ["large", "second", "third"]), [Running, Paused, Queued]);
+    finish(&mut world, "large");
+    assert_resumed_at(&mut world, "second", 9);
+}
+
+#[test]
+fn a_job_that_could_not_be_paused_does_not_pass_a_waiting_one() {
+    let mut world = World::running(3, job("out", 2, 0));
+    submit(&mut world, "large", 3, 0);
+    world.submit("small", JobSpec { checkpoint_every: Some(0), ..job("small", 1, 0) });
+    world.run(4 * TIMEOUT);
+    assert_eq!(world.status_of("small").reason.unwrap(), "waiting behind job large");
+}
+
+#[test]
+fn a_job_that_loses_a_worker_pauses_a_running_one_only_if_that_has_less_priority() {
+    for (priority, expected) in [(0, [Paused, Running]), (-1, [Running, Paused])] {
+        let mut world = World::running(4, job("out", 2, 0));
+        submit(&mut world, "younger", 2, priority);
+        world.checkpoint_on_peers(7);
+        world.kill_worker(0);
+        world.run(10 * TIMEOUT);
+        assert_eq!(states(&mut world, ["job", "younger"]), expected);
+    }
+}
+
+#[test]
+fn a_running_job_that_knows_its_last_superstep_shows_the_time_left() {
+    let mut job = ComputingJob::new(2, job("out", 2, 0));
+    job.last_superstep = Some(999);
+    job.run(20 * SECOND);
+    let left = job.world.status().seconds_left.unwrap();
+    assert!((58.0..62.0).contains(&left), "{left}");
+    job.world.kill_worker(0);
+    job.world.run(SECOND);
+    assert_eq!(job.world.status().seconds_left, None);
+}
