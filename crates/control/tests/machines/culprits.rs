@@ -274,14 +274,17 @@ fn a_refusal_of_one_machine_fails_no_job_while_the_other_machines_serve_another(
 }
 
 #[test]
-#[should_panic(expected = "known bug: one machine has failed the job")]
 fn breakdowns_on_one_machine_fail_no_job_while_the_other_machines_serve_another() {
     let mut world = on_the_first_of_three_machines();
     let members = Vec::from_iter(world.executors.keys().copied());
     assert_eq!(members, [0, 1]);
     world.submit("other", spec("other", 4));
     keep_crashing(&mut world, &members);
-    assert!(world.status().state != Failed, "known bug: one machine has failed the job");
+    keep_crashing(&mut world, &members);
+    assert_eq!(world.status().state, Paused);
+    world.ask(Request::Cancel(id("other")));
+    keep_crashing(&mut world, &members);
+    assert_eq!(world.status().state, Running);
 }
 
 #[test]
@@ -310,16 +313,13 @@ fn a_refusal_of_the_only_worker_that_there_is_fails_the_job_once_it_has_waited_a
 }
 
 #[test]
-#[should_panic(expected = "known bug: the job has not waited for the other machine")]
 fn a_job_of_one_worker_that_is_refused_waits_for_another_machine_that_reboots() {
     let mut world = World::on_machines(2, 2, spec("out", 1));
     world.checkpoint(7);
     assert_eq!(world.member_names(), ["w0"]);
     world.kill_worker(1);
     keep_complaining(&mut world, &[0], refusal(), 300);
-    let status = world.status();
-    let has_given_up = status.state == Failed && status.reason.unwrap().contains("read-only file system");
-    assert!(!has_given_up, "known bug: the job has not waited for the other machine");
+    assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
     world.add_worker();
     keep_complaining(&mut world, &[0], refusal(), 60);
     assert_eq!(world.status().state, Running);

@@ -14,7 +14,7 @@ const FAILURE_SPREAD: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Machines {
     first_heard: Option<String>,
-    are_several: bool,
+    pub are_several: bool,
     /// Each suspect has the time from which a report clears it.
     suspects: BTreeMap<String, Tick>,
 }

@@ -422,6 +422,11 @@ impl Membership {
         self.contact(worker.incarnation)?.only_job.as_ref()
     }
 
+    /// Whether this coordinator has heard workers on more than one machine.
+    pub fn has_had_several_machines(&self) -> bool {
+        self.machines.are_several
+    }
+
     pub fn most_workers(&self) -> u32 {
         self.most_workers
     }

@@ -12,7 +12,7 @@ use lockstep_protocol::{Phase, Trouble, Work};
 use lockstep_store::Error;
 
 use super::backoff::Backoff;
-use super::culprits::{Culprits, Kind, LEAST_REFUSAL_SECONDS, Ruling};
+use super::blame::{Blame, Kind, LEAST_REFUSAL_SECONDS, Ruling};
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::input_faults::InputFaults;
@@ -59,12 +59,12 @@ pub(super) struct Diagnosis {
     troubled_attempts: u32,
     has_failed_to_rebuild: bool,
     input_faults: InputFaults,
-    breakdowns: Culprits,
-    crashes: Culprits,
-    overflows: Culprits,
+    breakdowns: Blame,
+    crashes: Blame,
+    overflows: Blame,
     links: BrokenLinks,
     /// Members compute on until an upload is refused, so these are since the last checkpoint in the store.
-    refusals: Culprits,
+    refusals: Blame,
     /// The seconds for which the job had computed when a member was last refused.
     computed_at_refusal: f64,
     /// It runs once a member of this attempt has found the list of input files damaged.
@@ -210,14 +210,14 @@ impl Diagnosis {
             evidence.breakdowns.append(&mut evidence.failed_rebuilds);
         }
         let has_loaded = record.tally.loaded || self.frontier != (None, None);
-        for (kind, culprits, troubled) in [
+        for (kind, blame, troubled) in [
             (Kind::Refusal, &mut self.refusals, &evidence.refusals),
             (Kind::Breakdown, &mut self.breakdowns, &evidence.breakdowns),
             (Kind::Crash, &mut self.crashes, &evidence.crashes),
             (Kind::Overflow, &mut self.overflows, &evidence.overflows),
         ] {
             let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
-            match culprits.judge(kind, troubled, &prospects, (has_loaded, meter.tally())) {
+            match blame.judge(kind, troubled, &prospects, (has_loaded, meter.tally())) {
                 Ruling::Evict(evictions) => {
                     let (bars_machines, crowding) =
                         (kind == Kind::Crash, crowding(true).filter(|_| kind == Kind::Overflow));
@@ -322,14 +322,13 @@ impl Diagnosis {
         let has_passed =
             frontier != self.frontier && computed >= self.computed_at_refusal + LEAST_REFUSAL_SECONDS;
         if has_passed || frontier.1 != self.frontier.1 {
-            self.refusals = Culprits::default();
+            self.refusals = Blame::default();
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.troubled_attempts, self.breakdowns, self.crashes, self.links) = Default::default();
+            (self.troubled_attempts, self.breakdowns, self.crashes, self.overflows, self.links) =
+                Default::default();
             self.has_failed_to_rebuild = false;
             self.misreads.note_progress();
-            // A late report from an attempt that is over clears none of its members.
-            self.overflows.begin_again(if self.verdict.is_none() { attempt.seats() } else { &[] });
         }
     }
 

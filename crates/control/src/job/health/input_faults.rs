@@ -10,6 +10,7 @@ use std::time::Duration;
 use lockstep_protocol::{InputFault, Rank, Trouble, WorkerInfo};
 use lockstep_store::split_url;
 
+use super::blame::Sites;
 use super::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
@@ -76,9 +77,9 @@ impl InputFaults {
     pub fn judge(&mut self, io: &Io, prospects: &Prospects) -> Result<Remedy, Health> {
         let new = complaints(prospects.attempt);
         let Some(first) = new.first() else { return Ok(Remedy::default()) };
-        let (all, sites) = ([&self.earlier[..], &new].concat(), Sites::of(prospects));
+        let (all, sites) = ([&self.earlier[..], &new].concat(), Sites::of_cluster(prospects));
         let elsewhere = sites.avoid(&all, prospects);
-        let is_last_word = sites.are_workers && elsewhere.is_none();
+        let is_last_word = !sites.are_machines && elsewhere.is_none();
         if let Some(proven) = new.iter().find(|it| self.is_proven(it, &all, &sites, is_last_word)) {
             return Err(Health::Hopeless(proven.reason()));
         }
@@ -95,7 +96,7 @@ impl InputFaults {
             let length = prospects.context.config.failure_timeout * timeouts;
             let missing = (first.fault == InputFault::Missing).then(|| first.url.clone());
             // The only machine's second reading is all that a damaged file still lacks.
-            let can_go_on = elsewhere.is_some() || (sites.are_workers && missing.is_none());
+            let can_go_on = elsewhere.is_some() || (!sites.are_machines && missing.is_none());
             Task::start(io, |io| pause(io, missing, can_go_on, length))
         });
         let &has_returned = pause.poll().ok_or_else(|| Health::Waiting(first.reason()))?;
@@ -111,7 +112,7 @@ impl InputFaults {
     /// Whether the fault is the file's. With `is_last_word`, the cluster has one machine and no other worker to ask.
     fn is_proven(&self, complaint: &Complaint, all: &[Complaint], sites: &Sites, is_last_word: bool) -> bool {
         let is_alike = |it: &&Complaint| (&it.url, it.fault) == (&complaint.url, complaint.fault);
-        let is_elsewhere = |it: &Complaint| sites.of_worker(&it.worker) != sites.of_worker(&complaint.worker);
+        let is_elsewhere = |it: &Complaint| sites.of(&it.worker) != sites.of(&complaint.worker);
         let mut alike = all.iter().filter(is_alike);
         match complaint.fault {
             // One site that has seen two other versions has seen the file being written.
@@ -143,33 +144,24 @@ fn complaints(attempt: &LiveAttempt) -> Vec<Complaint> {
     attempt.troubles().filter_map(complaint).collect()
 }
 
-struct Sites {
-    are_workers: bool,
-}
-
 impl Sites {
-    fn of(Prospects { record, attempt, context, .. }: &Prospects) -> Sites {
+    fn of_cluster(Prospects { record, attempt, context, .. }: &Prospects) -> Sites {
         let workers =
             context.membership.joined_for(record).chain(attempt.seats().iter().map(|it| &it.worker));
-        Sites { are_workers: BTreeSet::from_iter(workers.map(|it| &it.machine)).len() == 1 }
-    }
-
-    fn of_worker<'a>(&self, worker: &'a WorkerInfo) -> &'a str {
-        if self.are_workers { &worker.name } else { &worker.machine }
+        Sites { are_machines: BTreeSet::from_iter(workers.map(|it| &it.machine)).len() > 1 }
     }
 
     /// Returns how the next attempt can have the files read at a site that has not complained, if it can.
     fn avoid(&self, complaints: &[Complaint], prospects: &Prospects) -> Option<Remedy> {
         let attempt = prospects.attempt;
-        let at_site_of = |worker: &WorkerInfo| {
-            complaints.iter().rfind(|it| self.of_worker(&it.worker) == self.of_worker(worker))
-        };
+        let at_site_of =
+            |worker: &WorkerInfo| complaints.iter().rfind(|it| self.of(&it.worker) == self.of(worker));
         let struck = attempt.ranks().filter_map(|rank| Some((rank, at_site_of(attempt.worker(rank))?)));
         if prospects.can_do_without(|worker| at_site_of(worker).is_some()) {
             let eviction =
                 |(rank, it): (Rank, &Complaint)| (rank, format!("cannot read the input: {}", it.why));
             let evictions: Vec<Eviction> = struck.map(eviction).collect();
-            let verdict = Verdict { evictions, bars_machines: !self.are_workers, ..Verdict::default() };
+            let verdict = Verdict { evictions, bars_machines: self.are_machines, ..Verdict::default() };
             return Some(Remedy { verdict, ..Remedy::default() });
         }
         // Splits are dealt by rank, so a member that changes ranks with a reader gives the second opinion.

@@ -3,7 +3,7 @@
 //! | A member | Is found by | Its attempt ends | Evicted |
 //! |---|---|---|---|
 //! | Is lost | `evidence` | By the `diagnosis` | No |
-//! | Breaks down, or is refused by storage | `culprits` | By the `diagnosis` | Unless the fault is the job's |
+//! | Breaks down, or is refused by storage | `blame` | By the `diagnosis` | Unless the fault is the job's |
 //! | Is frozen or cut off, by its peers' word | `silence` | As if it were lost, if the job can spare it | No |
 //! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
@@ -22,9 +22,9 @@
 //! cause. A `checkup` is to name a fault rather than get round it, and has a judge of its own.
 
 mod backoff;
+mod blame;
 mod checkup;
 pub(super) mod cost;
-mod culprits;
 mod diagnosis;
 mod evidence;
 mod handover;

@@ -104,6 +104,16 @@ impl<'a> Prospects<'a> {
         self.team(|worker| !is_unwanted(worker) && self.bars.on(worker).is_none()).is_ok()
     }
 
+    /// Whether the job has all the workers that it asked for at hand, counting those that it has excluded for a full disk.
+    pub fn could_be_whole(&self) -> bool {
+        let may_do = |it: &WorkerInfo| {
+            !self.bars.is_barred(it) || self.bars.crowding_of(it).is_some_and(|it| it.is_certain)
+        };
+        self.attempt.seats().len() + self.newcomers(usize::MAX, &may_do).len()
+            >= self.record.started().workers as usize
+            || self.context.config.ephemeral.is_some()
+    }
+
     /// A job that has not said how many workers it wants may have all of the cluster's.
     fn may_grow(&self) -> bool {
         self.record.spec.workers.is_none()

@@ -1,0 +1,287 @@
+//! Whether a member's trouble is the fault of its worker, or of the job.
+//!
+//! One rule covers every [`Kind`] of trouble. The worker is blamed, and its partitions go elsewhere: it is excluded for a
+//! time, or it changes ranks with another member if the job cannot spare it. The job is blamed only if the trouble has
+//! followed it to other *sites*, or if the cluster has never had a second site. Otherwise it pauses until it gets one.
+//!
+//! A site is a machine, or a worker if no other machine could help the job. Busy and absent workers count.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_protocol::{PartitionId, Rank, WorkerInfo};
+
+use super::Eviction;
+use crate::job::context::Context;
+use crate::job::staffing::Prospects;
+use crate::ledger::{JobRecord, Tally};
+
+/// Two sites may have the same fault, so trouble has followed the job only at a third, unless they are all that it has.
+const LEAST_SITES: usize = 3;
+
+/// A job that cannot do without a faulty site tries it this often before it may give up.
+const MOST_RETRIES: u32 = 8;
+
+/// A program's own crash is to fail its job within so many attempts.
+const MOST_CRASHES: u32 = 3;
+
+/// However little it has worked, a job with a checkpoint in the store waits this long for a general refusal to pass.
+pub(super) const LEAST_REFUSAL_SECONDS: f64 = 90.0;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    /// An executor has died or failed a check. The first may be chance, so it takes two to convict a worker.
+    Breakdown,
+    /// The program has crashed in a way that a machine can cause, so the other workers there are excluded too.
+    Crash,
+    /// Storage has refused a member.
+    Refusal,
+    /// The job's messages have filled a scratch disk.
+    Overflow,
+}
+
+impl Kind {
+    /// The job is not blamed before so many attempts have ended this way.
+    fn least_attempts(self) -> u32 {
+        match self {
+            Kind::Crash | Kind::Refusal => 1,
+            Kind::Overflow => 3,
+            Kind::Breakdown => 5,
+        }
+    }
+
+    /// Trouble at so many sites has followed the job, however many are left. Machines often lose a mount or fill up together.
+    fn most_sites(self) -> usize {
+        match self {
+            Kind::Breakdown | Kind::Crash => LEAST_SITES,
+            Kind::Refusal | Kind::Overflow => 8,
+        }
+    }
+}
+
+pub(super) enum Ruling {
+    /// The job goes on, without these members. There may be none.
+    Evict(Vec<Eviction>),
+    /// Each of these pairs of members changes ranks.
+    Swap(Vec<[Rank; 2]>),
+    /// The job must fail, after so many attempts.
+    Fail(u32),
+}
+
+/// The workers that have had one kind of trouble since the job last advanced.
+#[derive(Default)]
+pub(super) struct Blame {
+    /// By name.
+    suspects: BTreeMap<String, Suspect>,
+    attempts: u32,
+    /// The job's seconds of recovery at which trouble that might have passed is taken to last.
+    gives_up_at: Option<f64>,
+    /// The partitions that have been on the machine of every crash. The program may crash on one of them anywhere.
+    suspect_partitions: Option<BTreeSet<PartitionId>>,
+}
+
+struct Suspect {
+    worker: WorkerInfo,
+    is_convicted: bool,
+    has_swapped: bool,
+}
+
+/// How far the trouble has spread.
+#[derive(PartialEq)]
+enum Extent {
+    /// Other sites may be free of it.
+    Local,
+    /// It has followed the job.
+    General,
+    /// The cluster has never had another site.
+    OnlySite,
+}
+
+impl Blame {
+    /// This is called once for each attempt that is over, with the members that have had this kind of trouble in it.
+    pub fn judge(
+        &mut self,
+        kind: Kind,
+        troubled: &[Eviction],
+        prospects: &Prospects,
+        (has_loaded, tally): (bool, &Tally),
+    ) -> Ruling {
+        // Messages that fill the disks of a short-handed team may fit once it is whole again.
+        if troubled.is_empty() || (kind == Kind::Overflow && !prospects.could_be_whole()) {
+            return Ruling::Evict(troubled.to_vec());
+        }
+        let Prospects { record, attempt, context, .. } = *prospects;
+        let convicts = self.convict(kind, troubled, prospects);
+        let is_excluded = |worker: &WorkerInfo| {
+            let mut convicts = convicts.iter().map(|&(rank, _)| attempt.worker(rank));
+            convicts.any(|it| it == worker || (kind == Kind::Crash && it.machine == worker.machine))
+        };
+        let can_spare = prospects.can_do_without(is_excluded);
+        let sites = Sites { are_machines: self.has_second_machine(prospects) };
+        let extent = self.extent(kind, sites, prospects, can_spare);
+
+        let may_pass = match kind {
+            Kind::Refusal => has_loaded,
+            Kind::Breakdown => {
+                extent == Extent::OnlySite
+                    && context.config.ephemeral.is_none()
+                    && record.spec.program.code.is_none()
+                    && !record.checkpoints.is_empty()
+            }
+            Kind::Crash | Kind::Overflow => false,
+        };
+        let has_retried = self.attempts >= MOST_RETRIES;
+        let must_fail = match extent {
+            // A job that has not even loaded has nothing to wait for.
+            Extent::Local => has_retried && !can_spare && !has_loaded,
+            _ if !may_pass => self.attempts >= kind.least_attempts(),
+            Extent::General => self.has_waited(record, tally),
+            Extent::OnlySite => {
+                self.has_waited(record, tally) && (has_retried || context.config.ephemeral.is_some())
+            }
+        };
+        if must_fail || (kind == Kind::Crash && self.is_own_crash(sites, prospects, tally, is_excluded)) {
+            return Ruling::Fail(self.attempts);
+        }
+        let swaps = if can_spare { Vec::new() } else { self.swap(&convicts, sites, prospects) };
+        match extent {
+            _ if !swaps.is_empty() => Ruling::Swap(swaps),
+            // An exclusion would only delay the remaining attempts.
+            Extent::General | Extent::OnlySite if !may_pass => Ruling::Evict(Vec::new()),
+            _ => Ruling::Evict(convicts),
+        }
+    }
+
+    /// Returns those of the troubled members whose trouble is no chance.
+    fn convict(&mut self, kind: Kind, troubled: &[Eviction], prospects: &Prospects) -> Vec<Eviction> {
+        self.attempts += 1;
+        let mut convicts = Vec::from_iter(BTreeMap::from_iter(troubled.iter().cloned()));
+        convicts.retain(|&(rank, _)| {
+            let worker = prospects.attempt.worker(rank).clone();
+            let before = self.suspects.remove(&worker.name);
+            let is_convicted = kind != Kind::Breakdown || before.is_some();
+            let has_swapped = before.is_some_and(|it| it.has_swapped);
+            self.suspects.insert(worker.name.clone(), Suspect { worker, is_convicted, has_swapped });
+            is_convicted
+        });
+        convicts
+    }
+
+    fn suspects(&self) -> impl Iterator<Item = &WorkerInfo> {
+        self.suspects.values().map(|it| &it.worker)
+    }
+
+    fn convicts(&self) -> impl Iterator<Item = &WorkerInfo> {
+        self.suspects.values().filter(|it| it.is_convicted).map(|it| &it.worker)
+    }
+
+    /// Whether the job has run on two machines, or a second one could take the convicts' place once it is free or back.
+    fn has_second_machine(&self, prospects: &Prospects) -> bool {
+        let Prospects { record, attempt, context, .. } = *prospects;
+        let members = attempt.seats().iter().map(|seat| &seat.worker);
+        let machines = Sites { are_machines: true }.of_all(members.chain(self.suspects()));
+        let others =
+            context.membership.joined_for(record).filter(|it| attempt.rank_of(it.incarnation).is_none());
+        let context = &Context { free: others.collect(), ..context.clone() };
+        let would_do = context.free.iter().any(|it| !machines.contains(&*it.machine))
+            && Prospects { context, ..*prospects }
+                .can_do_without(|it| self.convicts().any(|convict| convict.name == it.name));
+        machines.len() > 1
+            || would_do
+            || (has_absentees(prospects) && context.membership.has_had_several_machines())
+    }
+
+    fn extent(&self, kind: Kind, sites: Sites, prospects: &Prospects, can_spare: bool) -> Extent {
+        let Prospects { record, attempt, context, .. } = *prospects;
+        let (struck, convicted) = (sites.of_all(self.suspects()).len(), sites.of_all(self.convicts()));
+        if convicted.len() == 1 {
+            let mut workers =
+                context.membership.joined_for(record).filter(|it| it.build == record.started().build);
+            let has_other = workers.any(|it| !convicted.contains(sites.of(it))) || has_absentees(prospects);
+            return if has_other { Extent::Local } else { Extent::OnlySite };
+        }
+        let spares = prospects.newcomers(usize::MAX, &|_| can_spare);
+        let at_hand = sites.of_all(attempt.seats().iter().map(|seat| &seat.worker).chain(&spares));
+        let untried = at_hand.difference(&convicted).count();
+        let is_at_most = convicted.len() >= LEAST_SITES && convicted.len() > untried;
+        match !convicted.is_empty() && (untried == 0 || is_at_most || struck >= kind.most_sites()) {
+            true => Extent::General,
+            false => Extent::Local,
+        }
+    }
+
+    /// A job gives trouble as long to pass as it has worked, if it has any of that work to keep.
+    fn has_waited(&mut self, record: &JobRecord, tally: &Tally) -> bool {
+        let seconds = tally.status.seconds;
+        let timeout = match (record.newest_checkpoint(), tally.has_local_checkpoints) {
+            (Some(_), _) => (seconds.load + seconds.compute).max(LEAST_REFUSAL_SECONDS),
+            (None, true) => seconds.load + seconds.compute,
+            (None, false) => 0.0,
+        };
+        seconds.recovery >= *self.gives_up_at.get_or_insert(seconds.recovery + timeout)
+    }
+
+    /// This is the short cut for a bug in the user's code. It applies if no other machine can be asked, or if a few attempts
+    /// have cleared no partition, or the job has nothing to keep.
+    fn is_own_crash(
+        &mut self,
+        sites: Sites,
+        prospects: &Prospects,
+        tally: &Tally,
+        has_crashed: impl Fn(&WorkerInfo) -> bool,
+    ) -> bool {
+        let Prospects { record, attempt, .. } = *prospects;
+        let is_suspect = |id: &PartitionId| {
+            has_crashed(attempt.worker(attempt.plan().owners[id.index()]))
+                && self.suspect_partitions.as_ref().is_none_or(|earlier| earlier.contains(id))
+        };
+        let suspects =
+            BTreeSet::from_iter((0..record.started().partitions).map(PartitionId).filter(is_suspect));
+        let has_cleared_none = !suspects.is_empty() && self.suspect_partitions.as_ref() == Some(&suspects);
+        self.suspect_partitions = Some(suspects);
+        let has_nothing = record.checkpoints.is_empty() && !tally.has_local_checkpoints;
+        !sites.are_machines || (self.attempts >= MOST_CRASHES && (has_cleared_none || has_nothing))
+    }
+
+    /// A worker that has changed ranks and had the same trouble again is at fault itself, so each does that once.
+    fn swap(
+        &mut self,
+        convicts: &[Eviction],
+        sites: Sites,
+        Prospects { attempt, .. }: &Prospects,
+    ) -> Vec<[Rank; 2]> {
+        let convicted = sites.of_all(self.convicts());
+        let partners =
+            Vec::from_iter(attempt.ranks().filter(|&it| !convicted.contains(sites.of(attempt.worker(it)))));
+        let is_first_time = |&rank: &Rank| {
+            let suspect = self.suspects.get_mut(attempt.name(rank));
+            suspect.is_some_and(|it| !std::mem::replace(&mut it.has_swapped, true))
+        };
+        partners
+            .into_iter()
+            .zip(convicts.iter().map(|it| it.0).filter(is_first_time))
+            .map(Into::into)
+            .collect()
+    }
+}
+
+/// Whether workers that the cluster has had, or that the job has asked for, may yet come.
+fn has_absentees(Prospects { record, context, .. }: &Prospects) -> bool {
+    let expected = context.membership.most_workers().max(record.started().workers);
+    context.config.ephemeral.is_none() && context.membership.joined().count() < expected as usize
+}
+
+/// The failure domains that count as independent opinions.
+#[derive(Clone, Copy)]
+pub(super) struct Sites {
+    pub are_machines: bool,
+}
+
+impl Sites {
+    pub fn of(self, worker: &WorkerInfo) -> &str {
+        if self.are_machines { &worker.machine } else { &worker.name }
+    }
+
+    fn of_all<'a>(self, workers: impl Iterator<Item = &'a WorkerInfo>) -> BTreeSet<&'a str> {
+        workers.map(|worker| self.of(worker)).collect()
+    }
+}
