@@ -73,6 +73,8 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [confined-recovery](confined-recovery.md): Replaying only the lost partitions from local logs was faster on PageRank, but replicas serve every program, so we keep those.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [checkpoints-outlive-processes](checkpoints-outlive-processes.md): Checkpoints are files that workers keep, which replaces donors, reserves and salvage. It lists the steps that are left.
+- [scheduler](scheduler.md): One function serves jobs by priority, and backfills by preemption. A machine is lost in one attempt.
+- [blame](blame.md): One rule decides whether a trouble is the worker's or the job's.
 - [kept-files](kept-files.md): A worker keeps checksummed pages, and sends Reed-Solomon fragments to other machines in fixed buffers.
 - [store-writers](store-writers.md): The bound on writers climbs towards the number that fills the store.
 - [stragglers](stragglers.md): How a slow worker is told from a busy one, and why it was at first only evicted.

@@ -17,7 +17,7 @@ retried for ever unless the job advances or the cause is a true outage. Whatever
 | `admission` | Workers, or its turn | The reason says which. A job fails if the cluster never had enough. A claim holds others up for 15 s at most |
 | `diagnosis`, `checkup` | Evidence | One failure timeout, or four and the time limit |
 | `vacancies` | Holders, absentees, workers that trickle in | Twelve failure timeouts, 60 s, and 2 s after the last arrival or 60 s in all |
-| `culprits` | Attempts that break down, overflow or are refused | Five to eight attempts if the trouble follows the job, or if [all workers are refused](bugs/refusals-that-are-retried-for-ever.md). A job with a checkpoint [first waits](bugs/a-passing-refusal-of-all-workers-fails-the-job.md) for that to pass. Otherwise the job lacks a sound worker, and says so |
+| `blame` | Attempts that break down, overflow or are refused | Five to eight attempts if the trouble follows the job, or if [all workers are refused](bugs/refusals-that-are-retried-for-ever.md). A job with a checkpoint [first waits](bugs/a-passing-refusal-of-all-workers-fails-the-job.md) for that to pass. Otherwise the job lacks a sound worker, and says so |
 | `bars` | Attempts on evicted workers | Never, since disks and links are mended. They come up to eight failure timeouts apart, and [the queue may pass](bugs/a-stalled-job-blocks-the-queue.md) |
 | `handover`, `moves` | A checkpoint, or members that are to stop | 15 s, and a few supersteps, after which the order is withdrawn |
 | `permits` | A transfer's end | The loss of its worker or the end of its attempt. One that hangs is `stranded`'s to end |

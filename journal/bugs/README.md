@@ -6,11 +6,8 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
 - [A coordinator that starts while its store's disk is away uses the folder under it, unless `/etc/fstab` lists the disk](unlisted-disk-of-a-store-is-not-missed.md)
 - [One machine's misread can still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
-- [A job of one worker fails on that worker's refusals while the cluster's other workers are down](lone-member-is-refused-while-others-are-down.md)
-- [One faulty machine can still fail a job while the other machines serve another](one-machine-still-fails-a-job-beside-busy-workers.md)
 
 ## Lost data
 
@@ -186,6 +183,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A publication fails after 15 minutes behind a locked bare mount point that has folders in it](publication-gives-up-behind-a-locked-point.md)
 - [A job failed while its output's disk was unmounted, if its user could not enter the bare mount point](locked-mount-point-fails-the-job.md)
 - [One machine's bad mount failed a job while the other machines served another](one-machines-mount-fails-a-job-beside-busy-workers.md)
+- [A paused job can show a superstep that is behind its own checkpoint](paused-superstep-is-behind-its-checkpoint.md)
+- [A job of one worker fails on that worker's refusals while the cluster's other workers are down](lone-member-is-refused-while-others-are-down.md)
+- [One faulty machine can still fail a job while the other machines serve another](one-machine-still-fails-a-job-beside-busy-workers.md)
 - [Leavers handed nothing to a sound spare that had been evicted long before](once-evicted-spare-is-no-heir.md)
 - [Evictions for broken links lost a checkpoint that the evicted workers could have saved](outage-between-workers-starts-over.md)
 - [New workers that could not reach a job's members got those members evicted](unreachable-joiners-evict-the-members.md)

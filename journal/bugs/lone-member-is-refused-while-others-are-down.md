@@ -1,6 +1,6 @@
 # A job of one worker fails on that worker's refusals while the cluster's other workers are down
 
-**Harm:** starting over. **Status:** open. **Found by:** reading the code.
+**Harm:** starting over. **Status:** fixed. **Found by:** reading the code.
 
 **How it showed.** It was seen only in the test. A job asked for one worker, and has a checkpoint. Storage refuses that worker, while the only other machine is down for five minutes. The job fails after eight tries, although it could have gone on there.
 
@@ -8,8 +8,8 @@ The simulator's seed 1830001152 ends in the same way, but its cluster has only o
 
 **Cause.** Only workers that are joined count as places to try. A job that has all the workers that it asked for takes its member for the cluster's only one, and waits only for as long as it has worked.
 
-**Fix.** None has been tried. The job could wait for the workers that the cluster had when it started, but that wait needs an end too, since they may have gone for good.
+**Fix.** [One rule of blame](../blame.md) counts the workers that the cluster has had.
 
-**Test.** `a_job_of_one_worker_that_is_refused_waits_for_another_machine_that_reboots` is expected to fail.
+**Test.** `a_job_of_one_worker_that_is_refused_waits_for_another_machine_that_reboots`.
 
-**Cost.** None.
+**Cost.** A job that has loaded waits until it is cancelled if the other machines never come.

@@ -1,12 +1,12 @@
 # A paused job can show a superstep that is behind its own checkpoint
 
-**Harm:** broken promise, in the status only. **Status:** open. **Found by:** `scripts/audit --seed 91166 --rounds 1 --themes sigterm`.
+**Harm:** broken promise, in the status only. **Status:** fixed. **Found by:** `scripts/audit --seed 91166 --rounds 1 --themes sigterm`.
 
 **How it showed.** All members got SIGTERM. The job was paused and later cancelled with `superstep` 93 and `checkpoint_superstep` 94. Nothing was lost.
 
 **Cause.** A paused job shows the superstep that the leader knew of when it paused. The workers then report a checkpoint that no report had named.
 
-**Fix.** Only in part: a checkpoint that is reported before the pause raises the superstep. Raising it during the pause was tried twice and undone, since the job then seems to advance while it is
-paused, which breaks a greater promise. Showing an older checkpoint instead would hide from users that their work is saved.
+**Fix.** The job shows as `recovering` until the members within reach have acknowledged the halt and reported once more. A checkpoint that is completed later still is
+logged, but shows only when the job resumes. Raising the superstep during the pause was tried twice and undone, since the job then seems to advance.
 
-**Test.** `a_paused_job_shows_no_superstep_behind_its_checkpoint` (machines) is expected to fail.
+**Test.** `a_paused_job_shows_no_superstep_behind_its_checkpoint` (machines).

@@ -56,7 +56,7 @@ use self::status::{Holdup, InheritedAge, Meter, Narrator, Unsaved};
 use self::succession::{Interrupted, Succession};
 use crate::Tick;
 use crate::coordinator::Config;
-use crate::coordinator::membership::Membership;
+use crate::coordinator::membership::{Membership, WAVE_GAP};
 use crate::coordinator::permits::Transfer;
 use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
@@ -220,7 +220,12 @@ impl Job {
             let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
             self.succession.can_staff(&Prospects { record, attempt, bars, footprint, context }, &self.meter)
         };
-        OpenJob { record, demand: self.demand, lacks_workers: self.lacks_workers(), fits: Box::new(fits) }
+        // Workers arrive one by one, and each alone may be enough for a later job.
+        let gap = if record.start.is_some() { WAVE_GAP } else { ARRIVAL_GAP };
+        let are_arriving = record.start.as_ref().is_none_or(|start| start.build == context.config.build)
+            && !context.membership.arrivals_have_stopped(gap);
+        let demand = if self.lacks_workers() && are_arriving { Demand::Imminent } else { self.demand };
+        OpenJob { record, demand, lacks_workers: self.lacks_workers(), fits: Box::new(fits) }
     }
 
     /// Whether this coordinator's own calls to storage hold the job up.

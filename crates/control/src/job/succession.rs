@@ -20,7 +20,6 @@ use super::pace::Pace;
 use super::staffing::{self, Prospects, Staffing, Vacancies};
 use super::status::Meter;
 use crate::Tick;
-use crate::coordinator::membership::WAVE_GAP;
 use crate::io::Io;
 use crate::ledger::{JobEvent, JobRecord, Roster};
 use crate::scheduler::{Demand, Release};
@@ -198,11 +197,7 @@ impl Succession {
         let is_overdue = self.is_overdue(context);
         let may_preempt =
             !job.monitor.has_stalled() && record.last_attempt.0 < first.attempt.0 + MOST_FUTILE_ATTEMPTS;
-        // Workers return one by one, and each alone may be enough for a job in the queue.
-        let are_returning =
-            record.started().build == context.config.build && !membership.arrivals_have_stopped(WAVE_GAP);
-        let demand =
-            if are_returning { Demand::Imminent } else { Demand::Workers { may_preempt, is_overdue } };
+        let demand = Demand::Workers { may_preempt, is_overdue };
         let is_stuck = is_overdue && self.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
         let (need, yields, demand) = match (cause, context.turn.behind.filter(|_| !has_workers)) {
             (Cause::Shortage(_), Some(earlier)) => (format!("waiting behind job {earlier}"), false, demand),

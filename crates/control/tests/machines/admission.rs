@@ -185,8 +185,7 @@ fn a_job_for_which_the_cluster_has_shrunk_too_far_lets_others_pass_until_the_wor
     world.submit("later", spec("later", 1));
     (0..3).for_each(|_| world.add_worker());
     world.run(2 * TIMEOUT);
-    assert_eq!(world.status_of("later").reason.unwrap(), "waiting behind job job");
-    assert_eq!(world.status_of("small").state, Paused);
+    assert_eq!([world.status_of("small").state, world.status_of("later").state], [Paused, Queued]);
     world.assert_job(Running, 1, "");
 }
 

@@ -333,7 +333,8 @@ fn the_job_of_a_run_passes_the_queue_but_only_on_its_own_workers() {
     let mut world = World::running(3, all_of("out", 2));
     world.submit("older", all_of("older", 3));
     let own = add_worker_for(&mut world, "own");
-    world.submit("own", all_of("own", 2));
+    // A job that saves nothing cannot be paused, so it may not backfill.
+    world.submit("own", JobSpec { checkpoint_every: Some(0), ..all_of("own", 2) });
     world.run(SECOND);
     assert_eq!(states(&mut world, ["older", "own"]), [Queued; 2]);
     let other = add_worker_for(&mut world, "own");

@@ -1,0 +1,33 @@
+# One scheduler, with priorities and backfill
+
+**Problem.** Jobs were stepped oldest first, and each left flags for the next: `ahead`, `older_needs_workers`, `several_wait`, `has_queue`, `stranded`, `lendable` and `lent`. There was no
+priority, and a job of 64 vertices waited for as long as a large one ran, beside idle workers.
+
+**Design.** `control/src/scheduler.rs` is a pure function from the jobs' demands and the workers to a grant for each job: the workers on offer, the job that it waits behind, and whether
+to release its own. Whether some workers would do for a job depends on its memory and its exclusions, so each job supplies that as a predicate. Who has passed whom follows from positions
+in the log, so a new leader decides alike, and nothing new is stored but the priority.
+
+| Backfill | Outcome |
+|---|---|
+| By reservations, as in Slurm | Not built. It needs each job's length, which `sssp` and `wcc` do not know |
+| A bounded number of jobs may pass | Not built. One long job that passes still delays the large one without bound |
+| **By preemption** | Chosen. It is the rule for priorities too, and the large job waits only for a barrier and a checkpoint |
+
+A preempted job stops as for a move, and then pauses and yields, which the log could already say. An older job that loses a worker does not preempt an equal that was running before, since that would
+turn one recovery into two.
+
+**What failed.** A demand is from the job's last step, so the first worker to return went to the queue before the paused job had seen it. Arrivals are now looked at as the scheduler is called.
+
+## A machine is lost in one attempt
+
+After a loss of power, each connection is reset only when the leader next writes to it, so eight workers are found lost over a heartbeat. A frozen machine's spares looked sound for
+2.5 s, and were the first choice to replace its members. Now the first loss makes the machine a suspect (`membership/machines.rs`), until one of its workers reports 100 ms after it could have failed.
+Its workers are not offered meanwhile, and the verdict waits for them. A single worker's loss then costs 0.1 s and a gap between reports more, or up to 0.7 s if only spares are left there.
+
+Jobs are spread over machines. Sorting by exact memory would have packed them still, since machines of one type differ by a few pages, so sizes within 5% are one class. The cost is
+that a small job now uses the network.
+
+## What is left
+
+- A preempted job gives up all of its workers, even if the urgent one needs few, and then resumes on the rest. A move would keep its graph in memory.
+- An urgent job is refused like any other when the queue is full.
