@@ -131,8 +131,7 @@ impl Leader {
             &mut self.permits,
             config.failure_timeout,
         );
-        let attempts = self.jobs.iter().filter_map(Job::live_attempt);
-        self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)).chain(uploads));
+        self.permits.update(self.jobs.iter().flat_map(|job| job.wishes(membership)).chain(uploads));
         self.grant_permits(membership);
         self.direct_workers(None, membership, outbox);
         let peak_store_transfers = self.permits.peak_holders();

@@ -57,7 +57,7 @@ use self::succession::{Interrupted, Succession};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::{Membership, WAVE_GAP};
-use crate::coordinator::permits::Transfer;
+use crate::coordinator::permits::{Transfer, Wish};
 use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
 use crate::output::Output;
@@ -173,6 +173,14 @@ impl Job {
     /// `None` while the job wants no executors.
     pub fn live_attempt(&self) -> Option<&LiveAttempt> {
         self.attempt.as_ref().or(self.committed_attempt.as_ref()).filter(|_| self.keeps_workers)
+    }
+
+    /// A member that the job has released keeps its permit until it reports that its executor has ended.
+    pub fn wishes(&self, membership: &Membership) -> impl Iterator<Item = Wish> {
+        let wishes = self.attempt.iter().chain(&self.committed_attempt).flat_map(|it| it.wishes(membership));
+        wishes.filter(|(transfer, _)| {
+            self.keeps_workers || !membership.has_left_job(transfer.worker(), self.key)
+        })
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {

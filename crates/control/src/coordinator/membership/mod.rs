@@ -472,6 +472,10 @@ impl Membership {
         self.io.has_reached((self.last_arrival + gap).min(self.wave_began + LONGEST_WAVE))
     }
 
+    pub fn has_left_job(&self, worker: Incarnation, job: JobKey) -> bool {
+        self.contact(worker).is_some_and(|contact| contact.has_joined && contact.working_on != Some(job))
+    }
+
     /// Whether a worker within reach still has an executor for this job, or uploads one of its segments.
     pub fn anyone_works_on(&self, job: JobKey) -> bool {
         let uploads =
