@@ -11,6 +11,7 @@ use lockstep_program::{
 use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span, Summary};
 
 use crate::settle::Settling;
+use crate::snapshot::Rounding;
 use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
 use crate::{Chore, Compression, InitialValues, Plan, ReadPieces, Result, Spent, Spill, WritePieces};
@@ -189,12 +190,13 @@ impl<P: Program> AnyProgram for P {
 
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>> {
         let (program, own_plan) = (self.clone(), plan.clone());
+        let rounding = Chore::Building.run(|| Rounding::new(&*self, settings.compression));
         let engine: Box<dyn Engine<P>> = match P::DELIVERY {
             Delivery::AnyOrder if settings.settle => {
                 Box::new(Settling::new(program, own_plan, settings.initial, settings.index.is_ok())?)
             }
             _ => Box::new(Strict::new(program, own_plan, settings)?),
         };
-        Ok(Box::new(Supersteps::new(self, plan, engine)))
+        Ok(Box::new(Supersteps::new(self, plan, engine, rounding)))
     }
 }

@@ -14,7 +14,7 @@ use lockstep_program::{Program, Rows};
 use lockstep_protocol::{Span, Summary};
 
 use crate::barrier::Tally;
-use crate::snapshot::Snapshotter;
+use crate::snapshot::{Rounding, Snapshotter};
 use crate::{
     Chore, Computation, Error, Plan, Position, ReadPieces, Result, Step, Watched, WritePieces, parallel_map,
     snapshot,
@@ -63,14 +63,15 @@ pub(crate) struct Supersteps<P: Program> {
     plan: Arc<Plan>,
     tally: Tally<P>,
     engine: Watched<Box<dyn Engine<P>>>,
+    rounding: Rounding,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
 }
 
 impl<P: Program> Supersteps<P> {
-    pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<dyn Engine<P>>) -> Self {
+    pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<dyn Engine<P>>, rounding: Rounding) -> Self {
         let engine = Watched::new(engine);
-        Supersteps { program, tally: Tally::new(&plan), plan, engine, must_resend: false }
+        Supersteps { program, tally: Tally::new(&plan), plan, engine, rounding, must_resend: false }
     }
 
     /// This is no part of a restore, because that may hold a permit of the store, and so must not wait for peers.
@@ -131,7 +132,10 @@ impl<P: Program> Computation for Supersteps<P> {
     }
 
     fn save(&mut self, mesh: &Mesh, write: &WritePieces) -> Result<Vec<u8>> {
-        self.take_snapshot(mesh, &Snapshotter { plan: &self.plan.clone(), write })
+        self.take_snapshot(
+            mesh,
+            &Snapshotter { plan: &self.plan.clone(), write, dropped_bits: self.rounding.dropped_bits(mesh) },
+        )
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {

@@ -170,6 +170,10 @@ impl Mesh {
         self.0.options.rank
     }
 
+    pub fn attempt(&self) -> Attempt {
+        self.0.options.attempt
+    }
+
     pub fn members(&self) -> usize {
         self.0.routes.members()
     }

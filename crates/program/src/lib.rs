@@ -298,7 +298,8 @@ pub enum Precision {
     /// Nothing is rounded beyond what arithmetic on floats does anyway.
     Exact,
     /// The engine may round, as long as each result stays within `relative_error` of what it would be otherwise. It does
-    /// so only for a program whose combiner is `Sum<f64>`, and never with `--repeatable`.
+    /// so only for a program whose combiner is `Sum<f64>`, and never with `--repeatable`. It rounds sums of messages, and in
+    /// checkpoints also values that are a plain `f64`.
     ///
     /// The program promises that no message is negative, and that it does not enlarge a relative error. That holds if
     /// each message and each result is a sum of non-negative constants and of non-negative multiples of earlier messages,

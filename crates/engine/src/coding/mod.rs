@@ -11,7 +11,7 @@
 mod history;
 mod offsets;
 pub(crate) mod packing;
-mod rounding;
+pub(crate) mod rounding;
 
 use std::any::TypeId;
 
@@ -70,7 +70,7 @@ fn codes_link(when: Compress, is_machine_slow: bool, routes: &Routes, own: Rank,
 pub(crate) struct Policy {
     when: Compress,
     with_history: bool,
-    budget: Option<ErrorBudget>,
+    pub budget: Option<ErrorBudget>,
     /// How many supersteps in a row have found the links slow. It stays at [`SLOW_SUPERSTEPS`] once it is there.
     slow_supersteps: u32,
 }

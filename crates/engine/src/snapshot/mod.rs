@@ -8,7 +8,9 @@
 
 mod block;
 mod residuals;
+mod rounding;
 
+use std::any::TypeId;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -18,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::block::BLOCK_BYTES;
 pub(crate) use self::block::Chain;
+pub(crate) use self::rounding::Rounding;
 use crate::spill::sorter::Run;
 use crate::{Caller, Chore, Error, Plan, Result, Shard, parallel_chores};
 
@@ -34,6 +37,8 @@ pub type WritePieces<'a> = dyn Fn(PartitionId, &[&[u8]]) -> Result<()> + Sync + 
 pub(crate) struct Snapshotter<'a> {
     pub plan: &'a Plan,
     pub write: &'a WritePieces<'a>,
+    /// Values and combined messages that are plain `f64`s lose so many low bits.
+    pub dropped_bits: u32,
 }
 
 impl Snapshotter<'_> {
@@ -80,7 +85,7 @@ struct Buffers {
 impl Writer<'_> {
     pub fn put_values<V: Datum>(&mut self, values: &[V]) {
         for values in values.chunks(block_length::<V>()) {
-            self.put(|out| V::encode_all(values, out));
+            self.put_data::<V>(|out| V::encode_all(values, out));
         }
     }
 
@@ -88,8 +93,20 @@ impl Writer<'_> {
     pub fn put_each<'d, D: Datum>(&mut self, data: impl Iterator<Item = &'d D>) {
         let mut data = data.peekable();
         while data.peek().is_some() {
-            self.put(|out| data.by_ref().take(block_length::<D>()).for_each(|datum| datum.encode(out)));
+            self.put_data::<D>(|out| {
+                data.by_ref().take(block_length::<D>()).for_each(|datum| datum.encode(out))
+            });
         }
+    }
+
+    fn put_data<D: Datum>(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        let dropped_bits = self.snapshotter.dropped_bits;
+        self.put(|out| {
+            encode(out);
+            if dropped_bits > 0 && TypeId::of::<D>() == TypeId::of::<f64>() {
+                rounding::round_all(out, dropped_bits);
+            }
+        });
     }
 
     /// What `encode` appends starts a new block.

@@ -63,6 +63,22 @@ fn ranks_stay_within_the_error_through_relays_and_across_a_rollback_to_other_rou
 }
 
 #[test]
+fn a_rounded_checkpoint_is_much_smaller_and_costs_no_more_than_its_part_of_the_error() {
+    let run = |cluster: Cluster| {
+        cluster.run(program::<PageRank>(&[("iterations", "21")]), &random_graph()).unwrap()
+    };
+    let [exact, rounded] = [LOSSLESS, ROUNDING].map(|compression| run(Cluster { compression, ..THREE }));
+    let bytes = |outcome: &Outcome| -> usize {
+        outcome.snapshots.iter().flat_map(|snapshot| snapshot.pieces.values().flatten()).map(Vec::len).sum()
+    };
+    assert!(bytes(&rounded) * 100 < bytes(&exact) * 70, "{} of {}", bytes(&rounded), bytes(&exact));
+    let error_of =
+        |saved: Outcome| worst_error(&run(Cluster { resume_from: &saved.snapshots, ..THREE }), saved.values);
+    assert_eq!(error_of(exact), 0.0);
+    assert!((5e-11..6e-11).contains(&error_of(rounded)));
+}
+
+#[test]
 fn initial_ranks_from_subnormal_to_huge_stay_within_the_error() {
     let initial = |id| Some(Number::from(2f64.powi(900 - (scramble(id) % 1950) as i32)));
     let new = || program::<PageRank>(&[("iterations", "30"), ("damping", "1"), ("initial", "ranks")]);
