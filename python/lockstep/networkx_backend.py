@@ -1,0 +1,225 @@
+"""The backend that NetworkX calls for `backend="lockstep"`.
+
+Each public function has the name, the defaults, the results and the exceptions of NetworkX's own. Nodes are
+numbered in the graph's order for the job, so they may be any hashable objects. A case that Lockstep cannot
+compute as NetworkX defines it raises `NotImplementedError`, on which NetworkX tries its next backend.
+"""
+
+import math
+import warnings
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from numbers import Integral
+from typing import Any, TypeVar
+
+import networkx as nx
+import numpy
+import pyarrow as pa
+
+from .client import default as _client
+from .result import Result
+
+Node = Hashable
+Value = TypeVar("Value")
+Weight = Hashable | Callable[[Node, Node, Any], Any]
+Edges = list[tuple[Any, ...]]
+
+LEAST_TOLERANCE = 1e-13
+"""The engine refuses a lower one, since rounding would decide where the job stops."""
+
+
+def convert_from_nx(graph: Any, **_: Any) -> Any:
+    """Each call reads the graph itself, so NetworkX's cache of conversions can never be stale."""
+    return graph
+
+
+def convert_to_nx(result: Any, **_: Any) -> Any:
+    return result
+
+
+def pagerank(
+    G: Any,
+    alpha: float = 0.85,
+    personalization: Mapping[Node, float] | None = None,
+    max_iter: int = 100,
+    tol: float = 1e-6,
+    nstart: Mapping[Node, float] | None = None,
+    weight: Hashable = "weight",
+    dangling: Mapping[Node, float] | None = None,
+) -> dict[Node, float]:
+    if not G:
+        return {}
+    if dangling is not None or not 0 <= alpha < 1 or len(G) * tol < LEAST_TOLERANCE:
+        raise NotImplementedError("Lockstep takes no `dangling`, `alpha` of 1, or `tol` below 1e-13 / N")
+    seeds = None if personalization is None else _shares(G, personalization)
+    if max_iter < 1:
+        raise nx.PowerIterationFailedConvergence(max_iter)
+    # NetworkX starts from equal ranks even with a personalization, and the engine would start from that.
+    initial = _shares(G, dict.fromkeys(G, 1) if nstart is None else nstart)
+    # This view has both directions of an undirected edge, and a self-loop once.
+    edges = [(u, v, data.get(weight, 1)) for u, v, data in G.to_directed(as_view=True).edges(data=True)]
+    with (
+        warnings.catch_warnings(action="ignore", category=RuntimeWarning),
+        _run(
+            _client.pagerank,
+            G,
+            edges,
+            damping=alpha,
+            iterations=max_iter,
+            tolerance=len(G) * tol,
+            weighted=any(edge[2] != 1 for edge in edges),
+            seeds=seeds,
+            initial=initial,
+        ) as result,
+    ):
+        if not result.converged:
+            raise nx.PowerIterationFailedConvergence(max_iter)
+        return _by_node(G, result)
+
+
+def multi_source_dijkstra_path_length(
+    G: Any, sources: Iterable[Node], cutoff: float | None = None, weight: Weight = "weight"
+) -> dict[Node, float]:
+    if not sources:
+        raise ValueError("there are no sources")
+    edges = _weighted_edges(G, weight)
+    distances = _distances(_client.sssp, G, edges, list(sources), cutoff)
+    if not all(isinstance(edge[2], Integral) for edge in edges):
+        return distances
+    return {node: int(distance) for node, distance in distances.items()}
+
+
+def single_source_dijkstra_path_length(
+    G: Any, source: Node, cutoff: float | None = None, weight: Weight = "weight"
+) -> dict[Node, float]:
+    return multi_source_dijkstra_path_length(G, [source], cutoff, weight)
+
+
+def single_source_shortest_path_length(G: Any, source: Node, cutoff: float | None = None) -> dict[Node, int]:
+    edges = list(G.to_directed(as_view=True).edges())
+    # NetworkX takes another hop for as long as it is short of the cutoff.
+    hops = math.ceil(cutoff) if cutoff is not None and math.isfinite(cutoff) else cutoff
+    return _distances(_client.bfs, G, edges, [source], hops)
+
+
+def dijkstra_path(G: Any, source: Node, target: Node, weight: Weight = "weight") -> list[Node]:
+    (start,), nodes, path = _numbers_of_sources(G, [source]), list(G), []
+    if target in G:
+        path = _run(_client.shortest_path, G, _weighted_edges(G, weight), start, nodes.index(target))
+    if not path:
+        raise nx.NetworkXNoPath(f"no path leads from {source!r} to {target!r}")
+    return [nodes[number] for number in path]
+
+
+def connected_components(G: Any) -> Iterator[set[Node]]:
+    return _groups(_values(_client.wcc, G))
+
+
+weakly_connected_components = connected_components
+
+
+def strongly_connected_components(G: Any) -> Iterator[set[Node]]:
+    return _groups(_values(_client.scc, G))
+
+
+def clustering(G: Any, nodes: Any = None, weight: Hashable = None) -> float | dict[Node, float]:
+    if G.is_directed() or G.is_multigraph() or weight is not None:
+        raise NotImplementedError("Lockstep has this coefficient only for a Graph without weights")
+    return _chosen(G, nodes, _values(_client.lcc, G, undirected=True))
+
+
+def triangles(G: Any, nodes: Any = None) -> int | dict[Node, int]:
+    if G.is_multigraph():
+        raise NotImplementedError("Lockstep counts triangles only in a Graph")
+    return _chosen(G, nodes, _values(_client.triangles, G))
+
+
+def core_number(G: Any) -> dict[Node, int]:
+    if nx.number_of_selfloops(G):
+        raise nx.NetworkXNotImplemented("Input graph has self loops, so its core numbers are not defined")
+    if G.is_directed():
+        raise NotImplementedError("Lockstep counts a neighbour once, even if it is linked both ways")
+    return _values(_client.kcore, G)
+
+
+def _chosen(graph: Any, nodes: Any, values: dict[Node, Value]) -> Value | dict[Node, Value]:
+    """Returns the value of one node, or the values of several, or all of them for None."""
+    return values[nodes] if nodes in graph else {node: values[node] for node in graph.nbunch_iter(nodes)}
+
+
+def _run(program: Callable[..., Any], graph: Any, edges: Edges, *args: Any, **options: Any) -> Any:
+    """Runs a job on these pairs or triples, with each node of the graph replaced by its number."""
+    numbers = {node: number for number, node in enumerate(graph)}
+    table = {
+        name: pa.array([numbers[edge[end]] for edge in edges], pa.int64())
+        for end, name in enumerate(["source", "target"])
+    }
+    if edges and len(edges[0]) == 3:
+        table["weight"] = pa.array([_as_float(edge[2]) for edge in edges])
+    return program(pa.table(table), *args, vertices=numpy.arange(len(graph)), **options)
+
+
+def _as_float(weight: Any) -> float:
+    if not isinstance(weight, Integral | float | numpy.floating) or not 0 <= float(weight) < math.inf:
+        raise NotImplementedError(f"Lockstep needs finite integers or floats of 0 or more, not {weight!r}")
+    return float(weight)
+
+
+def _by_node(graph: Any, result: Result) -> dict[Node, Any]:
+    values = result.to_dict()
+    return {node: values[number] for number, node in enumerate(graph) if number in values}
+
+
+def _values(program: Callable[..., Result], graph: Any, **options: Any) -> dict[Node, Any]:
+    """Returns each node's value under a program that reads no weights."""
+    if not graph:
+        return {}
+    with _run(program, graph, list(graph.edges()), **options) as result:
+        return _by_node(graph, result)
+
+
+def _groups(labels: dict[Node, int]) -> Iterator[set[Node]]:
+    groups: dict[int, set[Node]] = {}
+    for node, label in labels.items():
+        groups.setdefault(label, set()).add(node)
+    yield from groups.values()
+
+
+def _shares(graph: Any, weights: Mapping[Node, float]) -> dict[int, float]:
+    """Returns each node's share by its number. Like NetworkX, it ignores keys that are no nodes."""
+    values = [_as_float(weights.get(node, 0)) for node in graph]
+    total = sum(values)
+    return {number: value / total for number, value in enumerate(values)}
+
+
+def _weighted_edges(graph: Any, weight: Weight) -> Edges:
+    """A function is given all the data between two nodes at once. A weight of None hides an edge."""
+    if callable(weight):
+        edges = ((u, v, weight(u, v, data)) for u, row in graph.adjacency() for v, data in row.items())
+    else:
+        view = graph.to_directed(as_view=True)
+        edges = ((u, v, data.get(weight, 1)) for u, v, data in view.edges(data=True))
+    shown = [edge for edge in edges if edge[2] is not None]
+    if sum(int(edge[2]) for edge in shown if isinstance(edge[2], Integral)) >= 2**53:
+        raise NotImplementedError("Lockstep adds weights as floats, which could round these integers")
+    return shown
+
+
+def _numbers_of_sources(graph: Any, sources: list[Node]) -> list[int]:
+    for source in sources:
+        if source not in graph:
+            raise nx.NodeNotFound(f"the source {source!r} is not in the graph")
+    wanted = set(sources)
+    return [number for number, node in enumerate(graph) if node in wanted]
+
+
+def _distances(
+    program: Callable[..., Result], graph: Any, edges: Edges, sources: list[Node], cutoff: float | None
+) -> dict[Node, Any]:
+    """Returns the nodes that are reached, the nearest first."""
+    seeds = _numbers_of_sources(graph, sources)
+    if cutoff is not None and cutoff < 0:
+        return dict.fromkeys(sources, 0)
+    limit = None if cutoff == math.inf else cutoff
+    with _run(program, graph, edges, seeds=seeds, max_distance=limit) as result:
+        reached = [item for item in _by_node(graph, result).items() if item[1] not in (math.inf, 2**63 - 1)]
+    return dict(sorted(reached, key=lambda item: item[1]))

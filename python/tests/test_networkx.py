@@ -1,0 +1,138 @@
+"""The backend for NetworkX, held to NetworkX's own tests and answers."""
+
+import os
+import random
+import subprocess
+import sys
+import tomllib
+from collections.abc import Iterator
+from fractions import Fraction
+from pathlib import Path
+from typing import Any
+
+import networkx as nx
+import pytest
+from test_pages import ROOT, run_page
+
+import lockstep
+from lockstep import networkx_backend as backend
+
+ITS_TESTS = [
+    "components.tests.test_connected",
+    "components.tests.test_strongly_connected",
+    "components.tests.test_weakly_connected",
+    "link_analysis.tests.test_pagerank",
+    "shortest_paths.tests.test_unweighted",
+    "shortest_paths.tests.test_weighted",
+    "tests.test_cluster",
+    "tests.test_core",
+]
+# This one expects strong components in the order in which Tarjan's algorithm finds them.
+DIFFERS = "test_condensation_mapping_and_members"
+
+
+@pytest.fixture
+def own_store(tmp_path: Path) -> Iterator[Path]:
+    """Connects to a new cluster, since hundreds of jobs would crowd the listing of the shared one."""
+    store = tmp_path / "store"
+    words = f"setpriv --pdeathsig KILL lockstep cluster --workers 2 --threads 1 --store {store}".split()
+    with subprocess.Popen(words) as cluster:
+        try:
+            with lockstep.connect(store):
+                yield store
+        finally:
+            cluster.terminate()
+
+
+@pytest.fixture
+def registered(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Gives child processes the entry point that an installed package has."""
+    points = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["entry-points"]
+    (folder := tmp_path / "lockstep_graph-0.dist-info").mkdir()
+    (folder / "METADATA").write_text("Name: lockstep-graph\n")
+    module = points["networkx.backends"]["lockstep"]
+    (folder / "entry_points.txt").write_text(f"[networkx.backends]\nlockstep = {module}\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+
+@pytest.mark.usefixtures("registered", "temporary")
+def test_networkx_passes_its_own_tests_through_the_backend(own_store: Path) -> None:
+    Path("connecting.py").write_text(f"import lockstep\nlockstep.connect({str(own_store)!r})\n")
+    modules = [f"networkx.algorithms.{name}" for name in ITS_TESTS]
+    subprocess.run(
+        [
+            sys.executable,
+            "-m",
+            "pytest",
+            "-q",
+            "-p",
+            "connecting",
+            "-k",
+            f"not {DIFFERS}",
+            "--pyargs",
+            *modules,
+        ],
+        env=os.environ | {"NETWORKX_TEST_BACKEND": "lockstep", "NETWORKX_FALLBACK_TO_NX": "1"},
+        check=True,
+    )
+    with lockstep.connect(own_store) as cluster:
+        programs = {job["program"] for job in cluster.status()["jobs"]}
+    assert programs == {"bfs", "kcore", "lcc", "pagerank", "scc", "sssp", "triangles", "wcc"}
+
+
+@pytest.mark.usefixtures("registered", "temporary")
+def test_the_page_on_networkx_runs() -> None:
+    run_page("docs/networkx.md", store="")
+
+
+def awkward(kind: type) -> Any:
+    """Returns a graph with nodes of mixed types, isolated nodes, self-loops, and zero and missing weights."""
+    chance, graph = random.Random(7), kind()
+    nodes = [*range(20), *((n, "x") for n in range(10)), *"abcdefgh", frozenset([1]), 2.5]
+    graph.add_nodes_from([*nodes, "alone"])
+    for u, v in [(0, 0), (0, 1), (0, 1), *(chance.choices(nodes, k=2) for _ in range(110))]:
+        weights = {"weight": chance.choice([0, chance.random()]), "hours": chance.randrange(9)}
+        graph.add_edge(u, v, **weights if chance.random() < 0.8 else {})
+    return graph
+
+
+@pytest.mark.usefixtures("own_store")
+@pytest.mark.parametrize("kind", [nx.Graph, nx.DiGraph, nx.MultiGraph, nx.MultiDiGraph])
+@pytest.mark.parametrize("has_edges", [True, False])
+def test_the_backend_gives_networkxs_answers(kind: type, has_edges: bool) -> None:
+    graph = awkward(kind) if has_edges else nx.create_empty_copy(awkward(kind))
+    calls: list[tuple[str, dict[str, Any]]] = [
+        ("pagerank", {}),
+        ("pagerank", {"weight": None, "alpha": 0.5, "nstart": {0: 3, "a": 1}}),
+        ("pagerank", {"weight": "hours", "personalization": {"a": 2, (1, "x"): 1, "no node": 5}}),
+        ("single_source_dijkstra_path_length", {"source": 0}),
+        ("multi_source_dijkstra_path_length", {"sources": {0, "a"}, "weight": "hours", "cutoff": 6}),
+        (
+            "single_source_dijkstra_path_length",
+            {"source": 0, "weight": lambda u, v, _: len(str(v)) % 3 or None},
+        ),
+        ("single_source_shortest_path_length", {"source": 0}),
+        ("single_source_shortest_path_length", {"source": 0, "cutoff": 1.5}),
+        ("single_source_shortest_path_length", {"source": 0, "cutoff": 0}),
+    ]
+    if kind is nx.Graph:
+        calls += [("clustering", {}), ("triangles", {})]
+        simple = nx.restricted_view(graph, [], list(nx.selfloop_edges(graph)))
+        assert backend.core_number(simple) == nx.core_number(simple)
+    for name, options in calls:
+        expected = getattr(nx, name)(graph, **options)
+        assert getattr(backend, name)(graph, **options) == pytest.approx(expected, rel=1e-9, abs=0), options
+    for prefix in ["weakly_", "strongly_"] if graph.is_directed() else [""]:
+        found, expected = (getattr(it, f"{prefix}connected_components")(graph) for it in (backend, nx))
+        assert set(map(frozenset, found)) == set(map(frozenset, expected))
+
+
+@pytest.mark.usefixtures("own_store")
+def test_the_backend_declines_what_it_would_answer_differently() -> None:
+    for weight in -1, float("inf"), Fraction(1, 3), 2**53 + 1:
+        with pytest.raises(NotImplementedError):
+            backend.single_source_dijkstra_path_length(nx.DiGraph([(0, 1, {"weight": weight})]), 0)
+    with pytest.raises(NotImplementedError):
+        backend.clustering(awkward(nx.DiGraph))
+    with pytest.raises(nx.PowerIterationFailedConvergence):
+        backend.pagerank(awkward(nx.DiGraph), max_iter=2)
