@@ -64,7 +64,7 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     println!("{}", summary.coverage);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    // A job yields in about one run of 4,000, too seldom to count on. The control crate tests it directly.
+    // These runs have no priorities, so only a job that has passed another is preempted.
     // No job may lose its output after its commit here. The races for outputs have those that do.
     // Restores have runs of their own too, and so have lost records, without which no upload is an orphan.
     let usual = Seen::ALL.iter().filter(|event| {
@@ -73,7 +73,7 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
             Seen::ZoneLost,
             Seen::SegmentDecoded,
             Seen::StoredWhilePaused,
-            Seen::Yielded,
+            Seen::Preempted,
             Seen::LostRaceToPublish,
             Seen::StoreRestored,
             Seen::OrphanAborted,
