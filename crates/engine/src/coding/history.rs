@@ -2,11 +2,13 @@
 //!
 //! ```text
 //! coded body   message_bytes  dropped_bits:u8  [gaps between slots]  changes of each field ...  checksum:u32
+//! changes      [ratio:i8]  group ...
 //! ```
 //!
 //! This works on encoded messages, so it serves any type whose messages all have one length. A message is cut into
 //! *fields* of eight bytes, the last of which may be shorter. A field's change is the difference of its bits as an integer,
 //! which is small for floats that are close, too. The changes of each field are zigzag coded and [packed](super::packing).
+//! Where enough bits are dropped, a [prediction](super::prediction) is subtracted first.
 //!
 //! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes.
 //!
@@ -20,7 +22,9 @@ use multiversion::multiversion;
 
 use super::offsets::{put_offsets, take_offsets};
 use super::packing::{GROUP, put_group, take_group};
+use super::prediction::{TREND_BITS, fit_ratio, predict, trend_of};
 use super::rounding::round;
+use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 
 const FIELD_BYTES: usize = 8;
 
@@ -122,14 +126,21 @@ impl History {
         if body != checksum.to_le_bytes() {
             return None;
         }
+        let without_trend = |field: &u64| field >> dropped_bits << dropped_bits;
         if listed.is_empty() && message_bytes == FIELD_BYTES {
-            return Some(bytemuck::cast_slice(&self.fields));
+            if dropped_bits < TREND_BITS {
+                return Some(bytemuck::cast_slice(&self.fields));
+            }
+            plain.resize(plain.len().max(slots * FIELD_BYTES), 0);
+            let messages = plain.as_chunks_mut().0.iter_mut().zip(&self.fields);
+            messages.for_each(|(message, field)| *message = without_trend(field).to_le_bytes());
+            return Some(&plain[..slots * FIELD_BYTES]);
         }
         plain.clear();
         u32::encode_all(&listed, plain);
         for slot in (0..entries).map(|entry| listed.get(entry).map_or(entry, |&slot| slot as usize)) {
             let end = plain.len() + message_bytes;
-            self.fields[slot..].iter().step_by(slots).for_each(|field| field.encode(plain));
+            self.fields[slot..].iter().step_by(slots).for_each(|field| without_trend(field).encode(plain));
             plain.truncate(end);
         }
         Some(plain)
@@ -192,17 +203,24 @@ fn take_slots(input: &mut &[u8], entries: usize, slots: usize) -> Option<Vec<u32
 /// Appends the changes from `last` to the rounded `fields`, which take their place. Returns the sum of those.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
 fn put_changes(fields: &[Field], dropped_bits: u32, last: &mut [u64], out: &mut Vec<u8>) -> u64 {
-    let mut sum = 0u64;
+    let change_of = |field: &Field, last: u64| {
+        round(u64::from_le_bytes(*field), dropped_bits).wrapping_sub(last >> dropped_bits)
+    };
+    let (mut sum, mut ratio) = (0u64, 0);
+    if dropped_bits >= TREND_BITS {
+        ratio = fit_ratio(last.len(), |slot| (last[slot], change_of(&fields[slot], last[slot])));
+        ratio.encode(out);
+    }
     for (fields, last) in fields.chunks(GROUP).zip(last.chunks_mut(GROUP)) {
-        let mut changes = [0; GROUP];
-        for ((change, field), last) in changes.iter_mut().zip(fields).zip(last) {
-            let rounded = round(u64::from_le_bytes(*field), dropped_bits);
-            let difference = rounded.wrapping_sub(*last >> dropped_bits).cast_signed();
-            *change = (difference << 1 ^ difference >> 63).cast_unsigned();
-            *last = rounded << dropped_bits;
-            sum = sum.wrapping_add(*last);
+        prefetch_all(last, STREAM_AHEAD_BYTES);
+        let mut residuals = [0; GROUP];
+        for ((residual, field), last) in residuals.iter_mut().zip(fields).zip(last) {
+            let change = change_of(field, *last);
+            let error = change.wrapping_sub(if ratio == 0 { 0 } else { predict(*last, ratio) }).cast_signed();
+            *residual = (error << 1 ^ error >> 63).cast_unsigned();
+            sum = sum.wrapping_add(advance(last, change, dropped_bits));
         }
-        put_group(&changes, fields.len(), out);
+        put_group(&residuals, fields.len(), out);
     }
     sum
 }
@@ -210,16 +228,26 @@ fn put_changes(fields: &[Field], dropped_bits: u32, last: &mut [u64], out: &mut 
 /// Applies to `last` what [`put_changes`] wrote, and returns the same sum.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
 fn take_changes(input: &mut &[u8], dropped_bits: u32, last: &mut [u64]) -> Option<u64> {
-    let (mut sum, mut changes) = (0u64, [0; GROUP]);
+    let ratio = if dropped_bits >= TREND_BITS { i8::decode(input)? } else { 0 };
+    let (mut sum, mut residuals) = (0u64, [0; GROUP]);
     for last in last.chunks_mut(GROUP) {
-        take_group(input, last.len(), &mut changes)?;
-        for (last, change) in last.iter_mut().zip(&changes) {
-            let difference = change >> 1 ^ (change & 1).wrapping_neg();
-            *last = (*last >> dropped_bits).wrapping_add(difference) << dropped_bits;
-            sum = sum.wrapping_add(*last);
+        prefetch_all(last, STREAM_AHEAD_BYTES);
+        take_group(input, last.len(), &mut residuals)?;
+        for (last, residual) in last.iter_mut().zip(&residuals) {
+            let error = residual >> 1 ^ (residual & 1).wrapping_neg();
+            let change = error.wrapping_add(if ratio == 0 { 0 } else { predict(*last, ratio) });
+            sum = sum.wrapping_add(advance(last, change, dropped_bits));
         }
     }
     Some(sum)
+}
+
+/// Applies a `change` to a slot's history, and returns the slot's new field.
+#[inline(always)]
+fn advance(last: &mut u64, change: u64, dropped_bits: u32) -> u64 {
+    let field = (*last >> dropped_bits).wrapping_add(change) << dropped_bits;
+    *last = if dropped_bits >= TREND_BITS { field | trend_of(change) } else { field };
+    field
 }
 
 #[cfg(test)]
@@ -252,6 +280,37 @@ mod tests {
             let plain = receiver.decode(&body, (filled.entries(), SLOTS), 24, &mut scratch).unwrap();
             assert_eq!(plain, [bytemuck::cast_slice(&listed), &messages[..]].concat(), "turn {turn}");
         }
+    }
+
+    #[test]
+    fn rounded_sums_read_back_whatever_their_trends_and_take_fewer_bytes_if_they_converge_steadily() {
+        let bytes_for = |error_in: fn(i32, usize) -> f64, dropped_in: fn(i32) -> u32| {
+            let (mut sender, mut receiver, mut scratch, mut bytes) =
+                (History::default(), History::default(), Vec::new(), 0);
+            for turn in 0..30 {
+                let listed = Vec::from_iter((0..SLOTS as u32).step_by(3).filter(|_| turn == 25));
+                let (filled, dropped, mut body) =
+                    (Filled { slots: SLOTS, listed: &listed }, dropped_in(turn), Vec::new());
+                let sums =
+                    Vec::from_iter((0..filled.entries()).map(|slot| (1.5 + error_in(turn, slot)).to_bits()));
+                sender.encode(filled, bytemuck::cast_slice(&sums), 8, dropped, &mut body);
+                let rounded = Vec::from_iter(sums.iter().map(|&sum| round(sum, dropped) << dropped));
+                let plain = receiver.decode(&body, (filled.entries(), SLOTS), 8, &mut scratch);
+                assert_eq!(plain, Some(bytemuck::cast_slice(&rounded)), "turn {turn}");
+                bytes += body.len();
+            }
+            bytes
+        };
+        let steady = bytes_for(|turn, slot| 0.8f64.powi(turn) * f64::from(noise(slot, 1)[0]) / 1e3, |_| 17);
+        let erratic = bytes_for(
+            |turn, slot| 0.8f64.powi(turn) * f64::from(noise(slot, 31)[turn as usize]) / 2e3,
+            |_| 17,
+        );
+        assert!(steady < erratic * 9 / 10, "{steady} and {erratic}");
+        bytes_for(
+            |turn, slot| 2f64.powi(4 * i32::from(noise(slot, 31)[turn as usize])) - 2.5,
+            |turn| (turn * 7 % 53) as u32,
+        );
     }
 
     #[test]

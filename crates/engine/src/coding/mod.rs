@@ -2,7 +2,8 @@
 //!
 //! A slot's message usually differs little from its last one. So both ends keep the last one, and only the change is sent
 //! (`history.rs`, `packing.rs`). That loses nothing and serves any program. If the program declares a relative error, its
-//! sums are also rounded first, to as many bits as that error needs (`rounding.rs`).
+//! sums are also rounded first, to as many bits as that error needs (`rounding.rs`), and their changes are
+//! predicted (`prediction.rs`).
 //!
 //! The sender decides for each parcel whether to code it, and the parcel says which it is, so members need not agree on
 //! anything but whether all have the memory for histories. Without them each parcel is coded by itself (`offsets.rs`), which
@@ -11,6 +12,7 @@
 mod history;
 mod offsets;
 pub(crate) mod packing;
+mod prediction;
 pub(crate) mod rounding;
 
 use std::any::TypeId;
