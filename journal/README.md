@@ -27,6 +27,7 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [placement](placement.md): Partitions are ranges of ids, an edge lies with its source unless that is a hub, and the sender combines.
 - [edge-layout](edge-layout.md): Edges are rows of 16-bit senders, and slots are planned once an attempt, so a superstep ships bare values.
 - [compression](compression.md): A slot's value travels as its change, and is rounded if the program declares an error.
+- [shared-memory](shared-memory.md): Within a machine, values lie in shared memory and only tickets take the link, so failures need nothing new.
 - [sinks](sinks.md): Vertices without out-edges, and the edges to them, are skipped until the last two supersteps.
 - [propagation-blocking](propagation-blocking.md): The totals of sparse rows go through bins, in waves of bounded memory, and dense rows are folded directly.
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.

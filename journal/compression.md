@@ -81,6 +81,30 @@ A thousand supersteps then come within a factor of five of the declared 5e-10. O
 With `--tolerance` I first meant to round to a small share of the tolerance. But the job stops by comparing a sum with a threshold, and for any error there is a graph on which that moves the stop by one
 update, which changes ranks by about the tolerance. No number of bits holds on every graph, so such a job is coded without loss.
 
+## Halving the bytes again
+
+These are exact megabytes between machines, for 50 iterations on `generated:web?scale=26` with 16 workers under 4 machine names. Each row adds to those above it.
+The seconds are of all supersteps on a quiet machine whose links cost only processor time, as the median and range of three alternating runs.
+
+| | MB | Its own gain | Seconds |
+|---|--:|--:|--:|
+| `8565f6d` | 11,499 | | 18.4 (18.2-21.9) |
+| 35 bits in place of 37 | 10,586 | 8% | 17.6 (17.5-19.6) |
+| [Sinks lumped](sinks.md) | 8,081 | 24% | 14.6 (14.3-16.9) |
+| [Shared memory](shared-memory.md) | 8,081 | | 13.7 (13.4-15.2) |
+| Prediction from the last change | 6,817 | 16% | 13.5 (13.4-14.5) |
+| A Rice code | 6,466 | 5% | 13.8 (13.7-14.0) |
+
+**The two bits.** The budget counted two roundings wherever there were relays, but `auto` codes nothing within a row that is one machine. That gave one bit. The other came from
+declaring 8.5e-10 in place of 5e-10. Messages spend seven eighths of that, which is 7.44e-10 against the 7.42e-10 that 51 roundings to 35 bits can come to.
+
+**Prediction takes no memory.** The plan had been two earlier changes as floats, which doubles the histories. But rounding leaves a history's low 17 bits free, and 12 of them hold the last change
+to within 2%, which is finer than the prediction is anyway. In a simulation on `web20`, one change saved 11% and two saved 17%. Neither saves anything in the first eight supersteps, which are the
+ones that wait for the network, so the second was not built.
+
+**The Rice code** keeps a group's 32 unary quotients in one word, so that it decodes with one instruction for each. It is used only for groups of 12 bits or more, since narrower supersteps are bound by
+the processor. An exponential Golomb code for every group saved 8% in the same simulation.
+
 ## What is left
 
 - Hubs' messages travel with the barrier and are not coded. They are about 15% of the raw bytes of `kron24`, and so most of what remains there.

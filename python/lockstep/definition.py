@@ -202,9 +202,10 @@ def program(
             those of the parameters that it names, and 0 allows no rounding. Nothing is rounded if a vertex's
             value has more than one field.
         lumps_sinks_until: Lets the engine skip the vertices without out-edges before this superstep, which
-            the job must reach. It declares that until then they do not halt, their new values do not depend
-            on their old ones, and it makes no difference to any aggregator that is read which of them gets a
-            message. It may be a function of those of the parameters that it names, and 0 skips nothing.
+            the job must reach. It declares that until then they are interchangeable: they do not halt, they
+            compute only from their messages and the aggregators, and it makes no difference to any aggregator
+            that is read which of them gets a message. It may be a function of those of the parameters that it
+            names, and 0 skips nothing.
     """
 
     def decorate(function: Function) -> Program:

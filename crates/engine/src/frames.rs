@@ -5,6 +5,7 @@
 //! in reply   { partition  sink_mask } ...
 //! BY_SLOT    { partition_and_lane  messages  entries  length:u32  body } ...
 //! body       PLAIN  [slot:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
+//! LENT       ticket                        of a BY_SLOT frame in shared memory
 //! ADDRESSED  partition  ids  message ...
 //! REQUESTS   partition  asking_partition  first  ids
 //! responses  asking_partition  first  value ...
@@ -23,6 +24,7 @@ use crate::Result;
 pub const BY_SLOT: u8 = 0;
 const ADDRESSED: u8 = 1;
 pub const REQUESTS: u8 = 2;
+pub const LENT: u8 = 3;
 /// See `in_edges/frame.rs`.
 pub const TO_MIRRORS: u8 = 9;
 
@@ -94,7 +96,7 @@ pub fn put_parcel(
 
 /// The parcels of a whole `BY_SLOT` frame.
 pub fn parcels(frame: &[u8]) -> Option<Vec<Parcel>> {
-    let (mut input, mut parcels) = (&frame[1..], Vec::new());
+    let (mut input, mut parcels) = (frame.get(1..)?, Vec::new());
     while !input.is_empty() {
         let both = take_count(&mut input)?;
         let (partition, lane) = (PartitionId((both >> 1).try_into().ok()?), LANES[both as usize & 1]);

@@ -200,7 +200,7 @@ impl Executor {
                 Purpose::Supersteps { by_slot: self.combine && !settles, lumps_sinks_for }
             }
         };
-        let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, purpose)?;
+        let mut plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, purpose)?;
         self.vertices = plan.known_vertices();
         if self.has_string_ids()
             && let Some(why) = strings::spell_message(&assignment.mesh, &plan, self.failure.clone())?
@@ -224,7 +224,9 @@ impl Executor {
             may_round: !self.job.spec.repeatable,
             with_history: true,
         };
-        let room = self.budget.admit_planned(assignment, self.loader.survey(), &plan, compression)?;
+        let mut room = self.budget.admit_planned(assignment, self.loader.survey(), &plan, compression)?;
+        room.message_bytes -=
+            plan.share_memory(&assignment.mesh, self.traits.message_bytes as usize, room.message_bytes / 4)?;
         Ok((Arc::new(plan), room))
     }
 

@@ -5,7 +5,8 @@
 //! [`Barrier`] decides when a member has everything; a [`Mesh`] owns the sockets.
 //!
 //! A [`Link`] carries the frames between two members. It survives the loss of its connection, which is dialled
-//! again within the attempt, and it sends only what the receiver has granted room for.
+//! again within the attempt, and it sends only what the receiver has granted room for. Within a machine, a large
+//! payload can lie in [`SharedMemory`] instead.
 
 mod barrier;
 mod connect;
@@ -17,6 +18,7 @@ mod loopback;
 mod mesh;
 mod round;
 mod routes;
+mod shared_memory;
 mod traffic;
 mod transport;
 
@@ -29,6 +31,7 @@ pub use link::{Budget, Demand, Dialler, Link, Timers, Wire};
 pub use mesh::{Mesh, MeshOptions, accusations};
 pub use round::{Cost, Crossing, Forward, Round};
 pub use routes::{Leg, Routes};
+pub use shared_memory::{Loan, SharedMemory, Ticket};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Error {

@@ -71,7 +71,20 @@ impl<'a, E: From<Error>> Round<'a, E> {
 
     /// Sends a payload that stands for `messages` messages to any member, this one included.
     pub fn send(&self, to: Rank, messages: u64, payload: Vec<u8>) -> Result<(), E> {
-        self.traffic.send(to, messages, payload)
+        self.traffic.send(to, messages, payload, 0)
+    }
+
+    /// As [`Self::send`], for a payload that refers to so many `lent_bytes` in [shared memory](crate::SharedMemory). It counts as
+    /// that many bytes sent.
+    pub fn send_reference(
+        &self,
+        to: Rank,
+        messages: u64,
+        payload: Vec<u8>,
+        lent_bytes: usize,
+    ) -> Result<(), E> {
+        let more_bytes = lent_bytes.saturating_sub(payload.len()) as u64;
+        self.traffic.send(to, messages, payload, more_bytes)
     }
 
     /// Ends this member's sending, and returns when all members have and all their frames are received.

@@ -22,6 +22,7 @@ use crate::{Arrival, Barrier, Cost, Error, Header, Leg, fair_share};
 const FLUSH_BYTES: u64 = 32 << 10;
 /// After sending this much, a thread also reads, so that its peers' data keeps moving.
 const READ_EVERY_BYTES: u64 = 512 << 10;
+const FLUSH_REFERENCES_EVERY_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Traffic<'a, E> {
     mesh: &'a Shared,
@@ -65,12 +66,20 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         }
     }
 
-    pub fn send(&self, to: Rank, messages: u64, payload: Vec<u8>) -> Result<(), E> {
+    /// The payload counts as so many `more_bytes` than it has.
+    pub fn send(&self, to: Rank, messages: u64, payload: Vec<u8>, more_bytes: u64) -> Result<(), E> {
         self.mesh.interrupt.check()?;
         let from = self.mesh.options.rank;
         let (mut began, sent_before) = (Instant::now(), self.sent_bytes.load(Ordering::Relaxed));
         if to != from {
+            self.count(more_bytes);
             self.pass_on(Path { from, to }, messages, payload);
+            // References are too small ever to be written otherwise, and relays should not wait for the end of the leg.
+            let flushes = |sent_bytes| sent_bytes / FLUSH_REFERENCES_EVERY_BYTES;
+            let is_due = flushes(sent_before) != flushes(self.sent_bytes.load(Ordering::Relaxed));
+            if is_due && more_bytes > 0 && self.mesh.routes.rows() > 1 {
+                self.mesh.transport.flush();
+            }
         } else {
             self.receive(from, messages, payload)?;
             // A relay's own frame can make it forward others, and then it must wait for room like any sender.
@@ -162,8 +171,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         flush_bytes: u64,
     ) {
         let bytes = (HEADER_BYTES + payload.len()) as u64;
-        self.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
-        self.mesh.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.count(bytes);
         if self.mesh.transport.peers[index].is_remote {
             self.bytes_between_machines.fetch_add(bytes, Ordering::Relaxed);
         }
@@ -172,6 +180,11 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         if self.mesh.summary(index).is_busy.load(Ordering::Relaxed) {
             self.mesh.hurry_background();
         }
+    }
+
+    fn count(&self, sent_bytes: u64) {
+        self.sent_bytes.fetch_add(sent_bytes, Ordering::Relaxed);
+        self.mesh.sent_bytes.fetch_add(sent_bytes, Ordering::Relaxed);
     }
 
     /// Adds up one figure over the links of a leg.

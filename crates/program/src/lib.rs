@@ -219,10 +219,10 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// Lets the engine skip the *sinks*, which are the vertices without out-edges, and the edges that lead to them. The job
     /// must reach the superstep that this returns, and from that one on everything is as if nothing had been skipped.
     ///
-    /// For the supersteps between 0 and that one, the program promises that a sink does not vote to halt, that its new value
-    /// does not depend on its old one, and that all sinks together add the same to the aggregate whichever of them get the
-    /// messages. PageRank's dangling rank is such an aggregate. One that is not, such as the sum of all changes, may be
-    /// shown but must decide nothing until then.
+    /// For the supersteps between 0 and that one, the program promises that sinks are interchangeable. A sink does not vote to
+    /// halt, and neither its new value nor what it aggregates depends on its id, its properties or its old value. All sinks
+    /// together also aggregate the same whichever of them get the messages, as they do PageRank's dangling rank. An aggregator
+    /// that breaks these rules, such as the sum of all changes, may be shown but must decide nothing until then.
     ///
     /// This has an effect only on a program with a combiner and none of the constants above, and never with `--repeatable`.
     // Lumping saves a quarter of PageRank's bytes and of its work on `web24`. It is off because the engine cannot

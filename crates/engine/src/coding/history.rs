@@ -296,7 +296,11 @@ mod tests {
                 sender.encode(filled, bytemuck::cast_slice(&sums), 8, dropped, &mut body);
                 let rounded = Vec::from_iter(sums.iter().map(|&sum| round(sum, dropped) << dropped));
                 let plain = receiver.decode(&body, (filled.entries(), SLOTS), 8, &mut scratch);
-                assert_eq!(plain, Some(bytemuck::cast_slice(&rounded)), "turn {turn}");
+                assert_eq!(
+                    &plain.unwrap()[size_of_val(&*listed)..],
+                    bytemuck::cast_slice::<_, u8>(&rounded),
+                    "turn {turn}"
+                );
                 bytes += body.len();
             }
             bytes

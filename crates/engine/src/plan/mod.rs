@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{Cuts, Packed};
-use lockstep_net::Mesh;
+use lockstep_net::{Mesh, SharedMemory};
 use lockstep_program::Signedness;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ use self::shard::{Finding, Use};
 use self::tiling::Tiling;
 use crate::slots::inflow::SlotLists;
 use crate::slots::relay::{Junctions, Key};
-use crate::slots::stripe::{Stripe, by_relay};
+use crate::slots::stripe::{Stripe, by_relay, frame_bytes};
 use crate::slots::wave::Wave;
 use crate::{Error, PageKind, PagedPartition, Pager, PropertyTable, Result, Shard, frames, parallel_map_on};
 
@@ -40,6 +40,11 @@ const NUMBERING_BYTES: u64 = 56;
 pub(crate) const WAVE_ROWS_A_SENDER: u64 = 4;
 /// A wave may always have this many, since small ones cut the blocks' rows into runs that are slow to start.
 pub(crate) const SMALL_WAVE_ROWS: u64 = 4 << 20;
+
+/// A peer on the same machine is sent its values through shared memory if they take this much in a superstep.
+const LEAST_SHARED_BYTES: usize = 64 << 10;
+/// With fewer edges than this for each member, sharing memory would not repay the two rounds that it takes to agree on.
+const LEAST_EDGES_TO_SHARE: u64 = 1 << 20;
 
 /// The memory in which a plan is made. None of it has any effect on a result.
 #[derive(Clone)]
@@ -65,6 +70,7 @@ pub struct Plan {
     /// Of all stripes together.
     pub(crate) slots: u64,
     pub(crate) junctions: Junctions,
+    pub(crate) shared_memory: SharedMemory,
     /// All members' slots for this member's vertices, whether kept or not. So many values can arrive in one
     /// superstep, if no relay combines them.
     pub arrivals: u64,
@@ -140,6 +146,7 @@ impl Plan {
             main_waves: 0,
             slots: 0,
             junctions: Junctions::default(),
+            shared_memory: SharedMemory::default(),
             arrivals: 0,
             vertices,
             edges,
@@ -154,6 +161,35 @@ impl Plan {
     pub(crate) fn digest_with_properties(&self) -> u64 {
         let tables = self.properties.get().into_iter().flat_map(|tables| tables.iter());
         tables.fold(self.input_digest, |digest, table| digest.wrapping_add(table.digest))
+    }
+
+    /// Lets members of one machine pass values by slot through no more than `most_bytes` of shared memory, and returns how
+    /// much that takes of this one. All members call this together.
+    pub fn share_memory(&mut self, mesh: &Mesh, message_bytes: usize, most_bytes: usize) -> Result<usize> {
+        if self.edges < LEAST_EDGES_TO_SHARE * mesh.members() as u64 {
+            return Ok(0);
+        }
+        self.share_memory_from(mesh, message_bytes, most_bytes, LEAST_SHARED_BYTES)
+    }
+
+    /// Does so with each peer that is sent at least `least_bytes` in a superstep.
+    pub(crate) fn share_memory_from(
+        &mut self,
+        mesh: &Mesh,
+        message_bytes: usize,
+        most_bytes: usize,
+        least_bytes: usize,
+    ) -> Result<usize> {
+        let (own, mut peers) = (mesh.rank(), BTreeMap::new());
+        for (peer, outflows) in self.stripes().flat_map(|stripe| by_relay(&stripe.outflows)) {
+            *peers.entry(peer).or_default() +=
+                SharedMemory::block_bytes(frame_bytes(outflows, message_bytes));
+        }
+        peers.retain(|&peer, bytes| {
+            peer != own && mesh.routes().share_a_machine(own, peer) && *bytes >= least_bytes
+        });
+        self.shared_memory = SharedMemory::agree(mesh, peers, most_bytes)?;
+        Ok(self.shared_memory.bytes())
     }
 
     pub fn own_vertices(&self) -> u64 {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_graph::Ascending;
+use lockstep_net::Loan;
 use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
@@ -54,6 +55,7 @@ pub(crate) struct Delivered {
 
 enum Body {
     InFrame(Arc<(Vec<u8>, Reservation)>),
+    Lent(Arc<Loan>),
     OnScratch(Page),
 }
 
@@ -149,7 +151,7 @@ impl Inflows {
     /// Returns the pages that folding the `parcels` reads.
     pub fn pages_for<'a>(&'a self, parcels: &'a Parcels) -> impl Iterator<Item = &'a Page> {
         let bodies = parcels.0.iter().filter_map(|delivered| match &delivered.body {
-            Body::InFrame(_) => None,
+            Body::InFrame(_) | Body::Lent(_) => None,
             Body::OnScratch(page) => Some(page),
         });
         (!parcels.is_empty()).then_some(&self.places).into_iter().chain(bodies)
@@ -183,6 +185,7 @@ impl Inflows {
             let inflow = inflows.find(|inflow| inflow.from == from).ok_or_else(Error::malformed_frame)?;
             let body = match &body {
                 Body::InFrame(frame) => &frame.0[parcel.body],
+                Body::Lent(frame) => &frame[parcel.body],
                 Body::OnScratch(page) => page.read(body_buffer)?,
             };
             let (places, mut history) = (&all_places[inflow.slots.clone()], inflow.history.lock());
@@ -244,6 +247,12 @@ fn fold_body<P: Program>(
 }
 
 impl Delivered {
+    /// Returns the parcels of a `BY_SLOT` frame that stays in its sender's memory.
+    pub fn all_lent(from: Rank, frame: Loan) -> Option<Vec<Delivered>> {
+        let (parcels, frame) = (frames::parcels(&frame)?.into_iter(), Arc::new(frame));
+        Some(parcels.map(|parcel| Delivered { from, parcel, body: Body::Lent(frame.clone()) }).collect())
+    }
+
     /// Returns the parcels of a `BY_SLOT` frame. If memory has no room for the frame, each gets a page on scratch, since they are read at different times.
     pub fn all(from: Rank, frame: Vec<u8>, pager: &Arc<Pager>) -> Result<Vec<Delivered>> {
         let parcels = frames::parcels(&frame).ok_or_else(Error::malformed_frame)?.into_iter();

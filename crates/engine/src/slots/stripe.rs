@@ -8,14 +8,14 @@
 use std::ops::Range;
 
 use lockstep_graph::BlockView;
-use lockstep_net::Round;
+use lockstep_net::{Round, SharedMemory};
 use lockstep_program::{Datum, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
 use super::rows::Broadcast;
 use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, SenderState};
-use crate::frames::{BY_SLOT, Lane, put_parcel};
+use crate::frames::{BY_SLOT, LENT, Lane, put_parcel};
 use crate::partition::BlockPage;
 use crate::{Caller, Error, Page, PageBuffer, ReadAhead, Result};
 
@@ -62,6 +62,7 @@ pub(crate) struct Sending<'a, P: Program> {
     pub program: &'a P,
     pub broadcasts: &'a [Broadcast<P::Message>],
     pub round: &'a Round<'a, Error>,
+    pub shared_memory: &'a SharedMemory,
     pub encoder: Encoder<'a>,
 }
 
@@ -69,6 +70,17 @@ impl<'a, P: Program> Sending<'a, P> {
     /// `edges` are those of the `tile`.
     pub fn source<'b>(&'b self, tile: &Tile, edges: BlockView<'b>) -> Source<'b, P::Message> {
         Source::new(edges, tile.block as usize, &self.broadcasts[tile.shard as usize])
+    }
+
+    /// A frame that is coded is small, and takes the link.
+    fn send(&self, to: Rank, messages: u64, frame: Vec<u8>) -> Result<()> {
+        let ticket = if self.encoder.codes_for(to) { None } else { self.shared_memory.lend(to, &frame) };
+        Caller::waiting(|| match ticket {
+            Some(ticket) => {
+                self.round.send_reference(to, messages, [&[LENT], &ticket[..]].concat(), frame.len())
+            }
+            None => self.round.send(to, messages, frame),
+        })
     }
 
     /// Returns whether a pass of this kind goes over the tile.
@@ -80,6 +92,11 @@ impl<'a, P: Program> Sending<'a, P> {
 /// Returns the `outflows` in runs that each have one relay.
 pub(crate) fn by_relay(outflows: &[Outflow]) -> impl Iterator<Item = (Rank, &[Outflow])> {
     outflows.chunk_by(|a, b| a.relay == b.relay).map(|outflows| (outflows[0].relay, outflows))
+}
+
+/// Returns a bound on the size of a frame that has a plain message for every slot of the `outflows`.
+pub(crate) fn frame_bytes(outflows: &[Outflow], message_bytes: usize) -> usize {
+    1 + outflows.iter().map(|outflow| 32 + outflow.slots.len() * message_bytes).sum::<usize>()
 }
 
 impl Outflow {
@@ -112,8 +129,7 @@ impl Stripe {
     /// Sends the slots' `totals`, in a superstep in which every sender sent.
     pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &[P::Message]) -> Result<()> {
         for (relay, outflows) in by_relay(&self.outflows) {
-            let parcel_bytes = |outflow: &Outflow| 32 + size_of_val(&totals[outflow.slots.clone()]);
-            let plain_bytes = 1 + outflows.iter().map(parcel_bytes).sum::<usize>();
+            let plain_bytes = frame_bytes(outflows, size_of::<P::Message>());
             let mut frame =
                 Vec::with_capacity(if sending.encoder.codes_for(relay) { 0 } else { plain_bytes });
             frame.push(BY_SLOT);
@@ -127,7 +143,7 @@ impl Stripe {
                 )?;
             }
             let messages = outflows.iter().map(|outflow| outflow.edges).sum();
-            Caller::waiting(|| sending.round.send(relay, messages, frame))?;
+            sending.send(relay, messages, frame)?;
         }
         Ok(())
     }
@@ -159,7 +175,7 @@ impl Stripe {
                 entries.clear();
             }
             if frame_messages > 0 {
-                Caller::waiting(|| sending.round.send(relay, frame_messages, frame))?;
+                sending.send(relay, frame_messages, frame)?;
             }
         }
         Ok(())

@@ -18,7 +18,7 @@ use super::hubs::FromHubs;
 use super::requests::Asked;
 use crate::bits::Set;
 use crate::coding::Encoder;
-use crate::frames::{self, BY_SLOT, LANES, REQUESTS};
+use crate::frames::{self, BY_SLOT, LANES, LENT, REQUESTS};
 use crate::in_edges::MirrorMessages;
 use crate::plan::shard::Shard;
 use crate::slots::inflow::{Delivered, Parcels};
@@ -176,8 +176,14 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         frame: Vec<u8>,
         forward: Forward,
     ) -> Result<()> {
-        if frame.first() == Some(&BY_SLOT) {
-            let parcels = Delivered::all(from, frame, &self.plan.pager)?;
+        if let Some(&(BY_SLOT | LENT)) = frame.first() {
+            let borrow = |ticket: &[u8]| {
+                Delivered::all_lent(from, self.plan.shared_memory.borrow(from, ticket.try_into().ok()?)?)
+            };
+            let parcels = match frame.strip_prefix(&[LENT]) {
+                Some(ticket) => borrow(ticket).ok_or_else(Error::malformed_frame)?,
+                None => Delivered::all(from, frame, &self.plan.pager)?,
+            };
             let for_others = self.keep_own_parcels(parcels).ok_or_else(Error::malformed_frame)?;
             return self.relay.receive::<P>(for_others, forward);
         }

@@ -368,7 +368,13 @@ impl<P: Program> Strict<P> {
                 Ok(())
             })?;
         }
-        let sending = Sending { program, broadcasts: &self.broadcasts, round, encoder };
+        let sending = Sending {
+            program,
+            broadcasts: &self.broadcasts,
+            round,
+            shared_memory: &plan.shared_memory,
+            encoder,
+        };
         if !all_sent {
             return wave::run_all::<P, Masked>(
                 &plan.waves,

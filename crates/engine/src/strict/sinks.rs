@@ -14,11 +14,15 @@ use lockstep_program::{Combiner, Datum, Fold, Program};
 
 use super::computed::{Active, Computed};
 use crate::bits::{self, Set};
+use crate::cache::{STREAM_AHEAD_BYTES, prefetch_past};
 use crate::plan::shard::Sinks;
 use crate::{Caller, Error, PageBuffer, Plan, Result, frames};
 
 /// Messages are combined in stretches of this many senders, so that a sum of equal terms does not drift.
-const STRETCH_SENDERS: usize = 4096;
+const STRETCH_SENDERS: usize = 1 << 15;
+/// Each degree has this many totals, so that an addition need not wait for the one before it.
+const SIDE_BY_SIDE: usize = 8;
+const DEGREES: usize = 1 << u8::BITS;
 
 /// In which supersteps a program's sinks are lumped. The number is the first whose aggregate is of the sinks one by one.
 #[derive(Clone, Copy)]
@@ -70,17 +74,26 @@ pub(super) fn send_lump<P: Program>(
     if degrees.sum == 0 {
         return Ok(());
     }
-    let nothing = || vec![P::Combiner::empty(); 1 << u8::BITS];
-    let (mut by_degree, mut of_stretch) = (nothing(), nothing());
+    let nothing = || std::array::from_fn::<_, SIDE_BY_SIDE, _>(|_| P::Combiner::empty());
+    let (mut by_degree, mut of_stretch) = (vec![P::Combiner::empty(); DEGREES], vec![nothing(); DEGREES]);
     for (degrees, messages) in
         degrees.small.read(buffer)?.chunks(STRETCH_SENDERS).zip(messages.chunks(STRETCH_SENDERS))
     {
-        let of_stretch = &mut of_stretch[..1 << u8::BITS];
-        for (&degree, message) in degrees.iter().zip(messages) {
-            P::Combiner::combine(&mut of_stretch[usize::from(degree)], message.clone());
-        }
-        for (all, part) in by_degree.iter_mut().zip(of_stretch) {
-            P::Combiner::combine(all, std::mem::replace(part, P::Combiner::empty()));
+        let of_stretch = &mut of_stretch[..DEGREES];
+        let mut add = |degrees: &[u8], messages: &[P::Message]| {
+            prefetch_past(messages, STREAM_AHEAD_BYTES);
+            for (nth, (&degree, message)) in degrees.iter().zip(messages).enumerate() {
+                P::Combiner::combine(&mut of_stretch[usize::from(degree)][nth], message.clone());
+            }
+        };
+        let (groups, rest) = degrees.as_chunks::<SIDE_BY_SIDE>();
+        groups
+            .iter()
+            .zip(messages.as_chunks::<SIDE_BY_SIDE>().0)
+            .for_each(|(degrees, messages)| add(degrees, messages));
+        add(rest, &messages[degrees.len() - rest.len()..]);
+        for (all, parts) in by_degree.iter_mut().zip(of_stretch) {
+            std::mem::replace(parts, nothing()).into_iter().for_each(|part| P::Combiner::combine(all, part));
         }
     }
     let large = degrees.large.iter().map(|&(sender, degree)| (degree, messages[sender as usize].clone()));

@@ -29,6 +29,8 @@ pub struct Cluster<'a> {
     pub combine: bool,
     pub strict: bool,
     pub sets_sinks_apart: bool,
+    /// If it is set, the members share enough memory for messages of this size.
+    pub shared_message_bytes: Option<usize>,
     pub compression: Compression,
     pub index: Result<(), Footprint>,
     pub wave_rows: u64,
@@ -51,6 +53,7 @@ pub const THREE: Cluster = Cluster {
     combine: true,
     strict: true,
     sets_sinks_apart: false,
+    shared_message_bytes: None,
     compression: Compression::NONE,
     index: Ok(()),
     wave_rows: u64::MAX,
@@ -112,6 +115,9 @@ impl Cluster<'_> {
                 }
             };
             plan.set_sinks_apart(mesh, if self.sets_sinks_apart { u64::MAX } else { 0 })?;
+            if let Some(message_bytes) = self.shared_message_bytes {
+                assert!(plan.share_memory_from(mesh, message_bytes, usize::MAX, 0)? > 0);
+            }
             let plan = Arc::new(plan);
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);

@@ -98,6 +98,23 @@ fn a_restore_without_memory_for_messages_spills_them_and_loses_none() {
 }
 
 #[test]
+fn shared_memory_changes_no_value_and_no_count_even_if_only_some_frames_fit() {
+    for (members, exchange, threads) in [(3, Direct, 2), (5, Relayed, 1)] {
+        let run = |shared_message_bytes| {
+            let cluster = Cluster { members, exchange, threads, shared_message_bytes, ..THREE };
+            [cluster.run(Erratic, &graph()), cluster.run(program::<Checksum>(&[]), &graph())]
+                .map(Result::unwrap)
+        };
+        let by_links = run(None);
+        for (shared, by_links) in [run(Some(8)), run(Some(4))].iter().flat_map(|it| it.iter().zip(&by_links))
+        {
+            assert!(shared.values == by_links.values);
+            assert_eq!(shared.totals, by_links.totals);
+        }
+    }
+}
+
+#[test]
 fn busy_supersteps_match_a_serial_run() {
     assert_matches_serial_run::<Checksum>(&[("iterations", "6")]);
 }

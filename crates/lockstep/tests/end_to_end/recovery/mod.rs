@@ -18,6 +18,7 @@ mod regions;
 mod relays;
 mod replicas;
 mod settling;
+mod shared_memory;
 mod silence;
 mod sleepers;
 mod slow_links;
