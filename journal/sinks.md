@@ -22,7 +22,7 @@ These were decided by reasoning, and only the last was built.
 **Two full supersteps end the job, and not one,** so that the report's `change` is exact. In the first of them the aggregate is still the lump's, or the job page would show a spike.
 
 **It is off with `--repeatable`,** since it changes the order of sums and depends on the memory. It is also off where it would save less than three supersteps' slots,
-which covers `kron24` and an attempt that resumes near the end.
+which covers `kron24`. At first that counted only the supersteps that an attempt had left. But then a worker that was replaced late in the job changed the answer's bits.
 
 ## What it gains
 

@@ -194,9 +194,8 @@ impl Executor {
                 self.vertices = KnownVertices::default();
                 // Whether sinks are lumped depends on the memory at hand, and changes the order of sums.
                 let may_lump = self.combine && !self.job.spec.repeatable;
-                let first = assignment.plan.resume_from.as_ref().map_or(0, |from| from.checkpoint.superstep);
-                let lumps_sinks_for =
-                    if may_lump { self.traits.lumps_sinks_until.saturating_sub(first) } else { 0 };
+                // A later attempt must decide as the first did, or a replacement would change the answer's bits.
+                let lumps_sinks_for = if may_lump { self.traits.lumps_sinks_until } else { 0 };
                 Purpose::Supersteps { by_slot: self.combine && !settles, lumps_sinks_for }
             }
         };
