@@ -179,7 +179,7 @@ impl<M: Datum> Sorter<M> {
 
     #[inline]
     pub fn push(&mut self, vertex: u32, message: M) -> Result<()> {
-        self.buffer_bytes += size_of::<(u32, M)>() + size_of::<[u32; 2]>() + message.heap_bytes();
+        self.buffer_bytes += size_of::<(u32, M)>() + message.heap_bytes();
         self.buffer.push((vertex, message));
         if self.buffer_bytes >= self.limit_bytes { self.seal() } else { Ok(()) }
     }
@@ -199,10 +199,8 @@ impl<M: Datum> Sorter<M> {
 
     fn seal(&mut self) -> Result<()> {
         let mut buffer = std::mem::take(&mut self.buffer);
-        let entries =
-            sorted_indices(&buffer).into_iter().map(|index| std::mem::take(&mut buffer[index as usize]));
-        self.write_run(0, entries)?;
-        buffer.clear();
+        buffer.sort_unstable_by(order);
+        self.write_run(0, buffer.drain(..))?;
         (self.buffer, self.buffer_bytes) = (buffer, 0);
         while let Some(first) = self.runs.len().checked_sub(FAN_IN)
             && self.runs[first].generation == self.runs[self.runs.len() - 1].generation
@@ -233,29 +231,6 @@ impl<M: Datum> Sorter<M> {
 #[inline]
 fn order<M: Datum>(a: &(u32, M), b: &(u32, M)) -> Ordering {
     a.0.cmp(&b.0).then_with(|| a.1.order(&b.1))
-}
-
-/// Returns the indices of the `entries` in their order. A counting sort puts them in buckets of a vertex or a few, so that
-/// comparisons are left only within those, and no message is moved.
-fn sorted_indices<M: Datum>(entries: &[(u32, M)]) -> Vec<u32> {
-    let last = entries.iter().map(|entry| entry.0 as usize).max().unwrap_or(0);
-    let shift = (last / entries.len().max(1) + 1).next_power_of_two().ilog2();
-    let bucket_of = |entry: &(u32, M)| entry.0 as usize >> shift;
-    let mut cursors = vec![0u32; (last >> shift) + 1];
-    entries.iter().for_each(|entry| cursors[bucket_of(entry)] += 1);
-    cursors.iter_mut().fold(0, |start, cursor| start + std::mem::replace(cursor, start));
-    let mut indices = vec![0; entries.len()];
-    for (index, entry) in (0..).zip(entries) {
-        let cursor = &mut cursors[bucket_of(entry)];
-        indices[*cursor as usize] = index;
-        *cursor += 1;
-    }
-    let mut start = 0;
-    for end in cursors {
-        let bucket = &mut indices[std::mem::replace(&mut start, end) as usize..end as usize];
-        bucket.sort_unstable_by(|&a: &u32, &b| order(&entries[a as usize], &entries[b as usize]));
-    }
-    indices
 }
 
 /// Reads runs as one sorted stream. It ends early on an error, which [`Self::finish`] gives.
