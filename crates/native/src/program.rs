@@ -199,6 +199,8 @@ impl<S: Shape> Program for Native<S> {
     fn precision(&self) -> Precision {
         match self.arguments.relative_error {
             0.0 => Precision::Exact,
+            // The other fields of a record need not keep the promise that rounding rests on.
+            _ if self.library.manifest().value_words > 1 => Precision::Exact,
             relative_error => Precision::NonNegative { relative_error },
         }
     }

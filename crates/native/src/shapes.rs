@@ -36,7 +36,12 @@ pub fn build(manifest: &Manifest, options: BTreeMap<String, String>) -> Result<A
     let sizes = (manifest.value_words, manifest.message_words);
     let build: fn(_) -> _ = match (sizes, manifest.combiner, manifest.message[0].number) {
         _ if sizes.0.max(sizes.1).max(manifest.aggregate_identity.len()) > MOST_WORDS => build_as::<Long>,
-        ((1, 1), Some(Combiner::Sum), Number::F64) => build_as::<FloatSum>,
+        ((1, 1), Some(Combiner::Sum), Number::F64) => build_as::<FloatSum<1>>,
+        ((..=4, 1), Some(Combiner::Sum), Number::F64)
+            if manifest.declarations().delivery == Delivery::NextSuperstep =>
+        {
+            build_as::<FloatSum<4>>
+        }
         ((1, 1), Some(Combiner::Min | Combiner::Max) | None, _) => build_as::<Ordered>,
         ((..=4, ..=2), ..) => build_as::<Short<4, 2>>,
         _ => build_as::<Short<MOST_WORDS, MOST_WORDS>>,
@@ -48,10 +53,11 @@ fn build_as<S: Shape>(options: BTreeMap<String, String>) -> Result<Arc<dyn AnyPr
     Parameters::build::<Native<S>>(options).map(erase)
 }
 
-struct FloatSum;
+/// Values of up to `V` words, and messages that are floats to be summed.
+struct FloatSum<const V: usize>;
 
-impl Shape for FloatSum {
-    type Value = Words<1>;
+impl<const V: usize> Shape for FloatSum<V> {
+    type Value = Words<V>;
     type Unpacked = Words<1>;
     type Message = f64;
     type Combiner = Sum<f64>;

@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 
 use super::frame::{Head, take_places};
 use super::index::InEdgeIndex;
-use super::scatter::{Scatter, Sent};
+use super::rows::Sent;
+use super::scatter::Scatter;
 use crate::{Chore, Error, Page, PageBuffer, PageKind, Plan, Result, parallel_chores};
 
 /// The frames that have arrived in this superstep.

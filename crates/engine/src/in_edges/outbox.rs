@@ -10,8 +10,8 @@ use lockstep_program::{Datum, Program, VertexId};
 use super::frame::Head;
 use super::index::{InEdgeIndex, ShardIndex};
 use super::lists::InEdgeReader;
-use super::rows::join;
-use super::scatter::{Scatter, Sent};
+use super::rows::{Sent, join};
+use super::scatter::Scatter;
 use crate::{Caller, Error, PageBuffer, Plan, Result, frames};
 
 /// Messages leave in batches of this size. It is a constant because the batches' borders show in the rounding.

@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use lockstep_graph::{BlockView, RowShape, words};
 
+use crate::cache::prefetch_past;
 use crate::partition::BlockPage;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
 /// Searching for a target's row costs about as much as passing over this many rows.
 const SEARCH_COST: usize = 8;
+/// A row's message is fetched this many rows early, and its index twice as many.
+const AHEAD_ROWS: usize = 16;
 
 /// A block with a number for each row's target, and for each sender. The targets' numbers ascend as their ids do.
 pub(super) struct NumberedBlock {
@@ -38,42 +41,60 @@ impl NumberedBlock {
     }
 }
 
+/// The messages of some targets.
+pub(super) struct Sent<'a, M> {
+    /// The sender of each message, ascending.
+    pub targets: &'a [u32],
+    pub messages: &'a [M],
+    /// Unless it is empty, it has the index of each target's first message. That of a target without any is not its own.
+    pub first_index: &'a [u32],
+}
+
 impl NumberedView<'_> {
-    /// Calls `visit` with each index in the ascending list `sent` whose target has a row, and with that row's edges. Returns
-    /// how many edges those were. Unless it is empty, `first_index` has each target's first index in `sent`, or one out of range.
+    /// Calls `visit` with each message whose target has a row, and with that row's edges. Returns how many edges those were.
     #[inline]
-    pub fn visit(
+    pub fn visit<M>(
         &self,
-        sent: &[u32],
-        first_index: &[u32],
-        mut visit: impl FnMut(usize, Range<usize>),
+        &Sent { targets: sent, messages, first_index }: &Sent<M>,
+        mut visit: impl FnMut(&M, Range<usize>),
     ) -> u64 {
         let mut count = 0;
         for class in self.block.classes() {
             let (targets, shape) = (&self.targets[class.range()], self.block.shape(class));
-            let mut found = |index: usize, row: usize| {
-                let edges = match &shape {
-                    RowShape::Short { edges, length } => {
-                        edges.start + row * length..edges.start + (row + 1) * length
-                    }
-                    RowShape::Long { bounds } => bounds[row] as usize..bounds[row + 1] as usize,
-                };
-                count += edges.len() as u64;
-                visit(index, edges);
-            };
             if first_index.is_empty() || sent.len() * SEARCH_COST < targets.len() {
-                join(sent, targets, found);
+                join(sent, targets, |index, row| {
+                    let edges = edges_of(&shape, row);
+                    count += edges.len() as u64;
+                    visit(&messages[index], edges);
+                });
                 continue;
             }
             for (row, target) in targets.iter().enumerate() {
-                let mut index = first_index[*target as usize] as usize;
+                if let Some(&far) = targets.get(row + 2 * AHEAD_ROWS) {
+                    prefetch_past(&first_index[far as usize], 0);
+                    let near = first_index[targets[row + AHEAD_ROWS] as usize] as usize;
+                    if let Some((target, message)) = sent.get(near).zip(messages.get(near)) {
+                        prefetch_past(target, 0);
+                        prefetch_past(message, 0);
+                    }
+                }
+                let (mut index, edges) = (first_index[*target as usize] as usize, edges_of(&shape, row));
                 while sent.get(index) == Some(target) {
-                    found(index, row);
+                    count += edges.len() as u64;
+                    visit(&messages[index], edges.clone());
                     index += 1;
                 }
             }
         }
         count
+    }
+}
+
+#[inline(always)]
+fn edges_of(shape: &RowShape, row: usize) -> Range<usize> {
+    match shape {
+        RowShape::Short { edges, length } => edges.start + row * length..edges.start + (row + 1) * length,
+        RowShape::Long { bounds } => bounds[row] as usize..bounds[row + 1] as usize,
     }
 }
 

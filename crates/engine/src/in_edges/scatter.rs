@@ -2,18 +2,11 @@
 
 use lockstep_program::{Combiner, Program};
 
-use super::rows::NumberedView;
+use super::rows::{NumberedView, Sent};
 use crate::slots::totals::along;
 
 /// Messages are combined by sender first if there is one for every so many of the block's senders.
 const BUSY_SHARE: usize = 16;
-
-/// The messages of some targets. See [`NumberedView::visit`].
-pub(super) struct Sent<'a, M> {
-    pub targets: &'a [u32],
-    pub messages: &'a [M],
-    pub first_index: &'a [u32],
-}
 
 pub(super) struct Scatter<'a, P: Program> {
     program: &'a P,
@@ -36,22 +29,25 @@ impl<'a, P: Program> Scatter<'a, P> {
         deliver: &mut dyn FnMut(usize, P::Message),
     ) -> u64 {
         let (program, block) = (self.program, view.block);
-        let on_edge =
-            |index: usize, edge: usize| along(program, &sent.messages[index], || block.weights[edge]);
+        let on_edge = |message: &P::Message, edge: usize| along(program, message, || block.weights[edge]);
         if !self.combine || sent.targets.len() * BUSY_SHARE < block.sender_count() {
-            return view.visit(sent.targets, sent.first_index, |index, edges| {
-                edges.for_each(|edge| deliver(block.senders()[edge].into(), on_edge(index, edge)))
+            return view.visit(sent, |message, edges| {
+                edges.for_each(|edge| deliver(block.senders()[edge].into(), on_edge(message, edge)))
             });
         }
         self.totals.resize(block.sender_count(), P::Combiner::empty());
         self.has_message.resize(block.sender_count(), false);
         let (totals, has_message) = (&mut self.totals[..], &mut self.has_message[..]);
-        let count = view.visit(sent.targets, sent.first_index, |index, edges| {
-            for (edge, &sender) in edges.clone().zip(&block.senders()[edges]) {
-                P::Combiner::combine(&mut totals[usize::from(sender)], on_edge(index, edge));
-                has_message[usize::from(sender)] = true;
-            }
-        });
+        let count = view.visit(
+            sent,
+            #[inline(always)]
+            |message, edges| {
+                for (edge, &sender) in edges.clone().zip(&block.senders()[edges]) {
+                    P::Combiner::combine(&mut totals[usize::from(sender)], on_edge(message, edge));
+                    has_message[usize::from(sender)] = true;
+                }
+            },
+        );
         for (sender, (total, has_message)) in totals.iter_mut().zip(has_message).enumerate() {
             if std::mem::take(has_message) {
                 deliver(sender, std::mem::replace(total, P::Combiner::empty()));
