@@ -95,8 +95,8 @@ pub trait Program: Sized + Send + Sync + 'static {
     // while `Own` costs an index by sender and leaves hubs whole. See journal/built-in-programs.md and
     // journal/placement.md.
     const EDGES: Edges = Edges::Out;
-    // Declare in-edges if the program needs them. Sending against them is several times faster than doubling the
-    // input. They are off because they take an index, and memory for each distinct target of a worker's edges.
+    // Declare in-edges if the program needs them. The gain over doubling the input was not measured.
+    // They are off because they take an index, and memory for each distinct target of a worker's edges.
     // See journal/in-edges.md.
     const IN_EDGES: InEdges = InEdges::Ignored;
     // Declare weights if the program uses them, and `NonNegative` if a negative one would spoil its answer.

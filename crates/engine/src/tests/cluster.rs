@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 
 use super::snapshot::Snapshot;
 use crate::{
-    AnyProgram, Compression, InitialValues, KnownVertices, PagedPartition, Pager, Plan, PlanRoom, Result,
-    Settings, Shard, Spill, Traits, erase,
+    AnyProgram, Compression, InitialValues, KnownVertices, PagedPartition, Pager, Plan, PlanRoom,
+    PropertyTable, Result, Settings, Shard, Spill, Traits, erase,
 };
 
 const PARTITIONS: u32 = 12;
@@ -39,6 +39,8 @@ pub struct Cluster<'a> {
     pub allowance_bytes: usize,
     pub stop_at: Option<u64>,
     pub initial: fn(u64) -> Option<Number>,
+    /// Each is a source, a target and one property.
+    pub edge_rows: &'a [[u64; 3]],
     pub resume_from: &'a [Snapshot],
     /// If it is set, the plan has only the vertices, of which the member of each rank knows these already.
     pub known_vertices: Option<&'a [KnownVertices]>,
@@ -61,6 +63,7 @@ pub const THREE: Cluster = Cluster {
     allowance_bytes: 1 << 30,
     stop_at: None,
     initial: |_| None,
+    edge_rows: &[],
     resume_from: &[],
     known_vertices: None,
     renumbering: |_| None,
@@ -121,6 +124,22 @@ impl Cluster<'_> {
             let plan = Arc::new(plan);
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);
+            if !self.edge_rows.is_empty() {
+                let of_edges = PropertyTable::gather(
+                    mesh,
+                    (&plan, &spill),
+                    2,
+                    vec![mesh.rank().index()],
+                    |rank, sender| {
+                        self.edge_rows
+                            .iter()
+                            .skip(rank)
+                            .step_by(self.members)
+                            .try_for_each(|row| sender.send(row))
+                    },
+                )?;
+                plan.properties.get_or_init(|| Arc::new([PropertyTable::default(), of_edges]));
+            }
             let values_of = |shard: &Shard| shard.names().iter().map(self.initial).collect();
             let initial = InitialValues {
                 by_shard: plan.shards.iter().map(values_of).collect(),

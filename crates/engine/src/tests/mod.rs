@@ -10,6 +10,7 @@ mod malformed;
 mod master;
 mod names;
 mod paging;
+mod properties;
 mod quiet;
 mod requests;
 mod resending;

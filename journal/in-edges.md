@@ -1,0 +1,51 @@
+# In-edges, and the programs that need them
+
+HITS and strong components needed every edge doubled, with its direction in the weight, and `lcc` spent three messages an edge on finding its neighbours.
+
+## Sending against the edges
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| A second, reversed layout | It doubles loading and the saved graph. Ranges are balanced for out-edges, so the page with 95 million in-links needs other hubs and a second plan |
+| Lists of in-edges, and a message addressed along each | An addressed message costs about 200 ns of processor time, against a few for a row's edge |
+| **The same blocks, read backwards** | A vertex sends one message to each worker that has an edge to it, and that worker scatters it along its rows. Nothing new is loaded or saved, prepared graphs work as they are, and the load is as even as it is forwards |
+
+The first superstep of an attempt builds the index. It shares nothing with the slots, so it has no relays and no compression, and its mirrors are all in memory.
+
+`hits.py` on `web22`, 41 supersteps, in seconds of user time for the whole command. These are single runs on a busy machine. `pagerank.py` took 17 for as many.
+
+| Change | Seconds |
+|---|--:|
+| First version | 70 |
+| Sums of floats are inline beside a record of values, and each row's message is prefetched | 33 |
+| Forcing the closure for a row inline | No difference, on `web20` |
+
+The two parts of the first change were not timed apart. In the profile before it, the library's combiner had 18%, and the load of the message 21%.
+
+## Listing
+
+Lists are the transposed graph, sorted by the sorter of addressed messages and kept in pages. The first `lcc` on lists declared `Edges::Own`, which keeps a hub in one partition, and the test
+of a star in 72 MiB was refused with advice of 123. So the lists now hold the hubs' out-edges too, and hubs stay split. A program that only lists has no mirrors.
+
+## `scc` and `kcore`
+
+Both go through phases. Vertices that stay awake to notice the next phase would be called in each of a road graph's thousands of supersteps, so the master step has `wake_all`. It sets the
+flags that checkpoints already hold. Python does not have it yet.
+
+## `lcc` and `triangles`
+
+On `web20`, `lcc` went from 94 to 40 million messages, and from 48 to 26 s of user time. Lists replaced the first three messages an edge, vertices of up to 24 neighbours no longer tell their size,
+and offers are packed and intersected by hashing. These were not timed apart.
+
+The intersections are now under 5% of the time. The rest is the path of an addressed message, and is flat: a quarter for sorting and moving, a fifth for the allocator, and 5 to 8% for finding the vertex.
+A counting sort of indices in the sorter (`ede52296`) changed nothing: 28.7 and 27.0 s against 28.7 and 28.2 for `lcc`, and likewise for `cdlp` and `kcore`.
+
+## Next steps
+
+1. **Mirrors in waves.** They take 24 bytes for each distinct target of a worker, which without locality is most of the graph's vertices. Reading the tape backwards would bound that, and bring relays and compression.
+2. **`scc` without requests.** It needs them once, to name components, and is charged about 90 bytes a vertex. On `web22`, five workers were refused at 256 MiB and advised 460.
+3. **Fewer addressed messages in `lcc`.** Sizes and credits are over half of them. A worker could read its targets' values from their mirrors, and sum the credits there.
+4. **A checkpoint of messages to in-neighbours** holds the inboxes, since the rule that regenerates messages knows only out-edges.
+5. **A self-loop keeps a vertex from being trimmed** in `scc`, which costs rounds on an acyclic graph that has many.
