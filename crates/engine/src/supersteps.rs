@@ -134,7 +134,11 @@ impl<P: Program> Computation for Supersteps<P> {
     fn save(&mut self, mesh: &Mesh, write: &WritePieces) -> Result<Vec<u8>> {
         self.take_snapshot(
             mesh,
-            &Snapshotter { plan: &self.plan.clone(), write, dropped_bits: self.rounding.dropped_bits(mesh) },
+            &Snapshotter {
+                plan: &self.plan.clone(),
+                write,
+                dropped_bits: self.rounding.dropped_bits(mesh, self.plan.vertices),
+            },
         )
     }
 

@@ -16,6 +16,9 @@ use crate::coding::rounding::{ErrorBudget, MESSAGES_PART, can_round, round};
 /// The shares are the differences of `c / (c + attempts)` for this `c`. The first attempt, which is usually the only one, gets 4/7.
 const USUAL_ATTEMPTS: f64 = 0.75;
 
+/// Rounding would save a member with fewer vertices less than half a megabyte. So such a job keeps its bits through a recovery.
+const LEAST_VERTICES: u64 = 100_000;
+
 pub(crate) struct Rounding {
     budget: Option<ErrorBudget>,
     when: Compress,
@@ -27,13 +30,16 @@ impl Rounding {
     }
 
     /// Returns how many low bits of a mantissa may be rounded away. Only a job whose messages are rounded anyway drops any.
-    pub fn dropped_bits(&self, mesh: &Mesh) -> u32 {
+    pub fn dropped_bits(&self, mesh: &Mesh, vertices: u64) -> u32 {
         let rounds_messages = match self.when {
             Compress::Always => mesh.members() > 1,
             Compress::Auto => !mesh.routes().is_one_machine(),
             Compress::Never => false,
         };
-        self.budget.filter(|_| rounds_messages).map_or(0, |budget| dropped_bits(budget, mesh.attempt()))
+        let is_large = vertices >= LEAST_VERTICES * mesh.members() as u64;
+        self.budget
+            .filter(|_| rounds_messages && is_large)
+            .map_or(0, |budget| dropped_bits(budget, mesh.attempt()))
     }
 }
 

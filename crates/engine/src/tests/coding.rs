@@ -64,9 +64,8 @@ fn ranks_stay_within_the_error_through_relays_and_across_a_rollback_to_other_rou
 
 #[test]
 fn a_rounded_checkpoint_is_much_smaller_and_costs_no_more_than_its_part_of_the_error() {
-    let run = |cluster: Cluster| {
-        cluster.run(program::<PageRank>(&[("iterations", "21")]), &random_graph()).unwrap()
-    };
+    let edges = Vec::from_iter((0..1_800_000).map(|edge| (edge / 6, scramble(edge) % 300_000, 1.0)));
+    let run = |cluster: Cluster| cluster.run(program::<PageRank>(&[("iterations", "5")]), &edges).unwrap();
     let [exact, rounded] = [LOSSLESS, ROUNDING].map(|compression| run(Cluster { compression, ..THREE }));
     let bytes = |outcome: &Outcome| -> usize {
         outcome.snapshots.iter().flat_map(|snapshot| snapshot.pieces.values().flatten()).map(Vec::len).sum()
@@ -74,6 +73,9 @@ fn a_rounded_checkpoint_is_much_smaller_and_costs_no_more_than_its_part_of_the_e
     assert!(bytes(&rounded) * 100 < bytes(&exact) * 70, "{} of {}", bytes(&rounded), bytes(&exact));
     let error_of =
         |saved: Outcome| worst_error(&run(Cluster { resume_from: &saved.snapshots, ..THREE }), saved.values);
+    let midway = run(Cluster { stop_at: Some(3), compression: ROUNDING, ..THREE });
+    let resumed = run(Cluster { resume_from: &midway.snapshots, compression: ROUNDING, ..THREE });
+    assert!(resumed.values != rounded.values && worst_error(&resumed, exact.values.clone()) <= 8.5e-10);
     assert_eq!(error_of(exact), 0.0);
     assert!((5e-11..6e-11).contains(&error_of(rounded)));
 }

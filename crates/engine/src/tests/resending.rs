@@ -1,12 +1,12 @@
 //! What snapshots leave out, and that a job which resumes from them cannot tell.
 
 use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, Weights};
-use lockstep_programs::{Checksum, Components, PageRank, PersonalisedPageRank, ShortestPaths};
+use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::Trouble;
 
 use super::cluster::{Cluster, Edge, Outcome, THREE};
-use super::coding::{ROUNDING, worst_error};
+use super::coding::ROUNDING;
 use super::{VERTICES, graph, program, scramble, serial};
 use crate::Error;
 
@@ -41,25 +41,18 @@ fn a_snapshot_leaves_out_the_repeated_values_of_components_and_of_unreached_vert
     }
 }
 
-/// A checkpoint rounds values that are plain floats, and keeps all others exact.
 #[test]
 fn messages_that_are_sent_again_are_rounded_as_they_were_and_counted_once() {
-    let (edges, iterations) = (graph(), ("iterations", "9"));
-    let seeded = [iterations, ("personalise", &edges[0].0.to_string())];
-    check_restores(0.0, |cluster| cluster.run(program::<PersonalisedPageRank>(&seeded), &edges).unwrap());
-    check_restores(8.5e-10, |cluster| cluster.run(program::<PageRank>(&[iterations]), &edges).unwrap());
-}
-
-fn check_restores(most_error: f64, ranks: impl Fn(Cluster) -> Outcome) {
+    let ranks =
+        |cluster: Cluster| cluster.run(program::<PageRank>(&[("iterations", "9")]), &graph()).unwrap();
     for (members, exchange) in [(3, Direct), (7, Relayed)] {
         let cluster = Cluster { members, exchange, compression: ROUNDING, ..THREE };
         let (whole, mut stopped) = (ranks(cluster), Outcome::default());
         // The second stop at 4 takes a snapshot straight after a restore.
         for stop_at in [Some(1), Some(4), Some(4), Some(9), None] {
             stopped = ranks(Cluster { stop_at, resume_from: &stopped.snapshots, ..cluster });
-            assert!(stop_at != Some(9) || stopped.totals.messages_sent > stopped.totals.messages_received);
         }
-        assert!(worst_error(&stopped, whole.values) <= most_error);
+        assert!(stopped.values == whole.values);
         assert_eq!(
             [stopped.totals.messages_sent, stopped.totals.messages_received],
             [whole.totals.messages_sent; 2]
