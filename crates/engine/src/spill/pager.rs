@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytemuck::Pod;
 use lockstep_graph::ListPlace;
@@ -26,6 +26,9 @@ const FILE_SHARE: u64 = 8;
 const LEAST_FILE_BYTES: u64 = 1 << 20;
 /// The buffers for reading ahead take up to this share of the allowance.
 const PREFETCH_SHARE: u64 = 4;
+/// The heap is trimmed whenever this share of the allowance has been evicted, or so many bytes if that is more.
+const TRIMMED_SHARE: u64 = 64;
+const LEAST_TRIMMED_BYTES: u64 = 4 << 20;
 
 /// What memory is used for, from the use that gains least by it to the one that gains most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +69,9 @@ pub struct Pager {
     most_held_bytes: AtomicU64,
     held_bytes: AtomicU64,
     prefetcher: Arc<Prefetcher>,
+    trim: OnceLock<fn()>,
+    /// This much has been evicted since the heap was last trimmed.
+    untrimmed_bytes: AtomicU64,
     serials: AtomicU64,
     failed_reads: AtomicU64,
     /// The pages that are in memory, in the order in which they are evicted.
@@ -145,6 +151,8 @@ impl Pager {
             most_held_bytes: u64::MAX.into(),
             held_bytes: 0.into(),
             prefetcher: Arc::default(),
+            trim: OnceLock::new(),
+            untrimmed_bytes: 0.into(),
             serials: 0.into(),
             failed_reads: 0.into(),
             held: Mutex::default(),
@@ -163,6 +171,16 @@ impl Pager {
 
     pub fn when_full(&self, maker: Arc<dyn MakeRoom>) {
         self.folder.when_full(maker);
+    }
+
+    /// Frees so many `bytes` of scratch space for other uses, by the means that [make room](Self::when_full) for pages.
+    pub fn free_up_scratch(&self, bytes: u64) -> Result<()> {
+        self.folder.free_up(bytes, self.scratch_bytes())
+    }
+
+    /// Evicted pages leave holes in the heap, which what replaces them may not fit. `trim` is to return those to the system.
+    pub fn after_evictions(&self, trim: fn()) {
+        self.trim.get_or_init(|| trim);
     }
 
     pub fn folder(&self) -> &Path {
@@ -253,8 +271,18 @@ impl Pager {
             let written = self.append(entry.key.0, held.items.bytes(), entry.ids);
             *entry.place.lock() =
                 Some(written.inspect_err(|_| _ = self.held.lock().insert(entry.key, victim))?);
+            drop(held);
+            self.count_eviction(entry.len as u64);
         }
         Ok(true)
+    }
+
+    fn count_eviction(&self, bytes: u64) {
+        let due_bytes = LEAST_TRIMMED_BYTES.max(self.allowance_bytes() / TRIMMED_SHARE);
+        if self.untrimmed_bytes.fetch_add(bytes, Relaxed) + bytes >= due_bytes {
+            self.untrimmed_bytes.store(0, Relaxed);
+            self.trim.get().inspect(|trim| trim());
+        }
     }
 
     /// Damages every page of these that is on scratch.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::system::{
     ARENA_SLACK_BYTES, free_eagerly, never_keep_freed_memory, private_resident_bytes, resident_bytes,
-    return_code_pages,
+    return_code_pages, trim_heap,
 };
 use crate::member::Assignment;
 
@@ -112,6 +112,7 @@ impl Budget {
     /// For a job that loads a graph with its weights, and computes nothing.
     pub fn for_preparing(resources: &Resources, uploads: bool) -> Budget {
         let pager = Pager::new(resources.scratch.clone());
+        pager.after_evictions(trim_heap);
         Budget {
             scratch_bytes: resources.scratch_bytes,
             threads: threads(resources),

@@ -122,6 +122,10 @@ impl Budget {
         let replicas = self.room_for_replicas(self.limit_bytes - beyond_bytes - message_bytes);
         message_bytes += spare.take(beyond_bytes);
         self.pager.allow(need.least_page_bytes + without_holes(spare.for_pages()))?;
+        // Spools give way to pages when those are written, but the worker's checkpoints cannot evict them.
+        let unplaced_bytes =
+            need.tight_page_bytes.saturating_sub(self.pager.allowance_bytes() + self.pager.scratch_bytes());
+        self.pager.free_up_scratch(unplaced_bytes + self.kept_file_bytes(counts))?;
         // The quarter that is held back is for what the allocator cannot reuse.
         let message_bytes = (message_bytes - replicas.copy_bytes) / 4 * 3;
         Ok(Room {

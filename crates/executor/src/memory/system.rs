@@ -101,10 +101,19 @@ fn addresses_in(range: &str) -> Option<Range<usize>> {
 
 fn tune_allocator(map_from_bytes: i32, keep_bytes: i32) {
     #[cfg(target_env = "gnu")]
-    // SAFETY: these only set the allocator's policy and release free pages, under its own locks.
+    // SAFETY: these only set the allocator's policy, under its own locks.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, map_from_bytes);
         libc::mallopt(libc::M_TRIM_THRESHOLD, keep_bytes);
+    }
+    trim_heap();
+}
+
+/// Returns the heap's free pages to the system.
+pub fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this only releases free pages, under the allocator's own locks.
+    unsafe {
         libc::malloc_trim(0);
     }
 }
