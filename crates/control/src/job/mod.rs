@@ -595,6 +595,10 @@ impl Job {
                 self.monitor.evict_stragglers(&stragglers, record, attempt, &self.pace, timeout);
                 None
             }
+            Step::Restart(reason) => {
+                self.monitor.preempt(record, reason);
+                None
+            }
             Step::Stop { roster, reason, stopped_at } => {
                 context.take_workers(&roster);
                 stopped_at.map(|superstep| JobEvent::Move { roster, reason, superstep })

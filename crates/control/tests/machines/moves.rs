@@ -483,3 +483,23 @@ fn moves_do_not_hurry_checkpoints_as_failures_would() {
     assert_eq!(counts(&mut job), (1, 4, 0));
     assert!(job.world.executor(0).orders.longest_interval.is_none());
 }
+
+#[test]
+fn workers_that_join_a_long_recovery_restart_it_if_enough_supersteps_are_left() {
+    for (last_superstep, attempt, members) in [(10_000, 3, 8), (200, 2, 6)] {
+        let mut job = ComputingJob::new(8, spec("out", 8));
+        (job.last_superstep, job.start_time) = (Some(last_superstep), 200 * SECOND);
+        job.run(3 * SECOND);
+        let (first, superstep) = (job.world.plan().owners, job.world.executor(0).progress.superstep);
+        job.world.checkpoint(superstep);
+        (6..8).for_each(|worker| job.world.kill_worker(worker));
+        job.run(60 * SECOND);
+        assert_eq!(job.world.plan().members, 6);
+
+        (0..2).for_each(|_| job.world.add_worker());
+        job.run(60 * SECOND);
+        let plan = job.world.plan();
+        assert_eq!((plan.attempt.0, plan.members, plan.owners == first), (attempt, members, members == 8));
+        assert_eq!(job.world.resumed_superstep(), Some(superstep));
+    }
+}

@@ -189,7 +189,7 @@ impl Monitor {
         self.handover.wants_snapshot()
     }
 
-    /// Ends the attempt so that another job can have its workers, unless it is over already.
+    /// Ends the attempt so that the workers can be assigned anew, unless it is over already.
     pub fn preempt(&mut self, record: &JobRecord, reason: String) {
         if record.paused_for().is_none() && self.diagnosis.is_sound() {
             self.diagnosis.end_attempt(reason);

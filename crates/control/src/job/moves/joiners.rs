@@ -12,7 +12,7 @@ use lockstep_protocol::WorkerInfo;
 use super::balance::{self, Candidate};
 use crate::Tick;
 use crate::job::LiveAttempt;
-use crate::job::staffing::Prospects;
+use crate::job::staffing::{Bars, Prospects};
 
 /// The job waits for more arrivals for as long as a move costs, within these bounds.
 const SHORTEST_GATHERING: Duration = Duration::from_millis(250);
@@ -36,6 +36,11 @@ impl Joiners {
 
     pub fn count_admissions(&mut self, workers: &[WorkerInfo]) {
         workers.iter().for_each(|worker| *self.admissions.entry(worker.name.clone()).or_default() += 1);
+    }
+
+    /// Returns how often a worker has let the job down.
+    pub fn setbacks(&self, worker: &WorkerInfo, bars: &Bars) -> u32 {
+        bars.evictions_of(worker).max(self.admissions.get(&worker.name).map_or(0, |it| *it))
     }
 
     /// Gives the workers to take in now, and the quotas of the members followed by theirs. `candidates` gives the
@@ -68,9 +73,7 @@ impl Joiners {
         let lost_seconds = best_gain * (superstep - *self.waiting_since.get_or_insert(superstep)) as f64;
         let relapse_seconds = (context.config.failure_timeout + 2 * cost).as_secs_f64();
         let is_missed_enough = |worker: &WorkerInfo| {
-            let setbacks =
-                bars.evictions_of(worker).max(self.admissions.get(&worker.name).map_or(0, |it| *it));
-            lost_seconds >= relapse_seconds * (f64::from(setbacks).exp2() - 1.0)
+            lost_seconds >= relapse_seconds * (f64::from(self.setbacks(worker, bars)).exp2() - 1.0)
         };
         let (gain, workers, quotas) =
             weigh(&|worker| bars.is_served(worker, now) && is_missed_enough(worker))?;

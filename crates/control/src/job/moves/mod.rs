@@ -12,12 +12,14 @@
 //! | `speeds`, `relief` | Members that stay slow, or recover |
 //! | `joiners` | Workers that join or return |
 //! | `balance` | Which partitions move for those two purposes |
+//! | `restart` | Workers that join before there is a barrier to move at |
 //!
 //! The job's monitor decides which members leave. Their partitions are assigned as those of lost members are.
 
 mod balance;
 mod joiners;
 mod relief;
+mod restart;
 mod speeds;
 
 use std::collections::BTreeSet;
@@ -28,6 +30,7 @@ use lockstep_protocol::{Phases, Rank, STOP_PATIENCE, WorkerInfo};
 use self::balance::Candidate;
 use self::joiners::Joiners;
 use self::relief::{Relief, Remedy};
+use self::restart::Restart;
 use super::LiveAttempt;
 use super::attempt::{StopOrder, number_machines};
 use super::health::Departure;
@@ -50,6 +53,8 @@ pub(super) enum Step {
     Nothing,
     /// These members are so slow that they should leave. Each comes with its slowness.
     Evict(Vec<(Rank, f64)>),
+    /// The attempt is to end for this reason, so that the next one has more workers.
+    Restart(String),
     /// The members are to stop, and the workers of this roster are spoken for. Once all have stopped at one
     /// superstep, the move is to be logged.
     Stop {
@@ -63,6 +68,7 @@ pub(super) enum Step {
 pub(super) struct Mover {
     relief: Relief,
     joiners: Joiners,
+    restart: Restart,
     order: Option<Order>,
     /// The time of the last barrier before a move, until the members compute again.
     last_barrier_at: Option<Tick>,
@@ -125,8 +131,10 @@ impl Mover {
     ) -> Step {
         let Prospects { record, attempt, context, .. } = *prospects;
         if !attempt.all_compute() {
-            return self.withdraw();
+            self.withdraw();
+            return self.restart_for_joiners(io, prospects).map_or(Step::Nothing, Step::Restart);
         }
+        self.restart.observe(attempt, pace);
         if self.order.is_none() {
             self.measured_cost = self.last_barrier_at.take().map(|it| io.now() - it).or(self.measured_cost);
         }
@@ -184,6 +192,15 @@ impl Mover {
         }
     }
 
+    /// Returns the reason for a restart, if there are joiners that are worth one.
+    fn restart_for_joiners(&mut self, io: &Io, prospects: &Prospects) -> Option<String> {
+        let is_untried = |worker: &WorkerInfo| self.joiners.setbacks(worker, prospects.bars) == 0;
+        let joiners =
+            self.restart.examine(prospects, io.now() - prospects.attempt.known_since(), &is_untried)?;
+        self.joiners.count_admissions(&joiners);
+        Some(describe_joiners(&joiners))
+    }
+
     /// Says whether there were joiners that are worth a move.
     fn order_intake(&mut self, io: &Io, prospects: &Prospects, pace: &Pace) -> bool {
         let (relief, cost) = (&self.relief, self.cost(prospects.attempt));
@@ -193,10 +210,7 @@ impl Mover {
         let Some((joiners, quotas)) = self.joiners.examine(io.now(), prospects, with, cost) else {
             return false;
         };
-        let reason = match joiners.len() - 1 {
-            0 => format!("worker {} joins", joiners[0].name),
-            others => format!("worker {} and {others} more join", joiners[0].name),
-        };
+        let reason = describe_joiners(&joiners);
         let (roster, deadline) = (roster(prospects, &joiners, &quotas), deadline(io, pace, cost));
         self.give_order(io, Purpose::Balance { roster, joiners, slownesses: None, deadline }, reason);
         true
@@ -267,6 +281,13 @@ impl Mover {
             }
         }
         Some(Step::Stop { roster, reason: order.reason.clone(), stopped_at })
+    }
+}
+
+fn describe_joiners(joiners: &[WorkerInfo]) -> String {
+    match joiners.len() - 1 {
+        0 => format!("worker {} joins", joiners[0].name),
+        others => format!("worker {} and {others} more join", joiners[0].name),
     }
 }
 
