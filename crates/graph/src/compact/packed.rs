@@ -98,6 +98,13 @@ impl Packed {
         Packed { shape, low_bytes }
     }
 
+    /// Holds these `ids` from now on, in the same buffer.
+    pub(crate) fn replace(&mut self, ids: &[u64]) {
+        self.shape = Shape::of(ids);
+        self.low_bytes.clear();
+        self.shape.pack(ids, &mut self.low_bytes);
+    }
+
     pub fn take(input: &mut &[u8]) -> Option<Packed> {
         let (shape, low_bytes) = Shape::take(input)?;
         Some(Packed { shape, low_bytes: [low_bytes, &[0; SLACK]].concat() })

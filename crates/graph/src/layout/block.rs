@@ -37,8 +37,8 @@ pub(super) struct RowsByTarget<'a> {
 /// Working memory for laying blocks out.
 #[derive(Default)]
 pub(super) struct Memory {
-    by_class: Vec<u32>,
     targets: Vec<u64>,
+    packed_targets: Packed,
     senders: Vec<u16>,
     weights: Vec<f64>,
 }
@@ -46,52 +46,56 @@ pub(super) struct Memory {
 impl Block {
     pub(super) fn new(
         rows: RowsByTarget,
-        Memory { by_class, targets, senders, weights }: &mut Memory,
+        Memory { targets, packed_targets, senders, weights }: &mut Memory,
     ) -> Block {
-        let classes =
-            || rows.starts.windows(2).map(|bounds| ((bounds[1] - bounds[0]) as usize - 1).min(LONG));
+        let edges_of_rows = || rows.starts.windows(2).map(|bounds| bounds[0] as usize..bounds[1] as usize);
+        let class_of = |edges: &Range<usize>| (edges.end - edges.start - 1).min(LONG);
+        // Neighbouring rows use different counters, so that none waits for the last to be written.
+        let mut counts = [[0; 4]; LONG + 1];
+        edges_of_rows().enumerate().for_each(|(row, edges)| counts[class_of(&edges)][row % 4] += 1);
         let mut class_rows = [0; LONG + 2];
-        classes().for_each(|class| class_rows[class + 1] += 1);
-        (0..=LONG).for_each(|class| class_rows[class + 1] += class_rows[class]);
+        (0..=LONG)
+            .for_each(|class| class_rows[class + 1] = class_rows[class] + counts[class].iter().sum::<u32>());
         let class_edges = class_edges(&class_rows).expect("a partition has fewer than 2^32 edges");
-        by_class.resize(rows.targets.len(), 0);
-        let (by_class, mut next_row) = (&mut by_class[..], class_rows);
-        for (row, class) in (0..).zip(classes()) {
-            by_class[next_row[class] as usize] = row;
-            next_row[class] += 1;
-        }
 
-        targets.clear();
-        targets.extend(by_class.iter().map(|&row| rows.targets[row as usize]));
-        let edges_of =
-            |&row: &u32| rows.starts[row as usize] as usize..rows.starts[row as usize + 1] as usize;
-        senders.resize(rows.padded_senders.len(), 0);
-        let ((short_rows, long_rows), senders) =
-            (by_class.split_at(class_rows[LONG] as usize), &mut senders[..]);
-        let (mut long_edges, mut end) = (vec![class_edges[LONG]], 0);
-        for edges in short_rows.iter().map(edges_of) {
-            // A copy of fixed length needs no loop, and the next row overwrites the surplus.
-            senders[end..][..LONG].copy_from_slice(&rows.padded_senders[edges.start..][..LONG]);
-            end += edges.len();
+        // A short row is copied at a fixed length, which needs no loop. The surplus is overwritten by the next row of its class, or
+        // else falls in a gap after that class.
+        let places: [Range<usize>; LONG + 1] = std::array::from_fn(|class| {
+            let end = class_edges.get(class + 1).unwrap_or(&rows.starts[rows.targets.len()]);
+            class * LONG + class_edges[class] as usize..class * LONG + *end as usize
+        });
+        targets.resize(rows.targets.len(), 0);
+        senders.resize(places[LONG].end, 0);
+        weights.resize(if rows.weights.is_empty() { 0 } else { senders.len() }, 0.0);
+        let (targets, senders, weights) = (&mut targets[..], &mut senders[..], &mut weights[..]);
+        let (mut next_row, mut next_edge) = (class_rows, places.clone().map(|edges| edges.start));
+        let mut long_edges = vec![class_edges[LONG]];
+        for (edges, &target) in edges_of_rows().zip(rows.targets) {
+            let class = class_of(&edges);
+            let (row, start) = (next_row[class], next_edge[class]);
+            (next_row[class], next_edge[class]) = (row + 1, start + edges.len());
+            targets[row as usize] = target;
+            if class < LONG {
+                senders[start..][..LONG].copy_from_slice(&rows.padded_senders[edges.start..][..LONG]);
+            } else {
+                senders[start..][..edges.len()].copy_from_slice(&rows.padded_senders[edges.clone()]);
+                long_edges.push(long_edges[long_edges.len() - 1] + edges.len() as u32);
+            }
+            if !weights.is_empty() {
+                weights[start..][..edges.len()].copy_from_slice(&rows.weights[edges]);
+            }
         }
-        for edges in long_rows.iter().map(edges_of) {
-            end += edges.len();
-            senders[end - edges.len()..end].copy_from_slice(&rows.padded_senders[edges]);
-            long_edges.push(end as u32);
-        }
-        weights.clear();
-        if !rows.weights.is_empty() {
-            by_class.iter().flat_map(edges_of).for_each(|edge| weights.push(rows.weights[edge]));
-        }
-        Block::of(BlockView {
+        packed_targets.replace(targets);
+        let with_gaps = BlockView {
             class_rows: &class_rows,
             class_edges: &class_edges,
-            sender_count: count_senders(&senders[..end]),
+            sender_count: count_senders(&rows.padded_senders[..rows.padded_senders.len() - LONG]),
             long_edges: &long_edges,
-            senders: &senders[..end],
-            targets: Packed::new(targets).as_view(),
+            senders,
+            targets: packed_targets.as_view(),
             weights,
-        })
+        };
+        Block::from_parts(with_gaps, places.into_iter(), once(0..targets.len()))
     }
 
     /// Returns a copy of a block.

@@ -48,6 +48,8 @@ pub struct Builder {
     record: Record,
     edges: Edges,
     vertices: Vec<u64>,
+    degrees: Vec<u32>,
+    order: Vec<u32>,
     numbering: Numbering,
     transposer: Transposer,
 }
@@ -58,14 +60,17 @@ impl Builder {
         self.gather(cuts, own, false)?;
         self.numbering.number(&self.vertices);
         let listed = Packed::new(&self.numbering.distinct);
-        let degrees = self.edges.count_degrees();
-        let order = self.edges.senders.order(&degrees, &mut self.numbering);
-        let senders = Packed::new(&Vec::from_iter(order.iter().map(|&it| self.edges.senders.id(it))));
-        let degrees = order.iter().map(move |&sender| degrees[sender as usize]).collect();
-        let blocks = self.transposer.blocks(&mut self.edges, &order);
+        self.edges.count_degrees(&mut self.degrees);
+        self.edges.senders.order(&self.degrees, &mut self.numbering, &mut self.order);
+        self.vertices.clear();
+        self.vertices.extend(self.order.iter().map(|&sender| self.edges.senders.id(sender)));
+        let senders = Packed::new(&self.vertices);
+        let degrees = self.order.iter().map(|&sender| self.degrees[sender as usize]).collect();
+        let blocks = self.transposer.blocks(&mut self.edges, &self.order);
 
         self.gather(cuts, from_hubs, true)?;
-        let hub_degrees = Vec::from_iter(self.edges.count_degrees().into_iter().map(u64::from));
+        self.edges.count_degrees(&mut self.degrees);
+        let hub_degrees = Vec::from_iter(self.degrees.iter().copied().map(u64::from));
         if hub_degrees.len() > cuts.hubs().ids().len() {
             return Err(BuildError::Malformed.into());
         }

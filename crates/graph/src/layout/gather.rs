@@ -8,7 +8,6 @@ use std::slice::{from_mut, from_ref};
 
 use multiversion::multiversion;
 
-use super::partition::bounds_of;
 use super::senders::Senders;
 use crate::Record;
 use crate::compact::numbering::Word;
@@ -23,6 +22,8 @@ pub(super) struct Runs<Target> {
     pub targets: Vec<Target>,
     /// This is by the senders' provisional numbers. [`Self::group`] uses it up.
     degrees: Vec<u32>,
+    /// Once the runs are grouped, this has the place of each sender's first edge, and then the number of edges.
+    pub bounds: Vec<u32>,
 }
 
 /// Its buffers are reused from one bin to the next.
@@ -83,11 +84,12 @@ impl Edges {
         (self.weights.is_empty() || are_all_weighted).then_some(())
     }
 
-    /// Returns the senders' degrees by their provisional numbers. This must come before the runs are grouped.
-    pub fn count_degrees(&mut self) -> Vec<u32> {
+    /// Replaces `degrees` by those of the senders, by their provisional numbers. This must come before the runs are grouped.
+    pub fn count_degrees(&mut self, degrees: &mut Vec<u32>) {
         let count = self.senders.count();
         let (near, far) = (self.near.count_degrees(count), self.far.count_degrees(count));
-        near.iter().zip(far).map(|(near, far)| near + far).collect()
+        degrees.clear();
+        degrees.extend(near.iter().zip(far).map(|(near, far)| near + far));
     }
 }
 
@@ -145,18 +147,22 @@ impl<Target> Runs<Target> {
         degrees
     }
 
-    /// Does a counting sort of the runs into `grouped`, with the senders in this `order`, and returns the bounds of each sender's
-    /// edges there. `fill` is given each run's new place, its targets, the index of its first edge, and its sender.
+    /// Does a counting sort of the runs into `grouped`, with the senders in this `order`. `fill` is given each run's new place, its
+    /// targets, the index of its first edge, and its sender.
     #[inline(always)]
     pub fn group<T>(
         &mut self,
         order: &[u32],
         grouped: &mut [T],
         fill: impl Fn(&mut [T], &[Target], usize, u32),
-    ) -> Vec<u32> {
-        let bounds = bounds_of(&Vec::from_iter(order.iter().map(|&sender| self.degrees[sender as usize])));
-        let (cursors, mut edge) = (&mut self.degrees[..], 0);
-        order.iter().zip(&bounds).for_each(|(&sender, &start)| cursors[sender as usize] = start);
+    ) {
+        let (cursors, mut edge, mut end) = (&mut self.degrees[..], 0, 0);
+        self.bounds.clear();
+        self.bounds.push(0);
+        self.bounds.extend(order.iter().map(|&sender| {
+            end += std::mem::replace(&mut cursors[sender as usize], end);
+            end
+        }));
         let (senders, targets) = (&self.senders[..], &self.targets[..]);
         // Rows in no order come as runs of one edge, and a loop that knows this is much shorter.
         if senders.len() == targets.len() {
@@ -170,7 +176,7 @@ impl<Target> Runs<Target> {
                 );
                 cursors[sender as usize] += 1;
             }
-            return bounds;
+            return;
         }
         for (run, (&sender, &length)) in senders.iter().zip(&self.lengths).enumerate() {
             prefetch_for_sort(senders, run, cursors, grouped);
@@ -179,6 +185,5 @@ impl<Target> Runs<Target> {
             cursors[sender as usize] += length;
             edge = end;
         }
-        bounds
     }
 }

@@ -52,21 +52,24 @@ impl Senders {
         Some(())
     }
 
-    /// Returns the numbers of those that have edges, given their `degrees`. They are divided into blocks by id. Within a
+    /// Replaces `order` by the numbers of those that have edges, given their `degrees`. They are divided into blocks by id. Within a
     /// block their degrees fall, roughly, so that the messages that are read most often share cache lines. Among like degrees
     /// the ids keep their order, and so their locality.
-    pub fn order(&self, degrees: &[u32], numbering: &mut Numbering) -> Vec<u32> {
-        let mut by_id = Vec::from_iter((0..degrees.len() as u32).filter(|&it| degrees[it as usize] > 0));
+    pub fn order(&self, degrees: &[u32], numbering: &mut Numbering, order: &mut Vec<u32>) {
+        order.clear();
+        order.extend((0..degrees.len() as u32).filter(|&it| degrees[it as usize] > 0));
         numbering.number_mostly_distinct(&self.ids);
-        (0..).zip(&numbering.numbers).for_each(|(number, &place)| by_id[place as usize] = number);
-        let (mut order, mut by_degree) = (Vec::with_capacity(by_id.len()), [const { Vec::new() }; 16]);
-        for block in by_id.chunks(BLOCK_SENDERS) {
+        (0..).zip(&numbering.numbers).for_each(|(number, &place)| order[place as usize] = number);
+        let mut by_degree = [const { Vec::new() }; 16];
+        for mut block in order.chunks_mut(BLOCK_SENDERS) {
             block
                 .iter()
                 .for_each(|&it| by_degree[degrees[it as usize].leading_zeros() as usize / 2].push(it));
-            by_degree.iter_mut().for_each(|alike| order.append(alike));
+            for alike in &mut by_degree {
+                block.split_off_mut(..alike.len()).expect("they are from the block").copy_from_slice(alike);
+                alike.clear();
+            }
         }
-        order
     }
 }
 

@@ -75,6 +75,7 @@ pub(super) struct Transposer {
     near: Vec<u32>,
     far: Vec<u64>,
     spare: Vec<u64>,
+    numbers_in_block: Vec<u16>,
     rows: RowWriter,
     for_blocks: block::Memory,
 }
@@ -106,9 +107,10 @@ impl Transposer {
 
     fn blocks_with<Far: FarEdge>(&mut self, edges: &mut Edges, order: &[u32], least: u64) -> Vec<Block> {
         let near = first_items(&mut self.near, edges.near.targets.len());
-        let near_bounds = edges.near.group(order, near, |run, targets, _, _| run.copy_from_slice(targets));
+        edges.near.group(order, near, |run, targets, _, _| run.copy_from_slice(targets));
         let far = first_edges::<Far>(&mut self.far, edges.far.targets.len());
-        let far_bounds = group_far(edges, order, least, far);
+        group_far(edges, order, least, far, &mut self.numbers_in_block);
+        let (near_bounds, far_bounds) = (&edges.near.bounds, &edges.far.bounds);
         let block = |first: usize| {
             let last = order.len().min(first + BLOCK_SENDERS);
             let far = &mut far[far_bounds[first] as usize..far_bounds[last] as usize];
@@ -125,9 +127,15 @@ impl Transposer {
     }
 }
 
-/// Fills `far` with the far `edges` by sender, and returns the bounds of each sender's.
-fn group_far<Far: FarEdge>(edges: &mut Edges, order: &[u32], least: u64, far: &mut [Far]) -> Vec<u32> {
-    let mut numbers_in_block = vec![0u16; edges.senders.count()];
+/// Fills `far` with the far `edges` by sender.
+fn group_far<Far: FarEdge>(
+    edges: &mut Edges,
+    order: &[u32],
+    least: u64,
+    far: &mut [Far],
+    numbers_in_block: &mut Vec<u16>,
+) {
+    let numbers_in_block = first_items(numbers_in_block, edges.senders.count());
     order
         .iter()
         .enumerate()

@@ -72,7 +72,9 @@ impl Encoder {
         let bounds = sources.first().copied().zip(sources.last().copied()).filter(|_| sources.is_sorted());
         self.put_holders(sources, bounds);
         let base = bounds.map_or(0, |(least, most)| near::base_around(least.midpoint(most)));
-        let form = form_of_targets(sources, targets, bounds.map(|_| base));
+        // The builder takes all weighted edges for far ones.
+        let near_base = bounds.filter(|_| weights.is_empty()).map(|_| base);
+        let form = form_of_targets(sources, targets, bounds.is_some(), near_base);
         self.bytes[0] |= form;
         match form {
             DISTANCES => {
@@ -161,8 +163,8 @@ fn find_runs(ids: &[u64], run_ids: &mut Vec<u64>, lengths: &mut Vec<u64>) -> boo
     true
 }
 
-/// Returns [`DISTANCES`], [`NEAR`] or neither. Only a sorted chunk has a base for near targets.
-fn form_of_targets(sources: &[u64], targets: &[u64], near_base: Option<u64>) -> u8 {
+/// Returns [`DISTANCES`], [`NEAR`] or neither. Targets can be near only if there is a base.
+fn form_of_targets(sources: &[u64], targets: &[u64], is_sorted: bool, near_base: Option<u64>) -> u8 {
     let sampled = || sources.iter().copied().zip(targets.iter().copied()).step_by(SAMPLE_EVERY);
     let count = sampled().len() as u64;
     let differing = sampled().fold(0, |bits, (_, target)| bits | (target ^ targets[0]));
@@ -170,7 +172,7 @@ fn form_of_targets(sources: &[u64], targets: &[u64], near_base: Option<u64>) -> 
     let near =
         near_base.map_or(0, |base| sampled().filter(|edge| near::is_near(base, edge.1)).count() as u64);
     let near = if near * 4 > count { near } else { 0 };
-    let least_saved_bits = if near_base.is_some() { LEAST_SAVED_BITS_IF_SORTED } else { LEAST_SAVED_BITS };
+    let least_saved_bits = if is_sorted { LEAST_SAVED_BITS_IF_SORTED } else { LEAST_SAVED_BITS };
     let distance_bits: u64 = sampled().map(|(from, to)| u64::from(width_of(distance(from, to)))).sum();
     if distance_bits + count * least_saved_bits < near * u64::from(u16::BITS) + (count - near) * packed_bits {
         DISTANCES
