@@ -30,8 +30,10 @@ use crate::memory::Budget;
 use crate::scratch::has_room_for_spools;
 use crate::storage::overlap;
 
-/// The most that a member samples before the size of the input is known.
+/// Before the size of the input is known, a member samples no more than the greater of these. A good guess gives at most 1,536
+/// samples for each of its partitions.
 const MOST_GUESSED_SAMPLES: usize = 1 << 19;
+const MOST_GUESSED_SAMPLES_A_PARTITION: usize = 2048;
 
 /// Another thread may empty it while the computation runs.
 pub type SpoolMap = Arc<Mutex<BTreeMap<usize, Arc<Spool>>>>;
@@ -233,10 +235,12 @@ impl Spools {
         let (input, budget) = (self.input(), self.budget.for_string_ids(assignment));
         let mut sampler = (!input.has_string_ids).then(|| Sampler::new(input.guessed_stride, split));
         let (mut spool, has_room) = (Spool::default(), || has_room_for_spools(&self.scratch));
+        let most_samples =
+            MOST_GUESSED_SAMPLES.max(MOST_GUESSED_SAMPLES_A_PARTITION * assignment.partitions().count());
         encoder.forget();
         let table = input.read_with(assignment, &budget, split, ahead, 0, &mut |chunk| {
             sampler.take_if(|sampler| {
-                sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
+                sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > most_samples
             });
             spool.append(chunk, scratch.as_mut().filter(|_| has_room()), encoder.chunk(chunk));
             Ok(())
