@@ -16,11 +16,12 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [string-ids](string-ids.md): A string's number is its place in byte order, not a hash, so none collide and a site stays together.
 - [signed-ids](signed-ids.md): The engine holds ids modulo 2^64, and the survey decides their type from what all readers have met.
 - [loading](loading.md): Dense ids are numbered through a bitmap, and loading keeps the system's allocator, with pages of 4 MiB.
+- [loading-pipeline](loading-pipeline.md): Each edge is coded once, while the input is read, so a sorted input is hardly shuffled. Building still waits for the cuts.
 - [unordered-input](unordered-input.md): Edges are sorted by source in large batches, and cross the network as gaps and distances.
 - [planning](planning.md): Lists of slots are coded as Elias-Fano, and a plan keeps no slots from the attempt before.
 - [prepared-graphs](prepared-graphs.md): A prepared graph is the partitions as they are, and a plain copy of the edges for jobs that need another layout.
 - [output-format](output-format.md): Parts are Parquet with delta-coded ids, and no compression.
-- [bucket-io](bucket-io.md): A thread reads four splits at once, nothing saved is compressed, and a busy store is asked again for one request only.
+- [bucket-io](bucket-io.md): A thread reads four runs of splits at once in aligned blocks, nothing saved is compressed, and a busy store is asked again for one request only.
 
 ## Supersteps
 

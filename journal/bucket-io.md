@@ -45,6 +45,26 @@ last two were read in 5.8 and 5.1 s, before change 4 and on a crowded core.
 From a folder nothing got slower. Eight workers read `web24` in 0.40 to 0.45 s before and 0.39 to 0.41 s after, and
 Parquet of scale 22 in 0.11 to 0.13 s and 0.11 to 0.12 s (four runs each).
 
+## Aligned blocks
+
+On 16 machines, rebuilding an eighth of the graph read for 40 s, where the whole load read for 15. Our first guess was that 448 requests at once had swamped the store.
+A local SeaweedFS served the same ranges in 2.5 and 1.1 s to 448 clients, and in 2.4 and 1.5 s to 32, so that was wrong. But its counters showed that it fetches each of its 4 MiB chunks
+whole for nearly any request that touches it. That includes the 8 KiB by which a file is recognised.
+
+| 1,766 MB in 128 Parquet files | Bytes that the server moved, over the input | Its processor time, s |
+|---|--:|--:|
+| Whole files, from a script | 1.00 | 3.0, 2.6 |
+| Aligned ranges of 8 MiB, from a script | 1.00 | 3.1, 2.4 |
+| The first 8 KiB of each file, from a script | 0.29 | 0.5, 0.5 |
+| A job, with a request for each split of about 3.5 MB | 2.25 | 6.5, 6.3, 6.0 |
+| A job, with aligned blocks (`0eaeda65`, chosen) | 1.08 | 3.1, 3.7, 3.7 |
+
+A reader now takes a run of splits of one file, and reads ahead to the next multiple of 8 MiB if all of that is wanted. This replaces reading four files by turns. A Parquet file with other columns, or with large row groups, is not
+read ahead, but its requests end at such multiples too. With the server on two cores, 16 workers read four copies of `web24` in 4.9, 3.0 and 3.8 s, against 8.9, 6.9 and 6.6 s. A store that its link limits gains nothing.
+
+The rest of the 40 s is **inferred**, and lies in that set-up. Each machine had written its share of the input to one node of the store, and later read the same share. So all survivors read the lost shares from one or two nodes, through
+other nodes' gateways, and the surplus then crossed the store's network too.
+
 ## Restoring
 
 Opening a saved file and reading its header took four requests, one after another, and then came one for each piece.

@@ -54,6 +54,12 @@ completion against an abort, each gave a whole object or none in 80 of 80 tries.
 
 In return the uploads of a worker that is killed while it writes are now freed, which they never were.
 
+### The requests of publishing
+
+A trace at `b483fb31` shows where [the 3.1 s at full size](#at-full-size) can go, though it has more requests than there were then. From the last staged part to `_SUCCESS`, the coordinator waits for 20 requests in turn, and for the log.
+With 30 ms added to each, 16 parts took 1.06 s. Each part takes eight. Six publish it: its record is read, its key is looked at, a witness is begun, the record is looked at again, the upload is completed, and the witness is aborted.
+Two verify it. For 800 parts that is 6,400 requests, of which 2,400 write to the store's index. Remembering the records would save one of the eight, and aborting the witnesses after `_SUCCESS` another. Neither was built.
+
 ## Uploads whose records are gone
 
 Deleting a staging folder by hand used to stop a sleeper, but it aborts no upload. In a test that deleted it together with the output, the sleeper put its parts into
