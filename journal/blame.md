@@ -17,5 +17,7 @@ a second site, the job fails. The kinds differ in a small table: the least attem
 **What changed.** A built-in program whose executor keeps dying on the only worker that the cluster has ever had used to pause for ever. It now fails as a refused one does.
 A job that has loaded waits without end for a second machine that is down, and lets other jobs pass meanwhile.
 
+**What failed.** At first any trouble failed a job that had not loaded after eight tries. `--crowd` seed 1626000798 showed that one worker's breakdowns then failed a job, so only refusals do.
+
 **What is left.** `input_faults.rs`, `misreads.rs` and `stranded.rs` still have their own counts of when to stop doubting a worker. They could become kinds in the table.
 `links.rs` and `newcomers.rs` answer another question, which end of a link is at fault, and never fail a job. A new leader knows how many workers are absent, but not their machines.

@@ -650,3 +650,12 @@ fn a_job_waits_for_a_lost_worker_that_once_overflowed_and_has_served_it_since() 
     keep_overflowing(&mut world, |_| vec![1, 3]);
     assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
 }
+
+#[test]
+fn breakdowns_of_one_worker_that_a_job_cannot_spare_do_not_fail_it_while_it_loads() {
+    let mut world = World::with_workers(2);
+    world.begins_by_loading = true;
+    world.submit("job", JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    (0..6).for_each(|_| keep_crashing(&mut world, &[1]));
+    assert!(!world.status().state.has_ended(), "{:?}", world.status().reason);
+}

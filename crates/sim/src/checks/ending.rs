@@ -116,6 +116,12 @@ fn check_attempts(world: &World, job: &JobFacts, calm_since: Duration) -> Verdic
     let (late, moves): (Vec<_>, Vec<_>) =
         late.partition(|it| it.is_rollback() || !world.scenario.has_speeds());
     let (late, moves) = (late.len(), moves.len());
+    let preempted =
+        job.resumptions.iter().filter(|&&index| job.attempts[index - 1].logged_at > calm_since).count();
+    ensure!(
+        preempted < world.scenario.jobs.len() + evictions,
+        "the job is preempted {preempted} times with no new fault"
+    );
     ensure!(moves <= MOST_LATE_MOVES, "partitions move {moves} times with no new cause");
     // A straggler leaves by a rollback if the job has no memory for a snapshot, or if links stall while it should stop.
     let plan = &world.scenario.jobs[job.index];

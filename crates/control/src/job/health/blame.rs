@@ -131,8 +131,8 @@ impl Blame {
         };
         let has_retried = self.attempts >= MOST_RETRIES;
         let must_fail = match extent {
-            // A job that has not even loaded has nothing to wait for.
-            Extent::Local => has_retried && !can_spare && !has_loaded,
+            // A job that is refused before it has loaded may well name the wrong files, and has nothing to lose.
+            Extent::Local => kind == Kind::Refusal && has_retried && !can_spare && !has_loaded,
             _ if !may_pass => self.attempts >= kind.least_attempts(),
             Extent::General => self.has_waited(record, tally),
             Extent::OnlySite => {

@@ -175,9 +175,6 @@ impl Meter {
         let awaits_log = self.failed_move(record, attempt).is_some();
         let status = &mut self.tally.status;
         let is_halted = attempt.has_come_to_rest();
-        // A new leader that hears no member learns only from the checkpoints how far the job had come.
-        let is_unheard =
-            attempt.is_inherited() && attempt.furthest().is_none() && record.paused_for().is_none();
         if is_halted {
             self.halted_superstep.get_or_insert(status.superstep);
         }
@@ -199,9 +196,8 @@ impl Meter {
             status.network_bytes_between_machines = totals.network_bytes_between_machines;
         }
         // The members may have taken a checkpoint beyond the superstep that they last reported. A paused job stands still.
-        if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted || is_unheard) {
+        if let Some(superstep) = attempt.local_superstep().filter(|_| !is_halted) {
             status.superstep = status.superstep.max(shown(superstep, status));
-            self.halted_superstep = self.halted_superstep.and(Some(status.superstep));
         }
         (status.exchange, status.exchange_rows) =
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
