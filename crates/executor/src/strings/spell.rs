@@ -1,12 +1,15 @@
 //! Fetches the strings for the ids in this member's results: its vertices' own, and those that are values.
 //!
 //! A shard asks for each id once, so a label that half of the graph shares costs one string for each shard.
+//! Strings that this member keeps itself are read in place.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use lockstep_engine::{Computation, Error, Plan, Result};
 use lockstep_formats::as_list_item;
-use lockstep_graph::Packed;
+use lockstep_graph::{Packed, Strings};
 use lockstep_program::{Column, NamedColumn, Rows};
 
 use super::exchange::{Letter, exchange};
@@ -19,8 +22,12 @@ const BATCH_VERTICES: usize = 1 << 10;
 
 pub struct Spellings<'a> {
     id_columns: &'a [&'a str],
-    /// Each with ids and their strings, ascending.
+    /// These are this member's runs, each with its first id, ascending.
+    own_runs: Vec<(u64, &'a Strings)>,
+    /// These have the other members' strings, with their ids, ascending.
     by_shard: Vec<Vec<Letter>>,
+    /// For each shard, this is the length of the longest string that it takes from this member's runs.
+    longest_own_bytes: Vec<AtomicUsize>,
 }
 
 impl<'a> Spellings<'a> {
@@ -28,7 +35,7 @@ impl<'a> Spellings<'a> {
     pub fn fetch(
         assignment: &Assignment,
         budget: &Budget,
-        plan: &Plan,
+        plan: &'a Plan,
         computation: &dyn Computation,
         id_columns: &'a [&'a str],
     ) -> Result<Self> {
@@ -37,6 +44,8 @@ impl<'a> Spellings<'a> {
         // Buffers of long strings come in all sizes, and would leave holes in a heap that keeps what is freed.
         free_eagerly();
         let bounds = Bounds::agree(&assignment.mesh, runs(plan))?;
+        let own_runs = BTreeMap::from_iter(runs(plan));
+        let longest_own_bytes = Vec::from_iter(plan.shards.iter().map(|_| AtomicUsize::new(0)));
         let asked = exchange(assignment, budget, (0..plan.shards.len()).collect(), |shard, send| {
             let ids = ids_in_results(plan, computation, shard, id_columns)?;
             let mut rest = &ids[..];
@@ -47,8 +56,13 @@ impl<'a> Spellings<'a> {
                     ))
                 })?;
                 let count = rest.partition_point(|&id| id < bounds.0[run.index() + 1]).min(IDS_A_LETTER);
-                let numbers = Packed::new(rest.split_off(..count).expect("a part of the rest"));
-                let letter = Letter { reply_to: shard, numbers, ..Letter::default() };
+                let ids = rest.split_off(..count).expect("a part of the rest");
+                if let Some(mut cursor) = own_runs.get(&run).map(|strings| strings.cursor()) {
+                    let lengths = ids.iter().map(|id| cursor.get((id - bounds.first_of(run)) as usize).len());
+                    longest_own_bytes[shard].fetch_max(lengths.max().unwrap_or(0), Relaxed);
+                    continue;
+                }
+                let letter = Letter { reply_to: shard, numbers: Packed::new(ids), ..Letter::default() };
                 send(assignment.plan.owners[run.index()], run.index(), letter)?;
             }
             Ok(())
@@ -71,7 +85,8 @@ impl<'a> Spellings<'a> {
             letters.sort_unstable_by_key(|letter| letter.numbers.get(0));
             letters
         });
-        Ok(Spellings { id_columns, by_shard: by_shard.collect() })
+        let own_runs = own_runs.into_iter().map(|(id, run)| (bounds.first_of(id), run)).collect();
+        Ok(Spellings { id_columns, own_runs, by_shard: by_shard.collect(), longest_own_bytes })
     }
 
     pub fn longest_bytes(&self, shard: usize) -> usize {
@@ -79,7 +94,7 @@ impl<'a> Spellings<'a> {
             let mut cursor = letter.strings.cursor();
             (0..letter.strings.len()).map(move |place| cursor.get(place).len())
         });
-        lengths.max().unwrap_or(0)
+        lengths.fold(self.longest_own_bytes[shard].load(Relaxed), usize::max)
     }
 
     /// How many ids each of these rows has in lists, unless no column is a list of ids.
@@ -109,10 +124,17 @@ impl<'a> Spellings<'a> {
         }
         let letters = &self.by_shard[shard];
         let mut cursors: Vec<_> = letters.iter().map(|letter| letter.strings.cursor()).collect();
+        let mut own_cursors = Vec::from_iter(self.own_runs.iter().map(|(_, run)| run.cursor()));
         let mut string_of = |id: u64| {
-            let nth = letters.partition_point(|letter| letter.numbers.get(0) <= id) - 1;
-            let place = letters[nth].numbers.find(0, id).expect("every id in the results was asked for");
-            String::from_utf8(cursors[nth].get(place).to_vec()).expect("it was read as UTF-8")
+            let nth = self.own_runs.partition_point(|(first, run)| first + run.len() as u64 <= id);
+            let string = match self.own_runs.get(nth).and_then(|&(first, _)| id.checked_sub(first)) {
+                Some(place) => own_cursors[nth].get(place as usize),
+                None => {
+                    let nth = letters.partition_point(|letter| letter.numbers.get(0) <= id) - 1;
+                    cursors[nth].get(letters[nth].numbers.find(0, id).expect("every other id was asked for"))
+                }
+            };
+            String::from_utf8(string.to_vec()).expect("it was read as UTF-8")
         };
         match column {
             Column::U64(ids) => *column = Column::Text(ids.iter().map(|&id| string_of(id)).collect()),
