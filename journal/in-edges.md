@@ -42,6 +42,24 @@ and offers are packed and intersected by hashing. These were not timed apart.
 The intersections are now under 5% of the time. The rest is the path of an addressed message, and is flat: a quarter for sorting and moving, a fifth for the allocator, and 5 to 8% for finding the vertex.
 A counting sort of indices in the sorter (`ede52296`) changed nothing: 28.7 and 27.0 s against 28.7 and 28.2 for `lcc`, and likewise for `cdlp` and `kcore`.
 
+## Measured
+
+PageRank's 40 iterations on `web24`, on 4 workers of 4 threads and a quiet machine, took 3.24 s (3.07 to 3.27) at `2c07c068` and 3.31 s (3.09 to 3.33) with in-edges at `ae3114f8`.
+Those are medians of five alternating runs, and differ by 2.4%. Properties came later, and were not timed so.
+
+These are seconds from text files to results, for 17 million edges on 16 threads. Each is a single run on a machine with a load of 25 to 60, and `bench/engines/networkit_structure.py` is the rival.
+NetworKit's time is mostly building its graph, so its computing and writing are in brackets.
+
+| Program | `web20` | NetworKit | Power law, scale 20 | NetworKit |
+|---|--:|--:|--:|--:|
+| `scc` | 2.0 | 11.8 (1.1) | 2.6 | 16.0 (1.3) |
+| `kcore` | 8.6 | 21.1 (8.9) | 8.2 | 26.5 (6.8) |
+| `lcc` | 7.8 | 13.2 (1.2) | 8.6 | 19.0 (2.1) |
+
+Two earlier runs of `lcc` on `web20` took 3.8 and 4.1 s, of which 3.2 and 3.5 were computing. So it still computes about three times as long as NetworKit, and whether it takes half the whole time is open.
+
+With one of five workers killed, these matched `verify`: `scc` on `web22` at 600 MiB (peak 380), `kcore` on `web22` at 384 MiB (286), and `triangles` on `web21` at 256 MiB (201). None has been run on `web24`.
+
 ## Next steps
 
 1. **Mirrors in waves.** They take 24 bytes for each distinct target of a worker, which without locality is most of the graph's vertices. Reading the tape backwards would bound that, and bring relays and compression.
