@@ -10,7 +10,8 @@
 //! which is small for floats that are close, too. The changes of each field are zigzag coded and [packed](super::packing).
 //! Where enough bits are dropped, a [prediction](super::prediction) is subtracted first.
 //!
-//! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes.
+//! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes. So does any
+//! history for its first parcel.
 //!
 //! Invariant: the two ends of a run of slots hold equal histories. Each parcel reaches its receiver once and in order,
 //! whatever happens to the link's connections, and both histories start empty with the attempt's plan. A parcel that
@@ -78,6 +79,7 @@ impl History {
         out.push(dropped_bits as u8);
         put_slots(filled.listed, out);
         let mut checksum = 0;
+        let is_first = self.message_bytes != message_bytes;
         let mut lasts = (!self.is_forgetful).then(|| self.fields_for(filled.slots, message_bytes));
         for nth in 0..message_bytes.div_ceil(FIELD_BYTES) {
             let gathered;
@@ -89,6 +91,14 @@ impl History {
                 &gathered[..]
             };
             let sum = match lasts.as_mut().and_then(Iterator::next) {
+                Some(last) if is_first => {
+                    let rounded =
+                        |field: &Field| round(u64::from_le_bytes(*field), dropped_bits) << dropped_bits;
+                    at_slots(last, filled.listed, |last| {
+                        last.iter_mut().zip(fields).for_each(|(last, field)| *last = rounded(field))
+                    });
+                    put_offsets(fields, dropped_bits, out)
+                }
                 Some(last) => {
                     at_slots(last, filled.listed, |last| put_changes(fields, dropped_bits, last, out))
                 }
@@ -118,7 +128,8 @@ impl History {
         }
         let listed = if entries < slots { take_slots(&mut body, entries, slots)? } else { Vec::new() };
         let mut checksum = 0;
-        let take = if self.is_forgetful { take_offsets } else { take_changes };
+        let is_first = self.message_bytes != message_bytes;
+        let take = if self.is_forgetful || is_first { take_offsets } else { take_changes };
         for last in self.fields_for(slots, message_bytes) {
             let sum = at_slots(last, &listed, |last| take(&mut body, dropped_bits, last))?;
             checksum = add_to_checksum(checksum, sum);
