@@ -332,6 +332,34 @@ def roll_back_for_a_joiner(job):
     job.events.append({**staged(job, "status")[0], "asked": 17.1, "at": 17.2, "workers": ["w1", "w2", "w3"]})
 
 
+def preempt_at_a_cost(**after):
+    def lie(job):
+        stage("", rollback={"reason": "the job makes room for job urgent"}, asked=9, supersteps_redone=0)(job)
+        job.events.remove(staged(job, "fault")[0])
+        staged(job, "status")[-1].update({"supersteps_redone": 0} | after)
+
+    return lie
+
+
+def preempt_for(priority, submitted, ended):
+    """A job of priority 1 is submitted at 10 s, and makes room for this other one at 20 s."""
+
+    def lie(cluster):
+        def submit(job, at, priority):
+            facts = {"job": job, "stdout": job, "words": f"--priority {priority}"}
+            return {"kind": "submit", "asked": at, "at": at, **facts}
+
+        paused = {"state": "paused", "attempt": 1, "reason": "the job makes room for job other"}
+        cluster.events[:] = [
+            submit("own", 10, 1),
+            submit("other", submitted, priority),
+            {"kind": "status", "job": "own", "at": 20, **paused},
+            {"kind": "wait", "job": "other", "at": ended, "report": {"ended_unix_seconds": ended}},
+        ]
+
+    return lie
+
+
 def lose_copies_amid(what, workers=(), **facts):
     """One member is killed while another fault lasts, which takes no copy."""
 
@@ -569,6 +597,15 @@ LIES = {
         stage("kill", ["bystander"]),
         roll_back_twice,
         roll_back_for_a_joiner,
+    ],
+    "a preemption costs no superstep": [
+        preempt_at_a_cost(superstep=49),
+        preempt_at_a_cost(supersteps_redone=1),
+    ],
+    "only a job that is ahead preempts another": [
+        preempt_for(priority=0, submitted=5, ended=30),
+        preempt_for(priority=1, submitted=15, ended=30),
+        preempt_for(priority=2, submitted=5, ended=8),
     ],
     "a job has its history": [lose_the_history],
     "the report's times add up": [lambda job: job.last("wait")["report"]["seconds"].update(total=1e6)],

@@ -5,6 +5,7 @@ import gzip
 import itertools
 import json
 import math
+import re
 
 SUCCESS = "_SUCCESS"
 ENDED = {"done", "failed", "cancelled"}
@@ -62,6 +63,17 @@ class Job(Events):
     def history(self):
         """Returns its rollbacks and moves, or None if it had no history when the recorder asked."""
         return next((it["events"] for it in self.of("history") if "events" in it), None)
+
+    def preemptions(self):
+        """Returns each attempt that ended to make room for another job, with that job's name."""
+        # A rollback has the number of the attempt that follows. The statuses serve if the history is gone.
+        ends = [(it["attempt"] - 1, it) for it in self.history() or [] if it["kind"] == "rollback"]
+        ends += [(it["attempt"], it) for it in self.of("status") if it["state"] == "paused"]
+        return {
+            (attempt, name)
+            for attempt, event in ends
+            for name in re.findall(r"^the job makes room for job ([^\s;]+)", event.get("reason") or "")
+        }
 
     def was_damaged(self, by):
         """If so, a checkpoint may give way to the one before."""

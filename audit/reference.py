@@ -153,6 +153,51 @@ def wcc(graph):
     return graph.ids[[root(vertex) for vertex in range(len(parents))]]
 
 
+def neighbours(graph, *directions):
+    """Returns the set of other vertices that each one leads to. A direction is the edges' starts and ends."""
+    sets = [set() for _ in graph.ids]
+    for starts, ends in directions:
+        for start, end in zip(starts.tolist(), ends.tolist(), strict=True):
+            sets[start] |= {end} - {start}
+    return sets
+
+
+def undirected(graph):
+    return neighbours(graph, (graph.sources, graph.targets), (graph.targets, graph.sources))
+
+
+def scc(graph):
+    def reached(start, arcs):
+        seen, frontier = {start}, {start}
+        while frontier := {end for it in frontier for end in arcs[it] if end not in labels} - seen:
+            seen |= frontier
+        return seen
+
+    forwards = neighbours(graph, (graph.sources, graph.targets))
+    backwards, labels = neighbours(graph, (graph.targets, graph.sources)), {}
+    for least in (it for it in range(len(graph.ids)) if it not in labels):
+        labels |= dict.fromkeys(reached(least, forwards) & reached(least, backwards), least)
+    return graph.ids[[labels[vertex] for vertex in range(len(graph.ids))]]
+
+
+def kcore(graph):
+    left, cores, core = undirected(graph), {}, 0
+    by_degree = sorted((len(others), vertex) for vertex, others in enumerate(left))
+    while by_degree:
+        degree, vertex = heapq.heappop(by_degree)
+        if vertex not in cores:
+            cores[vertex] = core = max(core, degree)
+            for other in left[vertex]:
+                left[other].remove(vertex)
+                heapq.heappush(by_degree, (len(left[other]), other))
+    return np.array([cores[vertex] for vertex in range(len(left))])
+
+
+def triangles(graph):
+    sets = undirected(graph)
+    return np.array([sum(len(own & sets[other]) for other in own) // 2 for own in sets])
+
+
 def katz(graph, iterations, alpha):
     values = np.ones(len(graph.ids))
     for _ in range(iterations):

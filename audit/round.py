@@ -57,7 +57,9 @@ RECOVERY_THEMES = {
     "zones": UNAIDED | {"job_workers": [5, 9], "machine_sizes": [1] * 9, "zone_count": 3},
     "paged": UNAIDED
     | {"job_workers": [4, 4], "min_workers": 4, "machine_sizes": [1] * 6}
-    | {"megabits_per_second": 200, "mebibytes": 88},
+    # Writing to a bucket takes more memory than this, so every job there would rightly be refused.
+    | {"megabits_per_second": 200, "mebibytes": 88, "has_bucket": False},
+    "priorities": {"users": 4, "job_workers": [3, 8], "is_meddling": False},
     "saturated": {"users": 2, "job_workers": [3, 5]},
     "partitions": SPARED,
     "mounts": SPARED | {"has_bucket": False, "machine_sizes": [2, 2, 2, 2, 2]},
@@ -252,6 +254,7 @@ def main(options, seed):
     words += ["--min-workers", settings["min_workers"]] if "min_workers" in settings else []
     words += ["--checkpoint-every", settings["checkpoint_every"]] if "checkpoint_every" in settings else []
     words += [] if settings.get("is_meddling", True) else ["--no-meddling"]
+    words += ["--priorities"] * (settings["theme"] == "priorities")
     passed_on = [name for name in ["binary", "katz", "answers", "seconds"] if options[name]]
     words += [word for name in passed_on for word in (f"--{name}", options[name])]
     words += ["--http", *cluster.client.http_addresses]

@@ -129,6 +129,7 @@ def recovery_decks(has_bucket):
         "disks": WHOLE_DISKS,
         "zones": WHOLE_DISKS[2:] + 4 * [disk_faults.lose("a zone", disk_faults.a_zone)],
         "paged": WHOLE_DISKS + 2 * each(["kill", "SIGTERM"], one) + 4 * [disk_faults.damage_pages],
+        "priorities": each(ACTS, one) + each(["kill"], WORKERS | LEADER),
         "saturated": [recovery_faults.saturate],
         "partitions": list(map(lasting, [*PARTITIONS, HALF, *BUCKET[2:] * has_bucket])),
         "mounts": [*map(lasting, BAD_MOUNTS), *2 * [folder_faults.unmount_and_lose_all]],

@@ -31,8 +31,9 @@ class User:
         ):
             fate = "left alone"
         words, min_workers = self.draw_options()
-        # This has a generator of its own, so that it changes nothing else that a seed draws.
+        # These have generators of their own, so that they change nothing else that a seed draws.
         words += Random(f"{job}-compress").choice([[], [], ["--compress", "always"]])
+        words += ["--priority", Random(f"{job}-priority").randrange(3)] * options.priorities
         graph = f"{options.data}/inputs/{job if fate == 'input changed' else question.graph}"
         words += ["--input", graph] if question.graph else []
         for name, content in question.files.items() if fate == "input changed" else []:

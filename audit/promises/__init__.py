@@ -3,7 +3,7 @@
 Each check yields the evidence against its promise. Evidence that is missing counts against it too.
 """
 
-from . import cluster, outcome, progress, recovery
+from . import cluster, outcome, progress, recovery, scheduling
 
-OF_A_JOB = outcome.PROMISES | progress.PROMISES | recovery.PROMISES
-OF_A_CLUSTER = cluster.PROMISES
+OF_A_JOB = outcome.PROMISES | progress.PROMISES | recovery.PROMISES | scheduling.OF_A_JOB
+OF_A_CLUSTER = cluster.PROMISES | scheduling.OF_A_CLUSTER

@@ -100,7 +100,11 @@ def gives_reasons(job):
 
 
 def only_victims_leave(job):
+    """A job that is preempted gives up all of its workers, and may get others for its next attempt."""
+    preempted = {attempt for attempt, _ in job.preemptions()}
     for before, after in job.changes("status"):
+        if preempted & set(range(before["attempt"], after["attempt"] + (after["state"] == "paused"))):
+            continue
         victims = {
             worker for fault in job.faults_in(before["at"], after["at"]) for worker in fault["workers"]
         }
@@ -125,6 +129,7 @@ def causes_of(job, attempt):
     members = {name for it in statuses if start <= it["at"] <= after["at"] for name in it["workers"]}
     # An attempt can begin and end between two statuses, and only the history has its members.
     members |= {*event.get("lost", []), *re.findall(r"worker (\S+)", event.get("reason") or "")}
+    yield from [("preemption", attempt)] * any(ended == attempt - 1 for ended, _ in job.preemptions())
     for fault in job.faults_in(start, after["at"]):
         since = [it for it in earlier if it["state"] == "running" and it.get("asked", 0) > fault["until"]]
         if fault["what"] == "kill the leaver during a move" and "cannot read" in (event.get("reason") or ""):

@@ -65,7 +65,9 @@ def rollbacks_after(job, fault):
 
 
 def rollback_after(job, fault):
-    return next(iter(rollbacks_after(job, fault)), None)
+    """Returns the first that is not the resumption of a preempted job."""
+    resumptions = {attempt + 1 for attempt, _ in job.preemptions()}
+    return next((it for it in rollbacks_after(job, fault) if it["attempt"] not in resumptions), None)
 
 
 def resumed_at(job, rollback):
