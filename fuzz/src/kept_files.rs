@@ -45,7 +45,7 @@ pub fn seeds() -> Seeds {
     vec![seed(None), seed(Some(fragment))]
 }
 
-/// Each file that the worker tells of must then be served whole, unless the caller has had it shed.
+/// Each file that the worker tells of must then be served whole.
 pub fn connections(input: &[u8]) -> Option<()> {
     let (folder, (sender, events)) = (Folder::new(), mpsc::channel());
     let (location, store) =
@@ -61,8 +61,7 @@ pub fn connections(input: &[u8]) -> Option<()> {
     for event in events.try_iter() {
         match event {
             Event::Kept(name, bytes) => drop(kept.insert(name, bytes)),
-            Event::Lost(name) => assert!(asks_to_shed(input, name) && kept.remove(&name).is_some()),
-            other => assert!(matches!(other, Event::Scanned), "{other:?}"),
+            other => assert!(matches!(other, Event::Scanned | Event::InTheWay(_)), "{other:?}"),
         }
     }
     for (&name, &bytes) in &kept {
@@ -72,11 +71,4 @@ pub fn connections(input: &[u8]) -> Option<()> {
         assert!(received.ends_with(&[0; 4]));
     }
     (!kept.is_empty()).then_some(())
-}
-
-fn asks_to_shed(input: &[u8], name: FileName) -> bool {
-    split(input).into_iter().any(|mut sent| {
-        let mut requests = std::iter::from_fn(|| channel::receive(&mut sent).ok());
-        requests.any(|it| matches!(it, Request::Shed(job) if job == name.segment.checkpoint.job))
-    })
 }

@@ -7,7 +7,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Open
 
 - [A coordinator that starts while its store's disk is away uses the folder under it, unless `/etc/fstab` lists the disk](unlisted-disk-of-a-store-is-not-missed.md)
-- [One machine's misread can still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
 
 ## Lost data
 
@@ -173,6 +172,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The same `run` on a machine with more cores failed its job, or waited for ever](run-on-more-cores-fails-its-job.md)
 - [A job that paused just after its first checkpoint let a leaver go with the only copies](pause-lets-a-leaver-go-with-the-first-checkpoint.md)
 - [A worker that a checkup had borrowed left with the only copies of a checkpoint](doctor-keeps-a-leaver-from-handing-over.md)
+- [One machine's misread could still fail a job, cost its checkpoint or end a coordinator](one-misread-is-still-believed.md)
 - [One worker that misread the store had sound checkpoints discarded](one-misreading-worker-discards-checkpoints.md)
 - [The only member of a job handed nothing to a spare when it got SIGTERM](lone-member-with-notice-hands-nothing-to-a-spare.md)
 - [A job waited for a silent spare that had never held anything, while its donors' time ran out](silent-spare-blocks-the-hand-over.md)

@@ -1,6 +1,6 @@
-# One machine's misread can still fail a job, cost its checkpoint or end a coordinator
+# One machine's misread could still fail a job, cost its checkpoint or end a coordinator
 
-**Harm:** starting over. **Status:** open. **Found by:** the author of [the fix for misread checkpoints](one-misreading-worker-discards-checkpoints.md).
+**Harm:** starting over. **Status:** fixed. **Found by:** the author of [the fix for misread checkpoints](one-misreading-worker-discards-checkpoints.md).
 
 **How it showed.** These were seen only in the tests. None gives a wrong answer.
 
@@ -9,11 +9,11 @@
 
 **Cause.** Only checkpoints get a second opinion. That ends after three attempts, since the leader's own cache may hide real damage.
 
-**Fix.** None has been tried. A second member could read the input or the checkpoint's file. With one worker, nothing tells a lasting misread from damage that the leader's cache hides.
+**Fix.** Another worker now reads the file too, on another machine if there is one. After the three attempts the complaint is believed only if that worker does not find the file sound. With one worker, nothing tells a lasting misread from damage that the leader's cache hides.
 
-**Test.** `a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint` is expected to fail.
+**Test.** `a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint` passes.
 `a_coordinator_outlasts_one_misread_of_a_log_entry` passes.
 
 An input file [now gets a second reading](../pinned-input.md), as `a_gzip_input_that_fails_its_checksum_for_one_reader_is_left_to_a_second_opinion` shows.
 
-**Cost.** None.
+**Cost.** One more reading of a file that a member calls corrupt.

@@ -2,6 +2,9 @@
 //!
 //! A segment is *protected* if it can still be read after any loss that its group must survive. That is judged from where
 //! its files are, and not from where they would be put today, so a machine that joins or leaves causes little traffic.
+//!
+//! Nearly all fragments of a job on a few machines lie with other jobs. So each of its segments also gets a *partner copy* on
+//! another of its own machines, and the job survives the loss of one of those whatever becomes of the rest of the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,11 +12,19 @@ use lockstep_protocol::{CheckpointName, ErasureCode, Fragment, Protect, Rank, So
 
 use crate::placement::{Group, Placement};
 
+/// A job has partner copies if its segments are on at most this many failure domains, and on at most half of all.
+const MOST_PARTNERED_DOMAINS: usize = 4;
+
+/// The one data fragment of this code is a plain copy.
+const COPY: ErasureCode = ErasureCode { data: 1, parity: 0 };
+
 /// The reports of all workers on one checkpoint, indexed by rank.
 pub struct Census<'a> {
     placement: &'a Placement<'a>,
     checkpoint: CheckpointName,
     segments: Vec<Copies>,
+    /// The domains that have or are to decode whole segments, if they are few enough for partner copies.
+    partners: BTreeSet<usize>,
 }
 
 /// The sites that have each file of one segment.
@@ -43,7 +54,14 @@ impl<'a> Census<'a> {
                 }
             }
         }
-        Census { placement, checkpoint, segments }
+        let census = Census { placement, checkpoint, segments, partners: BTreeSet::new() };
+        let homes = BTreeSet::from_iter(
+            census.ranks().filter_map(|rank| placement.domain_of_site[census.sender(rank)?]),
+        );
+        match (2..=MOST_PARTNERED_DOMAINS.min(placement.domains.len() / 2)).contains(&homes.len()) {
+            true => Census { partners: homes, ..census },
+            false => census,
+        }
     }
 
     pub fn ranks(&self) -> impl Iterator<Item = Rank> + use<> {
@@ -78,19 +96,35 @@ impl<'a> Census<'a> {
 
     /// Returns whether the workers that stay would still have the segment after any loss that it must survive.
     pub fn is_protected(&self, rank: Rank) -> bool {
+        self.is_coded(rank) && (self.holders(rank).is_empty() || self.partner_copy(rank).is_none())
+    }
+
+    fn is_coded(&self, rank: Rank) -> bool {
         self.group(rank).is_some_and(|group| {
             self.codes(rank, group).any(|code| self.survives(&self.spread(rank, code), group))
         })
     }
 
-    /// Returns the order that would protect the segment, and the site that should get it. That site is one that has the
-    /// segment, if any has. There is no order if the segment is protected or unreadable, or if no worker stays.
-    pub fn protection(&self, rank: Rank) -> Option<(usize, Protect)> {
-        let group = self.group(rank).filter(|_| self.is_readable(rank) && !self.is_protected(rank))?;
+    /// Returns the orders that would protect the segment, each with the site that should get it. There are none if the segment is
+    /// protected or unreadable, or if no worker stays.
+    pub fn protection(&self, rank: Rank) -> Vec<(usize, Protect)> {
+        let sender = self.sender(rank).filter(|_| self.is_readable(rank) && !self.is_protected(rank));
+        let Some(sender) = sender else { return Vec::new() };
+        let orders = [self.coding(rank, sender), self.partner_copy(rank)];
+        orders.into_iter().flatten().map(|order| (sender, order)).collect()
+    }
+
+    /// Returns a site that has the segment, or else the one that is to decode it.
+    fn sender(&self, rank: Rank) -> Option<usize> {
         let is_staying = |site: &&usize| self.placement.sites[**site].is_staying;
         let holder = self.holders(rank).iter().find(is_staying).or(self.holders(rank).first()).copied();
-        let sender = holder
-            .unwrap_or_else(|| self.site_for(group.domains.start + rank.index() % group.domains.len(), rank));
+        let decoder =
+            |group: &Group| self.site_for(group.domains.start + rank.index() % group.domains.len(), rank);
+        holder.or_else(|| self.group(rank).map(decoder))
+    }
+
+    fn coding(&self, rank: Rank, sender: usize) -> Option<Protect> {
+        let group = self.group(rank).filter(|_| self.partners.is_empty() || !self.is_coded(rank))?;
         let complete = |code| {
             let mut spread = self.spread(rank, code);
             spread.whole.extend(self.placement.domain_of_site[sender]);
@@ -102,14 +136,31 @@ impl<'a> Census<'a> {
             |(code, added): &(ErasureCode, Vec<_>)| (added.len() << 16) / usize::from(code.data.max(1));
         let (code, added) = self.codes(rank, group).filter_map(complete).min_by_key(cost)?;
         let address = |domain| self.placement.sites[self.site_for(domain, rank)].address.to_owned();
-        let order = Protect {
+        Some(Protect {
             segment: self.checkpoint.segment(rank),
-            sources: if holder.is_some() { Sources::default() } else { self.sources(rank) },
+            sources: if self.holders(rank).is_empty() { self.sources(rank) } else { Sources::default() },
             code,
             targets: added.into_iter().map(|(index, domain)| (index, address(domain))).collect(),
             bytes_per_second: None,
-        };
-        Some((sender, order))
+        })
+    }
+
+    /// Returns the order for a partner copy, if the segment is whole on just one of the partners.
+    fn partner_copy(&self, rank: Rank) -> Option<Protect> {
+        let partner_of =
+            |site: usize| self.placement.domain_of_site[site].filter(|it| self.partners.contains(it));
+        let home = partner_of(self.sender(rank)?)?;
+        let copies = self.segments[rank.index()].fragments.iter().filter(|(code, _)| code.data == 1);
+        let sites = copies.flat_map(|(_, held)| held).map(|(_, site)| site).chain(self.holders(rank));
+        sites.filter_map(|&site| partner_of(site)).all(|it| it == home).then_some(())?;
+        let partner = *self.partners.range(home + 1..).chain(&self.partners).next()?;
+        Some(Protect {
+            segment: self.checkpoint.segment(rank),
+            sources: Sources::default(),
+            code: COPY,
+            targets: vec![(0, self.placement.sites[self.site_for(partner, rank)].address.to_owned())],
+            bytes_per_second: None,
+        })
     }
 
     fn group(&self, rank: Rank) -> Option<&Group> {

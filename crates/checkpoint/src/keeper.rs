@@ -1,6 +1,6 @@
 //! A worker's decisions about the files that it keeps, as a state machine without I/O.
 //!
-//! Invariant: a sound file is deleted only when a leader has released its checkpoint by name.
+//! Invariant: a sound file is deleted only when a leader has ordered that for its checkpoint by name.
 //!
 //! Orders are level-triggered. At most one protection and one upload run at a time, and either is tried again with
 //! backoff for as long as it is ordered.
@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    CheckpointName, FileName, FileOrders, Fragment, KeptCheckpoint, KeptFiles, Protect, Rank, SegmentName,
-    TransferFailure, Upload,
+    CheckpointName, FileName, FileOrders, Fragment, KeptCheckpoint, KeptFiles, Protect, Rank, Reached,
+    SegmentName, TransferFailure, Upload,
 };
 
 /// The first pause before an order is carried out again. After a success it gives the reports time to reach the leader.
@@ -19,6 +19,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 /// A worker that reports a refusal is sent no files. It stops reporting that after this time, so that it is tried again.
 const REFUSAL_TIME: Duration = Duration::from_secs(30);
+
+/// An executor asks for room again and again while it needs some, so a request that is older than this has been met.
+const REQUEST_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TransferId(pub u64);
@@ -31,6 +34,10 @@ pub enum Event {
     Lost(FileName),
     /// A file could not be kept, for this reason.
     Refused(String),
+    /// The executor needs the disk on which these checkpoints have files.
+    InTheWay(Vec<CheckpointName>),
+    /// The scan has found how far the previous process had come.
+    ReachedBefore(Reached),
     /// The scan at start-up has told of all files.
     Scanned,
     /// A transfer has ended. An upload that has succeeded gives the segment's size.
@@ -46,6 +53,8 @@ pub enum Action {
     Upload(TransferId, Upload),
     /// Stop a transfer. Its end need not be told.
     Cancel(TransferId),
+    /// Note this in the state directory, so that a restart of every process does not hide what it has cost.
+    Note(Reached),
 }
 
 /// What a worker's limits leave for its files.
@@ -64,6 +73,9 @@ pub struct Keeper {
     uploaded: BTreeMap<SegmentName, u64>,
     /// Why a file was last refused, and until when that is reported.
     refusal: Option<(String, Duration)>,
+    /// The checkpoints that are in the way, and until when that is reported.
+    in_the_way: Option<(Vec<CheckpointName>, Duration)>,
+    reached_before: Option<Reached>,
     orders: FileOrders,
     protection: Option<(TransferId, Protect)>,
     upload: Option<(TransferId, Upload)>,
@@ -94,6 +106,12 @@ impl Keeper {
             Event::Kept(name, segment_bytes) => drop(self.files.insert(name, segment_bytes)),
             Event::Lost(name) => drop(self.files.remove(&name)),
             Event::Refused(why) => self.refusal = Some((why, now + REFUSAL_TIME)),
+            Event::InTheWay(names) => {
+                self.in_the_way = Some((names, now + REQUEST_TIME));
+                // A repair would otherwise fill the room that is made.
+                self.refusal = Some(("messages need its disk".to_owned(), now + LONGEST_PAUSE));
+            }
+            Event::ReachedBefore(reached) => self.reached_before = Some(reached),
             Event::Scanned => self.is_scanned = true,
             Event::Ended(id, outcome) => {
                 if let Some((_, order)) = self.protection.take_if(|(running, _)| *running == id) {
@@ -117,9 +135,10 @@ impl Keeper {
     pub fn step(&mut self, now: Duration) -> Vec<Action> {
         let mut actions = Vec::new();
         self.has_news |= self.refusal.take_if(|(_, until)| now >= *until).is_some();
-        for checkpoint in std::mem::take(&mut self.orders.release) {
+        for checkpoint in [&mut self.orders.release, &mut self.orders.shed].map(std::mem::take).concat() {
             self.release(checkpoint, &mut actions);
         }
+        self.has_news |= self.in_the_way.take_if(|(_, until)| now >= *until || !actions.is_empty()).is_some();
         self.step_protection(now, &mut actions);
         self.step_upload(now, &mut actions);
         actions
@@ -207,6 +226,9 @@ impl Keeper {
         let upload = self.upload_try.as_ref().map(|(segment, last)| (segment, last));
         let tries = protections.chain(upload);
         KeptFiles {
+            in_the_way: self.in_the_way.iter().flat_map(|(names, _)| names).copied().collect(),
+            reached_before: self.reached_before,
+            verified: None,
             is_scanning: !self.is_scanned,
             cannot_keep: self.refusal.as_ref().map(|(why, _)| why.clone()),
             upload: self.upload.as_ref().map(|(_, order)| (order.segment, order.permit)),

@@ -51,6 +51,7 @@ impl Service {
     pub fn perform(&self, action: Action, identity: &Identity) {
         match action {
             Action::Delete(name) => self.files.delete(name),
+            Action::Note(reached) => self.files.note(reached),
             Action::Protect(id, order) => self.begin(id, identity, move |it| it.protect(&order)),
             Action::Upload(id, order) => self.begin(id, identity, move |it| it.upload(&order)),
             Action::Cancel(id) => {

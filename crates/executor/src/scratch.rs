@@ -139,14 +139,15 @@ impl Warden {
         self.segments.get_or_init(|| segments);
     }
 
-    fn shed(&self, assignment: &Assignment) {
-        self.segments.get().inspect(|segments| segments.shed(assignment));
+    /// Returns whether more room is to come, since checkpoints go only on the leader's orders.
+    fn shed(&self, assignment: &Assignment) -> bool {
         // No task reads the spools while the state machine lets its member shed.
         let _spools = assignment.drive(|member, attempt| {
             member
                 .shed_scratch(attempt, |copy| copy.uses_scratch())
                 .then(|| std::mem::take(&mut *self.spools.lock()))
         });
+        self.segments.get().is_some_and(|segments| segments.ask_for_room(assignment))
     }
 
     /// They are taken while the state machine stands still, and freed afterwards.
@@ -160,8 +161,9 @@ impl Warden {
 impl MakeRoom for Warden {
     fn make_room(&self, own_bytes: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
         let assignment = self.assignment.upgrade().ok_or(Error::Interrupted)?;
-        for _ in 0..=SIBLING_POLLS {
-            self.shed(&assignment);
+        let mut polls = 0;
+        while polls <= SIBLING_POLLS {
+            polls += u32::from(!self.shed(&assignment));
             if write() {
                 return Ok(());
             } else if assignment.mesh.interrupt().wait(POLL_GAP) {

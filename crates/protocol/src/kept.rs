@@ -127,6 +127,20 @@ pub struct KeptFiles {
     pub upload: Option<(SegmentName, Permit)>,
     /// Why the last try of each ordered transfer failed. The worker tries again for as long as the order stands.
     pub failures: Vec<(SegmentName, TransferFailure)>,
+    /// These checkpoints have files on a disk that the executor needs for its messages.
+    pub in_the_way: Vec<CheckpointName>,
+    /// How far the worker's previous process had come, by what it left in the state directory.
+    pub reached_before: Option<Reached>,
+    /// The path that [`FileOrders::verify`] names, and whether the worker has found that file sound.
+    pub verified: Option<(String, bool)>,
+}
+
+/// The superstep that a member is computing.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reached {
+    pub job: JobKey,
+    pub attempt: Attempt,
+    pub superstep: u64,
 }
 
 impl KeptFiles {
@@ -179,9 +193,13 @@ impl Sources {
 /// What the leader now wants a worker to do with files. It is part of every directive.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FileOrders {
-    /// The worker deletes its files of these checkpoints. Nothing else deletes a sound file,
+    /// The worker deletes its files of these checkpoints. Only an order deletes a sound file,
     /// so a leader that has yet to learn of a checkpoint cannot harm it.
     pub release: Vec<CheckpointName>,
+    /// The worker deletes its files of these checkpoints too, because they are in the way. Other workers keep theirs.
+    pub shed: Vec<CheckpointName>,
+    /// The worker reads this segment at this path in the store, since another has called it corrupt.
+    pub verify: Option<(SegmentName, String)>,
     /// The worker begins these in the order given. It abandons one that is no longer listed.
     pub protect: Vec<Protect>,
     /// An upload that has begun runs on while this is `None`. It stops if another is ordered, or its checkpoint is released.

@@ -37,7 +37,7 @@ sightings! {
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
     // Copies on peers.
-    CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, DamagedCopyFound, PartitionAdopted,
+    CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, CheckpointShed, DamagedCopyFound, PartitionAdopted,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers,
     PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned, SafeAcrossMachines, LeaverLetGo, StoreLagged,
     // Moves.

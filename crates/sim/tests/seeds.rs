@@ -10,7 +10,7 @@ use lockstep_sim::{Measure, Scale, Seen, run, run_all};
 use xxhash_rust::xxh3::Xxh3;
 
 /// The faults and paths that [`Scale::Peers`] is there for. The last two are rare.
-const COPIES_AND_MOVES: [Seen; 15] = [
+const COPIES_AND_MOVES: [Seen; 16] = [
     Seen::MachineLost,
     Seen::OwnerAndHoldersKilled,
     Seen::AllWorkersKilled,
@@ -23,6 +23,7 @@ const COPIES_AND_MOVES: [Seen; 15] = [
     Seen::MovedFromLeaver,
     Seen::MovedForSpeed,
     Seen::NoRoomForCopy,
+    Seen::CheckpointShed,
     Seen::ReplacedDuringCheckpoint,
     Seen::MoveFailed,
     Seen::UploadCarriedOn,

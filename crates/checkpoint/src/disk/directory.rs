@@ -6,12 +6,19 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use lockstep_protocol::Reached;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::pages::{seal, unseal};
+
 const EXTENSION: &str = "kept";
+
+/// This file says how far the worker's executor has come. It is overwritten in place, and never synced.
+const NOTE: &str = "reached";
+const NOTE_BYTES: usize = 32;
 
 /// Says where one worker's state directories are.
 #[derive(Clone)]
@@ -91,6 +98,23 @@ impl Directory {
         Ok((path, file))
     }
 
+    pub fn write_note(&self, reached: Reached) -> io::Result<()> {
+        let mut bytes = postcard::to_stdvec(&reached).expect("a note is plain data");
+        bytes.resize(NOTE_BYTES, 0);
+        seal(&mut bytes, 0);
+        let file = File::options()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .open(self.path.join(NOTE))?;
+        file.write_all_at(&bytes, 0)
+    }
+
+    pub fn read_note(&self) -> Option<Reached> {
+        postcard::from_bytes(unseal(&fs::read(self.path.join(NOTE)).ok()?, 0).ok()?).ok()
+    }
+
     /// Makes a file of this directory survive a loss of power.
     pub fn sync(&self, file: &Path) -> io::Result<()> {
         File::open(file)?.sync_all()?;
@@ -100,6 +124,7 @@ impl Directory {
 
 impl Drop for Directory {
     fn drop(&mut self) {
+        fs::remove_file(self.path.join(NOTE)).ok();
         fs::remove_dir(&self.path).ok();
     }
 }

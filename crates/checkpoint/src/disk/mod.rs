@@ -1,7 +1,7 @@
 //! The files that one worker keeps, by name.
 //!
-//! Every change to the set is told as a [keeper's event](Event), in the order in which it happened. Only [`Files::delete`]
-//! and the methods on room may be called from an event loop, since all others can wait for the disk.
+//! Every change to the set is told as a [keeper's event](Event), in the order in which it happened. Only [`Files::delete`],
+//! [`Files::note`] and the methods on room may be called from an event loop, since all others can wait for the disk.
 
 mod directory;
 mod pages;
@@ -13,11 +13,11 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Sender, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{FileName, JobKey};
+use lockstep_protocol::{FileName, JobKey, Reached};
 use lockstep_store::start_thread;
 use parking_lot::Mutex;
 
@@ -33,6 +33,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Workers without names each take one directory at start-up. After this time they take those that nobody has come for.
 const ORPHAN_DELAY: Duration = Duration::from_secs(2);
 
+const MOST_WAITING_NOTES: usize = 64;
+
 type Chore = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Files {
@@ -40,6 +42,8 @@ pub(crate) struct Files {
     index: Mutex<BTreeMap<FileName, Arc<KeptFile>>>,
     /// One thread syncs and deletes files, so that a hung disk holds up nobody who asks for that.
     chores: Sender<Chore>,
+    /// Notes have a thread of their own, so that they wait for no sync.
+    notes: SyncSender<Reached>,
     pub tell: Box<dyn Fn(Event) + Send + Sync>,
 }
 
@@ -54,7 +58,9 @@ impl Files {
     pub fn start(location: Location, tell: Box<dyn Fn(Event) + Send + Sync>) -> io::Result<Arc<Files>> {
         let (chores, queue) = mpsc::channel::<Chore>();
         start_thread("disk", move || queue.iter().for_each(|chore| chore()))?;
-        let files = Arc::new(Files { space: Space::new(location), index: Mutex::default(), chores, tell });
+        let (space, (notes, to_note)) = (Space::new(location), mpsc::sync_channel(MOST_WAITING_NOTES));
+        let files = Arc::new(Files { space: space.clone(), index: Mutex::default(), chores, notes, tell });
+        start_thread("note", move || to_note.iter().for_each(|reached| space.note(reached)))?;
         let scanner = files.clone();
         start_thread("scan", move || scanner.scan())?;
         Ok(files)
@@ -87,6 +93,7 @@ impl Files {
     /// Takes over the complete files of a directory, and deletes those that a crash has cut short.
     fn adopt(&self, directory: Directory) {
         let directory = Arc::new(directory);
+        directory.read_note().into_iter().for_each(|reached| (self.tell)(Event::ReachedBefore(reached)));
         for path in directory.files() {
             match self.space.call(0, || Trailer::read(&File::open(&path)?)) {
                 Ok(trailer) => {
@@ -157,15 +164,19 @@ impl Files {
         self.chores.send(Box::new(move || drop(file))).ok();
     }
 
-    /// Frees the disk of the job's files that nobody is using. To the leader this is a loss like any other.
-    pub fn shed(&self, job: JobKey) {
-        let is_idle = |name: &FileName, file: &mut Arc<KeptFile>| {
-            name.segment.checkpoint.job == job && file.blob.is_on_disk() && Arc::strong_count(file) == 1
-        };
-        for (name, file) in self.index.lock().extract_if(.., is_idle) {
-            (self.tell)(Event::Lost(name));
-            self.chores.send(Box::new(move || drop(file))).ok();
-        }
+    /// Has the leader asked to free the disk of the job's files. Returns whether there are any.
+    pub fn ask_for_room(&self, job: JobKey) -> bool {
+        let index = self.index.lock();
+        let on_disk =
+            index.iter().filter(|(_, file)| file.blob.is_on_disk()).map(|(name, _)| name.segment.checkpoint);
+        let mut names = Vec::from_iter(on_disk.filter(|name| name.job == job));
+        names.dedup();
+        (!names.is_empty()).then(|| (self.tell)(Event::InTheWay(names))).is_some()
+    }
+
+    pub fn note(&self, reached: Reached) {
+        // A note is dropped if the disk is far behind.
+        self.notes.try_send(reached).ok();
     }
 
     /// Opens a file for reading. A file that turns out to be damaged or gone is discarded.

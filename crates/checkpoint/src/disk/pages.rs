@@ -73,11 +73,11 @@ fn page_seed(name: FileName, page: u64) -> u64 {
     xxh3_64_with_seed(postcard::to_slice(&name, &mut buffer).expect("a name fits in a trailer"), page)
 }
 
-fn seal(bytes: &mut Vec<u8>, seed: u64) {
+pub fn seal(bytes: &mut Vec<u8>, seed: u64) {
     bytes.extend(xxh3_64_with_seed(bytes, seed).to_le_bytes());
 }
 
-fn unseal(bytes: &[u8], seed: u64) -> io::Result<&[u8]> {
+pub fn unseal(bytes: &[u8], seed: u64) -> io::Result<&[u8]> {
     let (content, checksum) = bytes.split_last_chunk().ok_or_else(damaged)?;
     (xxh3_64_with_seed(content, seed) == u64::from_le_bytes(*checksum)).then_some(content).ok_or_else(damaged)
 }

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use lockstep_protocol::Reached;
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, fstatvfs, memfd_create};
 
@@ -83,6 +84,12 @@ impl Space {
         *self.directory.lock() = Arc::downgrade(directory);
         self.disk_bytes.fetch_add(bytes, Relaxed);
         Blob { space: self.clone(), bytes, place: Place::Disk(directory.clone(), path) }
+    }
+
+    /// A worker that keeps no file has no directory, and notes nothing.
+    pub fn note(&self, reached: Reached) {
+        let directory = self.directory.lock().upgrade();
+        directory.map(|directory| self.call(0, || directory.write_note(reached)));
     }
 
     fn create_on_disk(&self, stem: &str) -> io::Result<(Place, Arc<File>)> {

@@ -52,9 +52,11 @@ impl Client {
         }
     }
 
-    /// Asks the worker at `address` to give up the job's files on its disk, except those that are being sent or read.
-    pub fn shed(&self, address: &str, job: JobKey) -> io::Result<()> {
-        channel::send(self.connect(address)?, &Request::Shed(job))
+    /// Has the worker at `address` ask its leader to free its disk of the job's files. Returns whether it still has any there.
+    pub fn ask_for_room(&self, address: &str, job: JobKey) -> io::Result<bool> {
+        let mut link = self.connect(address)?;
+        channel::send(&mut link, &Request::WantRoom(job))?;
+        Ok(matches!(receive(link)?, Reply::Kept))
     }
 
     pub(crate) fn connect(&self, address: &str) -> io::Result<Link> {

@@ -4,7 +4,7 @@
 //! Get   ->  Found, and the range in chunks      | Absent
 //! Put   ->  Ready, then the content in chunks -> Kept | Refused
 //!       ->  Kept, if the worker has the file    | Refused
-//! Shed
+//! WantRoom -> Kept, if the job has files on the disk | Absent
 //! ```
 //!
 //! A chunk is a 4-byte length of at most a page, and then that many bytes. An empty chunk ends the content, so a file
@@ -31,8 +31,8 @@ pub enum Request {
     Get(FileName, Range<u64>),
     /// A fragment comes with the size of its segment. A put is the last request on its connection.
     Put(FileName, Option<u64>),
-    /// The worker's own executor needs the disk for the job's messages. Nothing is replied.
-    Shed(JobKey),
+    /// The worker's own executor needs the disk for the job's messages.
+    WantRoom(JobKey),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

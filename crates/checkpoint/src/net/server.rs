@@ -24,7 +24,10 @@ pub fn serve(files: &Files, mut stream: impl Read + Write) -> io::Result<()> {
         match receive(&mut stream)? {
             Request::Get(name, range) => get(files, name, range, &mut stream)?,
             Request::Put(name, segment_bytes) => return put(files, name, segment_bytes, stream),
-            Request::Shed(job) => files.shed(job),
+            Request::WantRoom(job) => channel::send(
+                &mut stream,
+                if files.ask_for_room(job) { &Reply::Kept } else { &Reply::Absent },
+            )?,
         }
     }
 }

@@ -55,7 +55,7 @@ impl Cluster {
     /// Carries out one round of orders, which must be enough. Returns the fragments' bytes over those of the checkpoint.
     fn protect(&mut self) -> f64 {
         let orders =
-            self.look(|_| false, |it| Vec::from_iter(it.ranks().filter_map(|rank| it.protection(rank))));
+            self.look(|_| false, |it| Vec::from_iter(it.ranks().flat_map(|rank| it.protection(rank))));
         let mut traffic = 0.0;
         for (sender, order) in orders {
             self.workers[sender].keeper.handle(Duration::ZERO, Event::Kept(order.segment.into(), 1));

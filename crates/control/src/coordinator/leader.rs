@@ -222,6 +222,8 @@ impl Leader {
             FileOrders { upload: self.uploads.order_for(worker, &self.permits), ..FileOrders::default() };
         for orders in self.jobs.iter().filter_map(|job| job.file_orders(worker)) {
             merged.release.extend(&orders.release);
+            merged.shed.extend(&orders.shed);
+            merged.verify = merged.verify.or_else(|| orders.verify.clone());
             merged.protect.extend_from_slice(&orders.protect);
             merged.is_needed |= orders.is_needed;
         }

@@ -170,3 +170,12 @@ impl Remote {
         self.io.start(Operation::Store { url, tokens, path: path.to_owned(), call })
     }
 }
+
+impl Io {
+    /// Reads a whole bundle. One that cannot be read within a minute does not count as sound.
+    pub async fn finds_bundle_sound(self, store_url: String, path: String, label: String) -> bool {
+        const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+        let store = self.store(&store_url);
+        self.within(TIMEOUT, self.persist(|| store.verify_bundle(&path, label.clone()))).await == Some(Ok(()))
+    }
+}

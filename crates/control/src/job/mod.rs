@@ -390,7 +390,8 @@ impl Job {
         if let Some(over) = &self.attempt {
             self.succession.end_attempt(over);
             let is_unheard = over.is_inherited() && (over.furthest().is_none() || over.is_halted());
-            if let Some(reached) = self.historian.reached_by(over.shown()).filter(|_| is_unheard) {
+            let noted = durability::reached_before_restart(record, over, context);
+            if let Some(reached) = self.historian.reached_by(over.shown()).max(noted).filter(|_| is_unheard) {
                 self.meter.catch_up(reached);
             }
         }

@@ -15,6 +15,7 @@ mod coordinators;
 mod input_check;
 mod lineage;
 mod post;
+mod verifier;
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -22,12 +23,13 @@ use std::time::Duration;
 
 use lockstep_checkpoint::keeper::{self, Keeper, Room};
 use lockstep_protocol::{
-    Build, Directive, FromCoordinator, Incarnation, JobId, JobKey, Progress, Report, Resources,
-    ToCoordinator, ToExecutor, Trouble, WorkerInfo,
+    Build, Directive, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, Phase, Progress, Reached,
+    Report, Resources, ToCoordinator, ToExecutor, Trouble, WorkerInfo,
 };
 
 use self::coordinators::Coordinators;
 use self::post::Post;
+use self::verifier::Verifier;
 use crate::io::{Io, Operation, OperationId, Outcome};
 use crate::{ConnectionId, Machine, Tick};
 
@@ -107,6 +109,9 @@ pub struct Worker {
     resources: Resources,
     coordinators: Coordinators,
     keeper: Keeper,
+    verifier: Verifier,
+    /// What the state directory was last told.
+    reached: Option<Reached>,
     post: Option<Post>,
     parked: Option<Post>,
     directed_at: Tick,
@@ -156,6 +161,8 @@ impl Worker {
                 Report { only_job, zone, notice, ..Report::default() },
             ),
             keeper: Keeper::default(),
+            verifier: Verifier::default(),
+            reached: None,
             resources: Resources {
                 worker,
                 local_address,
@@ -217,6 +224,7 @@ impl Worker {
 
     fn obey(&mut self, directive: Directive) {
         self.directed_at = self.io.now();
+        self.verifier.obey(&self.io, &self.resources.store_url, directive.files.verify.clone());
         self.keeper.obey(directive.files);
         let job = directive.duty.map(|duty| duty.job);
         let job_of = |post: &Option<Post>| post.as_ref().map(Post::job);
@@ -274,8 +282,9 @@ impl Worker {
         if let Some(post) = self.post.as_mut().filter(|_| self.leaves_at.is_some()) {
             post.blame_shutdown();
         }
-        self.coordinators
-            .step(|| (self.post.as_ref().map(Post::work), self.keeper.report()), &mut self.outbox);
+        let verified = self.verifier.verdict();
+        let files = || KeptFiles { verified: verified.clone(), ..self.keeper.report() };
+        self.coordinators.step(|| (self.post.as_ref().map(Post::work), files()), &mut self.outbox);
     }
 
     fn reason_to_leave(&self) -> Option<&'static str> {
@@ -335,16 +344,22 @@ impl Machine for Worker {
                 self.coordinators.announce_leaving();
             }
             (Event::Files(event), _) => {
-                let was_uploading = self.keeper.is_uploading();
+                let (was_uploading, wants_room) =
+                    (self.keeper.is_uploading(), matches!(event, keeper::Event::InTheWay(_)));
                 self.keeper.handle(self.io.now().0, event);
-                // The next worker waits for this upload's permit.
-                if was_uploading && !self.keeper.is_uploading() {
+                // The next worker waits for this upload's permit, or the executor for its room.
+                if wants_room || (was_uploading && !self.keeper.is_uploading()) {
                     self.coordinators.report_soon();
                 }
             }
             (Event::Closed(connection), _) => self.coordinators.closed(connection),
             (Event::Answered(id, outcome), _) => self.io.answer(id, outcome),
             (Event::Progress(executor, progress), Some(post)) => {
+                let reached =
+                    Reached { job: post.job(), attempt: progress.attempt, superstep: progress.superstep };
+                if progress.phase >= Phase::Running && self.reached.replace(reached) != Some(reached) {
+                    self.outbox.push_back(Action::Files(keeper::Action::Note(reached)));
+                }
                 post.handle_progress(executor, *progress, &mut self.outbox)
             }
             (Event::ExecutorExited(executor, how), Some(post)) => {

@@ -232,7 +232,6 @@ fn damage_that_the_leaders_cache_hides_is_believed_in_the_fourth_attempt() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the misreader has been believed")]
 fn a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint() {
     let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
     world.checkpoint(4);
@@ -242,11 +241,7 @@ fn a_job_that_cannot_spare_a_worker_that_misreads_keeps_its_checkpoint() {
         call_corrupt(&mut world, 1);
         world.run(60 * SECOND);
         assert!(!world.status().state.has_ended());
-        assert_eq!(
-            world.status().checkpoint_superstep,
-            Some(4),
-            "known bug: the misreader has been believed"
-        );
+        assert_eq!(world.status().checkpoint_superstep, Some(4), "the misreader has been believed");
     }
 }
 
@@ -655,4 +650,35 @@ fn an_upload_outlasts_any_number_of_machines_that_are_replaced_one_by_one() {
     world.files.storable.push(first);
     world.run(3 * SECOND);
     assert_eq!(world.status().checkpoint_superstep, Some(10));
+}
+
+#[test]
+fn a_worker_whose_disk_is_needed_sheds_the_least_useful_checkpoint_and_none_without_a_leader() {
+    let mut world = World::running(4, spec("out", 4));
+    [10, 20].into_iter().for_each(|superstep| world.checkpoint_on_peers(superstep));
+    world.run(SECOND);
+    world.files.isolated.insert(3);
+    world.checkpoint_on_peers(30);
+    // These are being uploaded, protected, and only local.
+    assert_eq!(world.kept_supersteps(0), [10, 20, 30]);
+    world.ask_for_room(0);
+    assert_eq!((world.kept_supersteps(0), world.kept_supersteps(1)), (vec![10, 20], vec![10, 20, 30]));
+    world.kill_coordinator(0);
+    let before = world.kept_supersteps(1);
+    world.ask_for_room(1);
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.kept_supersteps(1), before);
+}
+
+#[test]
+fn a_restart_of_every_process_counts_the_supersteps_that_no_history_has() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+    world.checkpoint_on_peers(10);
+    world.advance_to(37);
+    world.kill_coordinator(0);
+    (0..3).for_each(|worker| world.kill_worker(worker));
+    (0..3).for_each(|worker| _ = world.restart_worker(worker));
+    world.add_coordinator();
+    world.run(6 * TIMEOUT);
+    assert_eq!((world.resumed_superstep(), world.status().supersteps_redone), (Some(10), 27));
 }

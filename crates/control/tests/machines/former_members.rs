@@ -179,8 +179,7 @@ fn a_worker_that_has_missed_two_attempts_gives_the_checkpoint_although_their_mem
 }
 
 #[test]
-fn a_job_that_loses_more_workers_at_once_than_its_code_survives_keeps_its_checkpoint_only_if_a_disk_returns()
-{
+fn a_small_job_keeps_its_checkpoint_although_more_workers_are_lost_than_the_code_survives() {
     for does_return in [false, true] {
         let mut world = younger_job_after_an_eviction();
         [1, 2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
@@ -193,6 +192,6 @@ fn a_job_that_loses_more_workers_at_once_than_its_code_survives_keeps_its_checkp
         (0..4).for_each(|_| world.add_worker());
         world.run(13 * TIMEOUT);
         let younger = world.status_of("younger");
-        assert_eq!((younger.state, younger.superstep), (Running, if does_return { 50 } else { 0 }));
+        assert_eq!((younger.state, younger.superstep), (Running, 50));
     }
 }

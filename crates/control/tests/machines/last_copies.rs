@@ -736,3 +736,24 @@ fn a_first_checkpoint_that_was_not_yet_protected_outlasts_a_worker_only_if_its_d
         world.assert_resumes_from(u64::from(does_return));
     }
 }
+
+#[test]
+fn a_small_job_survives_the_loss_of_one_of_its_machines_together_with_all_those_of_others() {
+    let mut world = unsaved(8, 2, 1);
+    (1..8).for_each(|worker| world.kill_worker(worker));
+    world.assert_resumes_from(50);
+}
+
+#[test]
+fn a_job_that_loses_more_workers_at_once_than_its_code_survives_keeps_its_checkpoint_only_if_a_disk_returns()
+{
+    for does_return in [false, true] {
+        let mut world = unsaved(6, 6, 4);
+        [1, 2, 4].into_iter().for_each(|worker| world.kill_worker(worker));
+        world.run(6 * TIMEOUT);
+        if does_return {
+            world.restart_worker(2);
+        }
+        world.assert_resumes_from(if does_return { 50 } else { 0 });
+    }
+}

@@ -441,7 +441,7 @@ fn a_job_that_has_paused_in_a_recovery_yields_and_keeps_its_checkpoint() {
 }
 
 #[test]
-fn small_jobs_that_lose_half_of_the_cluster_at_once_keep_their_checkpoints_only_if_the_disks_return() {
+fn small_jobs_that_lose_half_of_the_cluster_at_once_keep_their_checkpoints() {
     for do_return in [false, true] {
         let mut world = World::running(6, JobSpec { checkpoint_every: Some(0), ..all_of("out", 2) });
         ["second", "younger"].into_iter().for_each(|name| _ = world.submit(name, all_of(name, 2)));
@@ -455,6 +455,6 @@ fn small_jobs_that_lose_half_of_the_cluster_at_once_keep_their_checkpoints_only_
         world.run(13 * TIMEOUT);
         let shown =
             ["second", "younger"].map(|name| world.status_of(name)).map(|it| (it.state, it.superstep));
-        assert_eq!(shown, [(Running, if do_return { 7 } else { 0 }); 2]);
+        assert_eq!(shown, [(Running, 7); 2]);
     }
 }

@@ -57,9 +57,9 @@ impl Segments {
         }
     }
 
-    /// Asks this member's worker to free its disk of the job's checkpoints.
-    pub fn shed(&self, assignment: &Assignment) {
-        self.client(assignment).shed(&self.worker_address, self.job).ok();
+    /// Asks for the disk of this member's worker to be freed of the job's checkpoints. Returns whether it still has any.
+    pub fn ask_for_room(&self, assignment: &Assignment) -> bool {
+        self.client(assignment).ask_for_room(&self.worker_address, self.job).unwrap_or(false)
     }
 
     /// Takes a snapshot, which is collective. If the worker cannot keep it, the job goes on without this checkpoint.

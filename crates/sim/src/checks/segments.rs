@@ -175,7 +175,10 @@ impl Releases {
         // A store that is put back has its old terms again.
         if *term >= self.highest_term || world.times_seen(Seen::StoreRestored) > 0 {
             (self.highest_term, self.heard_at) = (*term, world.now());
-            self.ordered.extend(&files.release);
+            self.ordered.extend(files.release.iter().chain(&files.shed));
+            if !files.shed.is_empty() {
+                world.see(Seen::CheckpointShed);
+            }
         }
     }
 

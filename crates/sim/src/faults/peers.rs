@@ -132,7 +132,11 @@ impl Saboteur {
         let victim = self.worker();
         self.world().see(Seen::ScratchFull);
         victim.scratch_faults.update(|count| count + 1);
-        self.process.sleep(self.dice().up_to(seconds(3))).await;
+        let duration = self.dice().up_to(seconds(3));
+        for _ in 0..3 {
+            victim.ask_for_room();
+            self.process.sleep(duration / 3).await;
+        }
         victim.scratch_faults.update(|count| count - 1);
     }
 

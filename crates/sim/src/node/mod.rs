@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
+use lockstep_checkpoint::keeper;
 use lockstep_control::io::{Operation, OperationId, Outcome};
 use lockstep_control::{GRACE, Tick};
 
@@ -103,6 +104,12 @@ impl Node {
 
     pub fn copy_disk(&self) -> Files {
         self.disk.borrow().as_ref().map(|disk| disk.files.borrow().clone()).unwrap_or_default()
+    }
+
+    /// The executor needs the worker's disk for its messages.
+    pub fn ask_for_room(&self) {
+        let names = Vec::from_iter(self.copy_disk().keys().map(|name| name.segment.checkpoint));
+        self.disk.borrow().iter().for_each(|disk| disk.tell(keeper::Event::InTheWay(names.clone())));
     }
 
     /// The next worker process finds these files.

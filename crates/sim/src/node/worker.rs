@@ -195,6 +195,7 @@ impl Driver {
                 self.releases.check_deletion(process, name);
                 disk.files.borrow_mut().remove(&name);
             }
+            keeper::Action::Note(_) => {}
             keeper::Action::Protect(id, order) => self.transfer(id, async move { disk.protect(order).await }),
             keeper::Action::Upload(id, order) => {
                 let (worker, store_url) = (self.incarnation.expect("it has a leader"), self.node.store_url);

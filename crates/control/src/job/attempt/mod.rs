@@ -12,8 +12,9 @@ use std::time::Duration;
 use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, Attempt, CheckpointId, CheckpointName, Duty, Incarnation, JobSetup, Orders, Part, Permit,
-    Phase, Progress, Rank, SavedFile, Sources, Stop, Trouble, Wait, Work, WorkerInfo,
+    Phase, Progress, Rank, SavedFile, SegmentName, Sources, Stop, Trouble, Wait, Work, WorkerInfo,
 };
+use lockstep_store::bundle;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::briefing::Briefing;
@@ -50,6 +51,8 @@ pub(crate) struct LiveAttempt {
     rejected: Option<(Rank, String)>,
     /// The members that are asked whether the input has changed.
     pub(super) input_witnesses: Vec<Rank>,
+    /// By path, whether another worker has found sound a stored segment that a member calls corrupt.
+    pub(super) second_opinions: BTreeMap<String, bool>,
     /// The paths of files that members have saved and the store no longer has.
     lost_files: FxHashSet<String>,
     /// For each member, how many roll calls have missed a file of its own.
@@ -124,6 +127,7 @@ impl LiveAttempt {
             dismissed: FxHashSet::default(),
             rejected: None,
             input_witnesses: Vec::new(),
+            second_opinions: BTreeMap::new(),
             lost_files: FxHashSet::default(),
             missed_calls: BTreeMap::new(),
             known_since: io.now(),
@@ -504,6 +508,29 @@ impl LiveAttempt {
             _ => false,
         };
         self.troubles().filter(move |(_, trouble)| has_failed(trouble)).map(|(rank, _)| rank)
+    }
+
+    /// Returns each member that calls the checkpoint damaged, with the stored segment and its path if that has failed a checksum.
+    /// Other damage, such as a state that does not fit the graph, has passed the checksums, and so is no misread.
+    pub(super) fn complaints_of_damage(
+        &self,
+    ) -> impl Iterator<Item = (Rank, Option<(SegmentName, &String)>)> {
+        self.troubles().filter_map(|(rank, trouble)| {
+            let Trouble::CheckpointDamaged(why) = trouble else { return None };
+            // A stored checkpoint has its files in the order of their ranks.
+            let mut files = (0..).map(Rank).zip(self.plan.restore.iter().flat_map(|it| &it.files));
+            let corrupt = files
+                .find(|(_, file)| bundle::is_called_corrupt(&file.path, why))
+                .zip(self.plan.resumed_name());
+            Some((rank, corrupt.map(|((writer, file), name)| (name.segment(writer), &file.path))))
+        })
+    }
+
+    /// Returns one of those segments that has no second opinion yet.
+    pub(super) fn unverified_segment(&self) -> Option<(SegmentName, &String)> {
+        self.complaints_of_damage()
+            .filter_map(|(_, file)| file)
+            .find(|(_, path)| !self.second_opinions.contains_key(*path))
     }
 
     /// The superstep at which this attempt begins.

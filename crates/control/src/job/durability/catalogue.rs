@@ -82,7 +82,7 @@ impl<'a> Catalogue<'a> {
         is_wanted: impl Fn(&Rank) -> bool,
     ) -> Vec<(Incarnation, Protect)> {
         let Some(census) = self.census(name) else { return Vec::new() };
-        let orders = census.ranks().filter(is_wanted).filter_map(|rank| census.protection(rank));
+        let orders = census.ranks().filter(is_wanted).flat_map(|rank| census.protection(rank));
         orders.map(|(site, order)| (self.workers[site].incarnation, order)).collect()
     }
 

@@ -10,13 +10,15 @@
 //! | Stored | The loss of all workers | `upload`, and an entry in the log |
 //!
 //! Invariant: a checkpoint is released only when the log has abandoned it, or a later one has reached its level on the workers.
-//! A released checkpoint is never chosen, and one that has been chosen is not released.
+//! A released checkpoint is never chosen, and one that has been chosen is not released. A worker whose disk is needed for
+//! messages is told to shed its own files of one checkpoint at a time, the least useful first. That counts as a loss like any other.
 
 mod absentees;
 mod catalogue;
 mod hurry;
 mod protection;
 mod retention;
+mod second_opinion;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -204,10 +206,14 @@ impl Durability {
             let release =
                 names.filter(|&name| self.has_released(name, record, context.is_in_doubt)).collect();
             let is_needed = self.needs(worker, files, &catalogue, resumed_from, context);
-            self.orders.insert(worker.incarnation, FileOrders { release, is_needed, ..orders });
+            let shed = Vec::from_iter(self.least_useful(&files.in_the_way, resumed_from));
+            self.orders.insert(worker.incarnation, FileOrders { release, shed, is_needed, ..orders });
         }
         if let Some(attempt) = attempt.as_mut() {
             self.brief(attempt, record, bars, context);
+            if let Some((worker, order)) = second_opinion::seek(&catalogue, attempt) {
+                self.orders.entry(worker).or_default().verify = Some(order);
+            }
         }
     }
 
@@ -300,6 +306,21 @@ impl Durability {
         let in_use = [last_protected, self.protection.target(), self.uploader.target(), resumed_from];
         let wanted = in_use.iter().chain(&self.proposed).flatten().chain(coded);
         self.retention.advance(local, wanted.copied());
+    }
+
+    /// It is never one that an attempt resumes from, or may be about to.
+    fn least_useful(
+        &self,
+        names: &[CheckpointName],
+        resumed_from: Option<CheckpointName>,
+    ) -> Option<CheckpointName> {
+        let by_use =
+            [self.uploader.target(), self.last_protected(), self.protection.target(), self.levels.local];
+        let spare = names
+            .iter()
+            .copied()
+            .filter(|&it| Some(it) != resumed_from && !self.proposed.contains(&Some(it)));
+        spare.min_by_key(|&name| by_use.map(|it| it == Some(name)))
     }
 
     /// A leader that may have been deposed leaves alone what later attempts have written.
@@ -436,4 +457,17 @@ impl Durability {
 /// Returns the checkpoint that the attempt was to resume from, if a member could not get it from the workers.
 fn unreadable_checkpoint(attempt: &LiveAttempt) -> Option<CheckpointName> {
     attempt.failed_readers().next().and(attempt.plan().resumed_name())
+}
+
+/// Returns how far an attempt came, by what its members had noted on their disks before they were restarted.
+pub(super) fn reached_before_restart(
+    record: &JobRecord,
+    attempt: &LiveAttempt,
+    context: &Context,
+) -> Option<u64> {
+    let notes = context.membership.keepers().filter_map(|(.., files)| files.reached_before);
+    notes
+        .filter(|it| (it.job, it.attempt) == (record.key, attempt.plan().attempt))
+        .map(|it| it.superstep)
+        .max()
 }

@@ -273,7 +273,11 @@ impl Target {
 }
 
 /// No two workers write one path, and neither do two histories of a log that has lost its tail.
-fn path(record: &JobRecord, SegmentName { checkpoint, rank }: SegmentName, worker: Incarnation) -> String {
+pub(super) fn path(
+    record: &JobRecord,
+    SegmentName { checkpoint, rank }: SegmentName,
+    worker: Incarnation,
+) -> String {
     let (folder, writer) =
         (checkpoint.id().folder(&record.folder()), (worker.0 ^ checkpoint.author.0) as u32);
     record.key.mark(&format!("{folder}/{}-{rank}.{writer}", checkpoint.attempt))

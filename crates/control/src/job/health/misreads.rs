@@ -6,18 +6,14 @@
 //! The leader cannot read what the workers keep. So a member goes if it fails on that in two attempts, unless all do.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use lockstep_protocol::{Attempt, CheckpointId, Incarnation, Rank, Trouble};
-use lockstep_store::bundle;
+use lockstep_protocol::{Attempt, CheckpointId, Incarnation, Rank};
 
 use super::Eviction;
 use crate::io::{Io, Task};
 use crate::job::LiveAttempt;
 
-const READING_PATIENCE: Duration = Duration::from_secs(60);
-
-/// The leader's own cache may hide real damage, so it doubts the complaints about one checkpoint in only so many attempts.
+/// The leader's own cache may hide real damage, so after this many attempts another worker must find the file sound too.
 const MOST_DOUBTED_ATTEMPTS: u32 = 3;
 
 #[derive(Default)]
@@ -57,19 +53,20 @@ impl Misreads {
         if self.believes_a_complaint(attempt) {
             return Some(Vec::new());
         }
-        let complaints = || complaints(attempt).filter_map(|(rank, path)| Some((rank, path?)));
-        if let Some((_, path)) = complaints().find(|(_, path)| !self.findings.contains_key(*path)) {
-            // A stored checkpoint has its files in the order of their ranks.
-            let rank = attempt.plan().restore.iter().flat_map(|it| &it.files).position(|it| it.path == *path);
-            let segment =
-                attempt.plan().resumed_name().zip(rank).map(|(it, rank)| it.segment(Rank(rank as u32)));
-            let label = segment.map_or(path.clone(), |segment| segment.to_string());
-            let read = |io| read_again(io, store_url.to_owned(), path.clone(), label);
+        let complaints = || attempt.complaints_of_damage().filter_map(|(rank, file)| Some((rank, file?)));
+        if let Some((_, (segment, path))) =
+            complaints().find(|(_, (_, path))| !self.findings.contains_key(*path))
+        {
+            let (url, path, label) = (store_url.to_owned(), path.clone(), segment.to_string());
+            let read = |io: Io| async { (path.clone(), io.finds_bundle_sound(url, path, label).await) };
             self.reading.get_or_insert_with(|| Task::start(io, read));
             return None;
         }
+        if self.has_doubted_enough() && attempt.unverified_segment().is_some() {
+            return None;
+        }
         let what = |path| format!("is unfit: it has misread {path}, which is sound in the store");
-        Some(complaints().map(|(rank, path)| (rank, what(path))).collect())
+        Some(complaints().map(|(rank, (_, path))| (rank, what(path))).collect())
     }
 
     fn repeaters(&mut self, attempt: &LiveAttempt) -> Vec<Eviction> {
@@ -83,26 +80,15 @@ impl Misreads {
     }
 
     pub fn believes_a_complaint(&self, attempt: &LiveAttempt) -> bool {
-        complaints(attempt).any(|(_, path)| {
-            self.doubted_attempts >= MOST_DOUBTED_ATTEMPTS
-                || path.is_none_or(|path| self.findings.get(path) == Some(&false))
+        attempt.complaints_of_damage().any(|(_, file)| {
+            file.is_none_or(|(_, path)| {
+                self.findings.get(path) == Some(&false)
+                    || (self.has_doubted_enough() && attempt.second_opinions.get(path) == Some(&false))
+            })
         })
     }
-}
 
-/// Gives each member that calls the checkpoint damaged, with the file if that has failed a checksum. Other damage, such
-/// as a state that does not fit the graph, has passed the checksums, and so is no misread.
-fn complaints(attempt: &LiveAttempt) -> impl Iterator<Item = (Rank, Option<&String>)> {
-    attempt.troubles().filter_map(|(rank, trouble)| {
-        let Trouble::CheckpointDamaged(why) = trouble else { return None };
-        let mut paths = attempt.plan().restore.iter().flat_map(|it| &it.files).map(|file| &file.path);
-        Some((rank, paths.find(|path| bundle::is_called_corrupt(path, why))))
-    })
-}
-
-/// Gives the path back, and whether the file has proved sound.
-async fn read_again(io: Io, store_url: String, path: String, label: String) -> (String, bool) {
-    let store = io.store(&store_url);
-    let outcome = io.within(READING_PATIENCE, io.persist(|| store.verify_bundle(&path, label.clone()))).await;
-    (path, outcome == Some(Ok(())))
+    fn has_doubted_enough(&self) -> bool {
+        self.doubted_attempts >= MOST_DOUBTED_ATTEMPTS
+    }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lockstep_checkpoint::keeper::{Action, Event, TransferId};
 use lockstep_control::worker;
 use lockstep_protocol::{
-    CheckpointName, FileName, Fragment, Protect, SegmentName, Sources, TransferFailure, Upload,
+    CheckpointName, FileName, Fragment, Protect, Reached, SegmentName, Sources, TransferFailure, Upload,
 };
 
 use super::{MOMENT, World};
@@ -16,6 +16,8 @@ pub const SEGMENT_BYTES: u64 = 5;
 pub struct Files {
     /// By worker.
     pub disks: BTreeMap<usize, BTreeSet<FileName>>,
+    /// By worker, what it has noted beside its files.
+    notes: BTreeMap<usize, Reached>,
     /// By worker, the upload that is running.
     pub uploads: BTreeMap<usize, (TransferId, Upload)>,
     /// The store takes the segments of this checkpoint, and of the same job's earlier ones.
@@ -44,6 +46,8 @@ impl World {
     pub fn restart_worker(&mut self, old: usize) -> usize {
         let (new, disk) = (self.workers.len(), self.files.disks.remove(&old).unwrap_or_default());
         self.files.disks.insert(new, disk);
+        let note = self.files.notes.remove(&old);
+        self.files.notes.extend(note.map(|note| (new, note)));
         self.add_worker_with(|it| (it.name, it.machine) = (format!("w{old}"), format!("machine-{old}")))
     }
 
@@ -52,6 +56,13 @@ impl World {
         for (worker, disk) in std::mem::take(&mut self.files.disks) {
             disk.into_iter().for_each(|name| self.tell(worker, Event::Lost(name)));
         }
+        self.run(MOMENT);
+    }
+
+    /// The worker's executor needs the disk for its messages, and asks once.
+    pub fn ask_for_room(&mut self, worker: usize) {
+        let names = self.files.disks[&worker].iter().map(|name| name.segment.checkpoint);
+        self.tell(worker, Event::InTheWay(names.collect()));
         self.run(MOMENT);
     }
 
@@ -65,12 +76,16 @@ impl World {
         for name in self.files.disks.get(&worker).cloned().unwrap_or_default() {
             self.tell(worker, Event::Kept(name, SEGMENT_BYTES));
         }
+        if let Some(&reached) = self.files.notes.get(&worker) {
+            self.tell(worker, Event::ReachedBefore(reached));
+        }
         self.tell(worker, Event::Scanned);
     }
 
     pub(super) fn act_on_files(&mut self, worker: usize, action: Action) {
         match action {
             Action::Delete(name) => drop(self.files.disks.entry(worker).or_default().remove(&name)),
+            Action::Note(reached) => drop(self.files.notes.insert(worker, reached)),
             Action::Protect(id, order) => {
                 let outcome = self.protect(worker, order);
                 self.tell(worker, Event::Ended(id, outcome));

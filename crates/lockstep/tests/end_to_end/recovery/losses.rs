@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Write;
 
-use lockstep_protocol::{JobState, JobStatus};
+use lockstep_protocol::{JobState, JobStatus, Reached};
 
 use crate::support::Storage::Bucket;
 use crate::support::graphs;
@@ -89,6 +89,27 @@ fn the_loss_of_all_executors_or_of_every_process_costs_the_work_since_the_last_l
 }
 
 #[test]
+fn a_restart_of_every_process_counts_what_is_redone_from_the_workers_disks() {
+    let mut fleet = Fleet::start(3, false);
+    fleet.rig.hold_writes("c0", "/history/");
+    let mut job =
+        fleet.rig.submit("job", ("checksum --iterations 390", ""), [3, 3], "--checkpoint-every 200");
+    job.advance_until(|status| status.superstep >= 210);
+    let before = job.until(|status| status.peer_checkpoint_superstep == Some(200) && status.superstep >= 210);
+    eventually(|| {
+        let note = fs::read(fleet.rig.kept_files("w0")[0].with_file_name("reached")).unwrap_or_default();
+        let reached = postcard::from_bytes::<Reached>(&note).ok().map(|it| it.superstep);
+        (reached >= Some(before.superstep)).then_some(()).ok_or(format!("the disk has {reached:?}"))
+    });
+    fleet.rig.kill("c0", Target::Parent);
+    (0..3).for_each(|number| fleet.rig.kill(&name(number), Target::Both));
+    (0..3).for_each(|number| fleet.launch(number));
+    fleet.rig.launch("c1");
+    let redone = finish_from(&mut job, Some(200)).supersteps_redone;
+    assert!(redone >= before.superstep - 200, "{redone} after superstep {}", before.superstep);
+}
+
+#[test]
 fn any_two_machines_of_four_are_lost_with_their_disks() {
     let pairs = [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]];
     side_by_side(pairs.into_iter().zip(PROGRAMS.into_iter().cycle()), |(victims, program)| {
@@ -97,6 +118,14 @@ fn any_two_machines_of_four_are_lost_with_their_disks() {
         fleet.lose_with_disks(&victims);
         assert_eq!(finish_from(&mut job, before.peer_checkpoint_superstep).workers.len(), 2);
     });
+}
+
+#[test]
+fn a_small_job_loses_one_of_its_machines_and_all_others() {
+    let mut fleet = Fleet::start(6, false);
+    let (mut job, before) = fleet.run(CHECKSUM, [1, 2], "");
+    fleet.lose_with_disks(&Vec::from_iter((0..6).filter(|&it| name(it) != before.workers[0].name)));
+    assert_eq!(finish_from(&mut job, before.peer_checkpoint_superstep).workers.len(), 1);
 }
 
 #[test]
