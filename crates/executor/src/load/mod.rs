@@ -229,7 +229,9 @@ impl Loader {
         // Building needs their memory.
         drop(replay);
         drop(numbers);
-        let built = Event::Built { rebuilding: begun.elapsed(), shuffling: shuffle_begun.elapsed() };
+        // A rebuild keeps the survey, unless it must find the new ids again.
+        let rebuilding = if has_new_ids { begun } else { shuffle_begun }.elapsed();
+        let built = Event::Built { rebuilding, shuffling: shuffle_begun.elapsed() };
 
         assignment.begin(Activity::Build);
         build::run(
