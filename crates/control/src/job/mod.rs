@@ -487,7 +487,9 @@ impl Job {
         let may_change = matches!(health, Health::Sound) && record.spec.checkup.is_none();
         // Members do not wait long for a move, so one that cannot be logged would show the job as paused while it computes on.
         let may_move = may_change && log_obstacle.is_none();
-        let moved = self.step_moves(record, may_move, context);
+        // Members that have stopped for the end of their attempt stay so. Whatever they computed now would be redone.
+        let stays_stopped = matches!(health, Health::Over(_)) && attempt.has_stopped();
+        let moved = if stays_stopped { None } else { self.step_moves(record, may_move, context) };
         // A job that needs a new team may count on its newcomers itself, so it takes them only once it has looked for one.
         if !matches!(health, Health::Over(_)) {
             self.take_newcomers(context);

@@ -341,6 +341,16 @@ fn a_worker_stays_until_a_checkpoint_holds_all_that_came_before_its_notice() {
 }
 
 #[test]
+fn members_that_have_stopped_for_a_pause_stay_stopped_while_that_is_logged() {
+    let mut world = indispensable_at(150, seldom_saved());
+    world.hanging_prefix = Some("log/");
+    world.give_notice(1);
+    world.run(SECOND);
+    let orders = world.executor(0).orders;
+    assert!(orders.stop.is_some() || orders.halt, "{orders:?}");
+}
+
+#[test]
 fn a_job_that_must_pause_waits_for_a_barrier_no_longer_than_the_grace_allows() {
     for superstep in [104, 199] {
         let mut world = indispensable_at(superstep, seldom_saved());
