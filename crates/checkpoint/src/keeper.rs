@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    CheckpointName, FileName, FileOrders, Fragment, KeptCheckpoint, KeptFiles, Protect, Rank, Reached,
-    SegmentName, TransferFailure, Upload,
+    CheckpointName, ErasureCode, FileName, FileOrders, Fragment, KeptCheckpoint, KeptFiles, Protect, Rank,
+    Reached, SegmentName, TransferFailure, Upload,
 };
 
 /// The first pause before an order is carried out again. After a success it gives the reports time to reach the leader.
@@ -79,7 +79,7 @@ pub struct Keeper {
     orders: FileOrders,
     protection: Option<(TransferId, Protect)>,
     upload: Option<(TransferId, Upload)>,
-    protection_tries: BTreeMap<SegmentName, (Protect, Try)>,
+    protection_tries: BTreeMap<(SegmentName, ErasureCode), (Protect, Try)>,
     upload_try: Option<(SegmentName, Try)>,
     last_id: TransferId,
     has_news: bool,
@@ -103,7 +103,11 @@ impl Keeper {
     pub fn handle(&mut self, now: Duration, event: Event) {
         self.has_news = true;
         match event {
-            Event::Kept(name, segment_bytes) => drop(self.files.insert(name, segment_bytes)),
+            Event::Kept(name, segment_bytes) => {
+                self.files.insert(name, segment_bytes);
+                // The leader may count on the file as soon as it hears of it.
+                self.orders.is_needed = true;
+            }
             Event::Lost(name) => drop(self.files.remove(&name)),
             Event::Refused(why) => self.refusal = Some((why, now + REFUSAL_TIME)),
             Event::InTheWay(names) => {
@@ -115,9 +119,10 @@ impl Keeper {
             Event::Scanned => self.is_scanned = true,
             Event::Ended(id, outcome) => {
                 if let Some((_, order)) = self.protection.take_if(|(running, _)| *running == id) {
-                    let before = self.protection_tries.get(&order.segment).map(|(_, before)| before);
+                    let before =
+                        self.protection_tries.get(&(order.segment, order.code)).map(|(_, before)| before);
                     let last = Try::after(before, now, outcome.err());
-                    self.protection_tries.insert(order.segment, (order, last));
+                    self.protection_tries.insert((order.segment, order.code), (order, last));
                 } else if let Some((_, order)) = self.upload.take_if(|(running, _)| *running == id) {
                     self.uploaded.extend(outcome.iter().map(|&bytes| (order.segment, bytes)));
                     let before = self.upload_try.as_ref().map(|(_, before)| before);
@@ -157,17 +162,19 @@ impl Keeper {
 
     fn step_protection(&mut self, now: Duration, actions: &mut Vec<Action>) {
         let orders = &self.orders.protect;
-        self.protection_tries.retain(|segment, _| orders.iter().any(|order| order.segment == *segment));
+        self.protection_tries
+            .retain(|tried, _| orders.iter().any(|order| (order.segment, order.code) == *tried));
         // The targets shrink as fragments arrive, so the rest of an order is still the same transfer.
         let is_ordered = |running: &Protect| orders.iter().any(|order| continues(order, running));
         let abandoned = self.protection.take_if(|(_, running)| !is_ordered(running));
         actions.extend(abandoned.map(|(id, _)| Action::Cancel(id)));
         let is_due = |order: &&Protect| {
-            let is_pausing = self.protection_tries.get(&order.segment).is_some_and(|(tried, last)| {
-                now < last.repeat_at
-                    && continues(order, tried)
-                    && order.targets.iter().all(|target| tried.targets.contains(target))
-            });
+            let is_pausing =
+                self.protection_tries.get(&(order.segment, order.code)).is_some_and(|(tried, last)| {
+                    now < last.repeat_at
+                        && continues(order, tried)
+                        && order.targets.iter().all(|target| tried.targets.contains(target))
+                });
             !is_pausing && (self.has(order.segment) || !order.sources.is_empty())
         };
         if self.protection.is_none()
@@ -222,7 +229,7 @@ impl Keeper {
     pub fn report(&self) -> KeptFiles {
         let segments = self.files.keys().map(|name| &name.segment).chain(self.uploaded.keys());
         let names = BTreeSet::from_iter(segments.map(|segment| segment.checkpoint));
-        let protections = self.protection_tries.iter().map(|(segment, (_, last))| (segment, last));
+        let protections = self.protection_tries.iter().map(|((segment, _), (_, last))| (segment, last));
         let upload = self.upload_try.as_ref().map(|(segment, last)| (segment, last));
         let tries = protections.chain(upload);
         KeptFiles {
