@@ -44,7 +44,7 @@ impl Schedule {
     /// An attempt that `resumes` from no checkpoint takes one at its first barrier, unless the `vertices` of a member are many.
     pub fn begin_attempt(&mut self, now: Duration, failures: u32, resumes: bool, vertices: u64) {
         let estimate = |seconds| Duration::from_secs_f64(seconds * vertices as f64);
-        let is_large = vertices > MOST_SMALL_VERTICES;
+        let is_large = !lockstep_protocol::variant::is("stop-only") && vertices > MOST_SMALL_VERTICES;
         self.estimates = is_large.then(|| [STOP_SECONDS_A_VERTEX, PROTECTION_SECONDS_A_VERTEX].map(estimate));
         (self.saved_at, self.failures) = ((resumes || is_large).then_some(now), failures);
     }

@@ -62,7 +62,10 @@ impl<D: Data> Course<D> {
         self.checkpoint_at = now;
         kept.schedule.count_checkpoint(now, outcome.cost);
         kept.final_checkpoint = self.position().finished.then_some(id);
-        if self.position().finished && self.mean_vertices() > MOST_SMALL_VERTICES {
+        if self.position().finished
+            && self.mean_vertices() > MOST_SMALL_VERTICES
+            && !lockstep_protocol::variant::is("write-late")
+        {
             // Protecting a large state takes a while, so the output is staged meanwhile.
             Stage::Write { unsafe_checkpoint: Some(id) }
         } else if self.position().finished {
