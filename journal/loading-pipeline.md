@@ -64,6 +64,9 @@ reading threads from 18 to 12 ns an edge.
 A survivor keeps its spools, so only the lost share is read again. But the unread splits were assigned in runs from rank 0 on, so after a loss halfway through reading, most of the rest went to
 workers that did not own it. A split now goes to the owner of the partition at the same place in the graph, as far as the balance allows (`b483fb31`). That gain was not measured by itself.
 
+A spool that had been evicted, or had found no room, had lost the bounds of its chunks too, so a rebuild read all such splits again. The bounds now stay. When one of six workers without room for spools is lost, the others read
+0.34 of a sorted input, where they would have read nearly all of it.
+
 A loss during the shuffle of an unsorted input still discards what had arrived. Keeping it would need to know which splits each record came from, and the router mixes them.
 
 ## Hashed ids in a small worker

@@ -9,7 +9,7 @@ use lockstep_formats::{Listing, Reader, Weights};
 use lockstep_protocol::{InputSpec, OutputFormat};
 use lockstep_store::Store;
 use lockstep_testkit::Direction;
-use support::{encode, gzip, read_splits, sample_edges};
+use support::{Folder, encode, gzip, read_splits, sample_edges, with_columns};
 
 #[test]
 fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests() {
@@ -51,5 +51,33 @@ fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests()
                 assert!(bytes <= file_bytes + file_bytes / 100 + (96 << 10), "{cost}");
             }
         }
+    }
+
+    // These files must not be read ahead: one has a large row group after a small one, and the other a wide column that nobody wants.
+    let folder = Folder::new();
+    folder.python(
+        "table = pa.table({'src': range(700_000), 'dst': range(1, 700_001)})
+plain = dict(compression='none', use_dictionary=False)
+with pq.ParquetWriter('large', table.schema, **plain) as writer:
+    writer.write_table(table.slice(0, 1000))
+    writer.write_table(table.slice(1000))
+wide = table.slice(0, 50_000).append_column('text', [['x' * 200] * 50_000])
+pq.write_table(wide, 'wide', row_group_size=50_000, **plain)",
+    );
+    for (name, rows) in [("large", 700_000), ("wide", 50_000)] {
+        store.put(name, std::fs::read(folder.input(name).edges).unwrap().into()).unwrap();
+        let input = with_columns(
+            InputSpec { edges: format!("{bucket}/{name}"), ..InputSpec::default() },
+            &["src", "dst"],
+        );
+        let listing = Listing::list(&input).unwrap();
+        let (reader, before) = (
+            Reader::new(&listing, &input, Weights::Any).unwrap(),
+            proxy.bytes_carried(Direction::FromTarget),
+        );
+        let edges = read_splits(&reader, &listing.splits(1)).unwrap().edges;
+        assert!(edges.into_iter().eq((0..rows).map(|row| (row, row + 1, 1.0))), "{name}");
+        let bytes = proxy.bytes_carried(Direction::FromTarget) - before;
+        assert!(bytes <= 16 * rows + (128 << 10), "{name}: {bytes} bytes");
     }
 }

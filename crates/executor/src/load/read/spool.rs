@@ -62,14 +62,14 @@ pub struct Spool {
     extents: Mutex<Vec<Stored>>,
     /// Whether the latest shuffle has sent its edges.
     is_shuffled: AtomicBool,
-    chunks: usize,
+    /// These are of all its chunks. They outlast an eviction, so that a rebuild reads only the splits that it needs again.
+    bounds: Vec<SourceBounds>,
     pub strings: SpooledStrings,
 }
 
 /// A chunk's record on scratch, and what the shuffle can know of it without reading it.
 struct Stored {
     extent: Arc<Extent>,
-    bounds: SourceBounds,
     bytes: u32,
     is_weighted: bool,
 }
@@ -121,16 +121,15 @@ impl Spool {
         self.counts.listed += chunk.vertices.len() as u64;
         self.counts.chunk_bytes += bytes.len() as u64;
         let extents = self.extents.get_mut();
-        if extents.len() == self.chunks {
+        if extents.len() == self.bounds.len() {
             let extent = scratch.and_then(|scratch| scratch.append(bytes).ok());
             extents.extend(extent.map(|extent| Stored {
                 extent: Arc::new(extent),
-                bounds: SourceBounds::of(chunk),
                 bytes: bytes.len() as u32,
                 is_weighted: chunk.weights.len() == chunk.sources.len(),
             }));
         }
-        self.chunks += 1;
+        self.bounds.push(SourceBounds::of(chunk));
     }
 }
 
@@ -249,7 +248,7 @@ impl Spools {
         if input.has_string_ids {
             spool.strings = SpooledStrings::new(table, scratch.as_mut().filter(|_| has_room()));
         }
-        if spool.extents.get_mut().len() < spool.chunks {
+        if spool.extents.get_mut().len() < spool.bounds.len() {
             tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());
         }
         spool.sample = sampler.map(Sampler::finish);
@@ -349,16 +348,15 @@ impl Spools {
     ) -> Result<()> {
         let spool = self.of(split);
         let (mut bytes, mut record) = (Vec::new(), Record::default());
-        for number in 0..spool.chunks {
-            let extents = spool.extents.lock();
-            let stored = extents.get(number);
-            if stored.zip(demand).is_some_and(|(stored, demand)| !demand.may_need(stored.bounds)) {
+        for (number, &bounds) in spool.bounds.iter().enumerate() {
+            if demand.is_some_and(|demand| !demand.may_need(bounds)) {
                 continue;
             }
-            let replayed = stored.and_then(|stored| {
+            let extents = spool.extents.lock();
+            let replayed = extents.get(number).and_then(|stored| {
                 let demand = demand.filter(|_| stored.is_weighted || !self.keep_weights());
                 let extent = stored.extent.clone();
-                match demand.and_then(|demand| stored.bounds.only_partition(demand.cuts())) {
+                match demand.and_then(|demand| bounds.only_partition(demand.cuts())) {
                     Some(id) if assignment.plan.owners[id.index()] == assignment.mesh.rank() => {
                         Some(Replayed::Unread(
                             id,

@@ -14,6 +14,7 @@ mod losses;
 mod machines;
 mod moves;
 mod partitions;
+mod rebuilds;
 mod regions;
 mod relays;
 mod replicas;
