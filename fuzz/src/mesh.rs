@@ -147,14 +147,14 @@ pub fn supersteps(input: &[u8]) -> Option<()> {
 }
 
 pub fn shuffle_seeds() -> Seeds {
-    let seed = |graph: Chunk| {
+    let seeds = |graph: Chunk| {
         let cuts = Alone::cut(&graph, 1, PARTITIONS, true);
-        let pages = Alone::route(&graph, &cuts);
-        let [own, from_hubs] =
-            [0, 1].map(|side| pages.iter().flat_map(|bins| bins[side].concat()).collect::<Vec<u8>>());
-        join([cuts.to_bytes(), own, from_hubs])
+        // The builder refuses the edges of another partition, so each is a seed of its own.
+        let seed =
+            |[own, from_hubs]: [Vec<Vec<u8>>; 2]| join([cuts.to_bytes(), own.concat(), from_hubs.concat()]);
+        Vec::from_iter(Alone::route(&graph, &cuts).into_iter().map(seed))
     };
-    vec![seed(cluster::graph()), seed(Chunk { weights: Vec::new(), ..cluster::graph() })]
+    [seeds(cluster::graph()), seeds(Chunk { weights: Vec::new(), ..cluster::graph() })].concat()
 }
 
 /// The cuts, and then the chunks of a partition's two bins.

@@ -295,6 +295,36 @@ fn near_and_far_targets_give_the_same_rows_with_weights_or_without_in_any_order(
 }
 
 #[test]
+fn a_damaged_record_is_refused_or_gives_a_partition_whose_counts_agree() {
+    let (mut builder, mut refused) = (Builder::default(), 0);
+    for spread in [1, 0xd6e8_feb8_6659_fd93] {
+        let edge = |nth: u64| (nth * nth / 2000, if nth % 4 == 1 { nth << 20 } else { nth % 7 });
+        let ids = (0..200).map(edge).map(|(from, to)| (from.wrapping_mul(spread), to.wrapping_mul(spread)));
+        let (sources, targets) = ids.collect();
+        let graph = Chunk { sources, targets, ..Chunk::default() };
+        let cuts = Cuts::new(vec![100], Hubs::new(vec![500, 501]), vec![200, 0], vec![20, 0], false);
+        let record = Encoder::default().chunk(&graph).to_vec();
+        for (bit, side) in (0..8 * record.len()).flat_map(|bit| [(bit, 0), (bit, 1)]) {
+            let mut pages = [Vec::new(), Vec::new()];
+            pages[side].push(record.clone());
+            pages[side][0][bit / 8] ^= 1 << (bit % 8);
+            match builder.build(&cuts, pages) {
+                Ok(built) => assert_eq!(built.block_edges(), u64::from(built.degrees.iter().sum::<u32>())),
+                Err(_) => refused += 1,
+            }
+        }
+    }
+    assert!(refused > 1000, "{refused}");
+
+    // The second of these two sources has a run of no edges.
+    let mut record = vec![2];
+    Packed::put_ids(&[9, 1 << 60], &mut record);
+    Widths::default().put(&[1, 0], &mut record);
+    [&[5][..], &[]].iter().for_each(|ids| Packed::put_ids(ids, &mut record));
+    assert!(Record::default().decode(&record).is_none());
+}
+
+#[test]
 fn a_spooled_chunk_keeps_its_order_and_is_smaller_if_its_targets_are_near() {
     let source = |nth: u64| nth.wrapping_mul(0xd6e8_feb8_6659_fd93);
     let (mut encoder, mut record) = (Encoder::default(), Record::default());

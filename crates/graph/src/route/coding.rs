@@ -226,7 +226,7 @@ impl Record {
             }
             Packed::take_ids(input, &mut self.rest.targets)?;
         }
-        if self.edges() != edges || (from_hubs && has(NEAR)) {
+        if self.edges() != edges || self.run_lengths.contains(&0) || (from_hubs && has(NEAR)) {
             return None;
         }
         if from_hubs {
