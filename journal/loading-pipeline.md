@@ -59,6 +59,12 @@ Each cell has the seconds of three runs. The shuffle shows what the one coding g
 Reading and the peak memory were the same within the noise. Reusing the buffers of a bucket's requests, and sampling with vector instructions (`d4d88684`), together took the
 reading threads from 18 to 12 ns an edge.
 
+## On 16 machines
+
+In the first runs at `4ba5448c`, reading took 22 s on links of about 160 MB/s, and building 3.2 s. A recovery read for about 2.5 s. **The shuffle still took 2.3 s,** which one machine did not predict, and that is not traced.
+The candidates are ranges that `cut/mix.rs` has renumbered, so that a reader is not their owner; edges of hubs; and bytes of the survey that were still on their way. Counting the bytes that each member sends in the shuffle would tell.
+In one load the first worker had read its share after 11 s and the last after 24, so handing splits from slow machines to quick ones may gain more than anything above.
+
 ## After a loss
 
 A survivor keeps its spools, so only the lost share is read again. But the unread splits were assigned in runs from rank 0 on, so after a loss halfway through reading, most of the rest went to
