@@ -24,10 +24,25 @@ After a loss of power, each connection is reset only when the leader next writes
 2.5 s, and were the first choice to replace its members. Now the first loss makes the machine a suspect (`membership/machines.rs`), until one of its workers reports 100 ms after it could have failed.
 Its workers are not offered meanwhile, and the verdict waits for them. A single worker's loss then costs 0.1 s and a gap between reports more, or up to 0.7 s if only spares are left there.
 
+One of four named machines of eight workers was lost from a job of 24 workers, as processes on one busy host. The builds took turns.
+
+| Loss | Rollbacks at `049af6e5` | Seconds until it computes | Rollbacks now | Seconds |
+|---|--:|--:|--:|--:|
+| Killed 60 ms apart | 2, 2, 2 | 0.75, 0.75, 0.73 | 1, 1, 1 | 0.74, 0.73, 0.65 |
+| Frozen | 2, 2, 2 | 5.14, 5.15, 5.17 | 1, 1, 1 | 1.31, 1.24, 1.33 |
+
 Jobs are spread over machines. Sorting by exact memory would have packed them still, since machines of one type differ by a few pages, so sizes within 5% are one class. The cost is
 that a small job now uses the network.
+
+## Two known issues that had no test
+
+- A refusal for memory raised the job's footprint for good, although its figures have a margin of a quarter. It now counts only until the job has got past that superstep.
+- A job could show as running without some of its workers if its step did not look at the members, as while a cancellation waited for the log. Every step now does.
+  The one sighting, just after a takeover, was not reproduced.
 
 ## What is left
 
 - A preempted job gives up all of its workers, even if the urgent one needs few, and then resumes on the rest. A move would keep its graph in memory.
 - An urgent job is refused like any other when the queue is full.
+- `lockstep-sim --crowd` seed 870 failed the check of permits on the way to `087d112b`. An order to upload reached a worker a failure timeout after the leader had dropped it. The check seems to
+  assume that no order takes that long. This has not been traced further.

@@ -6,7 +6,9 @@
 //!
 //! | Module | Subject |
 //! |---|---|
-//! | [`coordinator`] | Leadership, membership, admission, permits, and answers to clients |
+//! | [`coordinator`] | Leadership, the leader's step, and answers to clients |
+//! | `membership` | Which workers are there, and what each is told |
+//! | `permits` | The semaphore that bounds transfers to and from the store |
 //! | `scheduler` | Which job gets which workers |
 //! | `job` | One job: its attempts, their health and staffing, checkpoints and status |
 //! | `output` | The claim on an output folder, and the commit |
@@ -15,14 +17,18 @@
 //! | [`worker`] | Finding the leader, and minding the executor |
 //! | [`io`] | Single store operations, and tasks made of several |
 
+mod action;
+mod config;
 pub mod coordinator;
 pub mod fingerprint;
 pub mod io;
 mod job;
 pub mod ledger;
 pub mod log;
+mod membership;
 mod output;
 mod periods;
+mod permits;
 mod scheduler;
 pub mod sealed;
 mod time;

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use lockstep_protocol::{CoordinatorId, Term};
 
-use super::Config;
-use super::membership::Membership;
 use super::presence::{Figures, say_farewell};
+use crate::config::Config;
 use crate::io::{Io, Task};
+use crate::membership::Membership;
 use crate::periods::SIGNAL_SPREAD;
 use crate::{GRACE, Tick};
 

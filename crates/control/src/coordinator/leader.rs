@@ -10,18 +10,19 @@ use lockstep_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-use super::desk::{Desk, View};
-use super::membership::{Membership, Standing};
-use super::permits::{Permits, Requester};
+use super::requests::{Requests, View};
 use super::retention::Retention;
 use super::uploads::Uploads;
-use super::{Config, Outbox};
+use crate::action::Outbox;
+use crate::config::Config;
 use crate::io::Io;
 use crate::job::history::Historian;
-use crate::job::status::narrator;
+use crate::job::status::event_logger;
 use crate::job::{Context, Job};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
+use crate::membership::{Liveness, Membership};
+use crate::permits::{Permits, Requester};
 use crate::scheduler::{Grant, PoolWorker, Turn, schedule};
 use crate::{ConnectionId, Tick};
 
@@ -33,7 +34,7 @@ pub(super) struct Leader {
     historians: Vec<Historian>,
     permits: Permits,
     uploads: Uploads,
-    desk: Desk,
+    requests: Requests,
     /// When the store last seemed not to answer, or this leader began.
     doubted_at: Tick,
     /// As of the last step.
@@ -50,7 +51,7 @@ impl Leader {
             historians: Vec::new(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             uploads: Uploads::default(),
-            desk: Desk::new(io),
+            requests: Requests::new(io),
             doubted_at: io.now(),
             in_doubt: false,
             is_log_held_up: false,
@@ -80,7 +81,7 @@ impl Leader {
     }
 
     pub fn resign(self, outbox: &mut Outbox) {
-        self.desk.close(outbox);
+        self.requests.close(outbox);
     }
 
     pub fn handle_work(&mut self, worker: Incarnation, work: Work) {
@@ -104,11 +105,11 @@ impl Leader {
     }
 
     pub fn handle_request(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {
-        self.desk.receive(connection, request, needs_proof);
+        self.requests.receive(connection, request, needs_proof);
     }
 
     pub fn handle_closed(&mut self, connection: ConnectionId) {
-        self.desk.forget(connection);
+        self.requests.forget(connection);
     }
 
     pub fn step(&mut self, config: &Config, log: &mut Log, membership: &mut Membership, outbox: &mut Outbox) {
@@ -144,7 +145,7 @@ impl Leader {
             in_doubt,
             peak_store_transfers,
         };
-        entries.extend(self.desk.step(&view, log, outbox));
+        entries.extend(self.requests.step(&view, log, outbox));
         if log.is_ready() && !entries.is_empty() {
             log.append(entries);
         }
@@ -159,7 +160,7 @@ impl Leader {
     fn follow_ledger(&mut self, config: &Config, ledger: &Ledger) {
         for job in self.jobs.extract_if(.., |job| ledger.jobs[job.id()].stage == Stage::Ended) {
             let record = &ledger.jobs[job.id()];
-            let _span = narrator::span(&record.tally.status).entered();
+            let _span = event_logger::span(&record.tally.status).entered();
             self.retention.clean_up_after(config, record, job.output().clone());
             self.historians.push(job.end(&record.tally.status));
         }
@@ -186,7 +187,7 @@ impl Leader {
             is_log_ready: log.is_ready(),
             store_contact: self.io.now() - self.doubted_at,
         };
-        let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
+        let cancelled: BTreeSet<&JobId> = self.requests.cancellations().collect();
         let mut entries = Vec::new();
         let open_jobs = self.jobs.iter().map(|job| job.for_scheduler(&ledger.jobs[job.id()], &context));
         let grants = schedule(&Vec::from_iter(open_jobs), &self.pool(membership));
@@ -205,11 +206,11 @@ impl Leader {
     fn pool<'a>(&self, membership: &'a Membership) -> Vec<PoolWorker<'a>> {
         let halted: FxHashSet<Incarnation> = self.jobs.iter().flat_map(Job::idle_members).collect();
         let describe = |info: &'a WorkerInfo| {
-            let standing = Some(membership.standing(info)).filter(|&it| it != Standing::Leaving)?;
+            let liveness = Some(membership.liveness(info)).filter(|&it| it != Liveness::Leaving)?;
             Some(PoolWorker {
                 info,
                 only_job: membership.only_job(info),
-                is_responsive: standing == Standing::Present,
+                is_responsive: liveness == Liveness::Present,
                 is_halted: halted.contains(&info.incarnation),
             })
         };

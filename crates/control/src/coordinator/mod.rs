@@ -6,71 +6,32 @@
 //! | Module | Subject |
 //! |---|---|
 //! | `presence`, `departure` | Beacons, when a standby bids for the lead, and leaving on notice |
-//! | `membership` | Which workers are there, and what each is told |
 //! | `leader` | The leader's step, over all jobs |
-//! | `desk` | Answers to clients |
-//! | `permits` | Turns at the store |
+//! | `requests` | Answers to clients |
 //! | `retention` | Removing what jobs leave behind |
 
 mod departure;
-mod desk;
 mod leader;
-pub(crate) mod membership;
-pub(crate) mod permits;
 mod presence;
+mod requests;
 mod retention;
 mod uploads;
 
-use std::collections::VecDeque;
 use std::ops::ControlFlow;
-use std::time::Duration;
 
-use lockstep_protocol::{
-    Beacon, Build, CoordinatorId, FromCoordinator, JobKey, Reply, Request, StoreId, Term, ToCoordinator,
-    WorkerBuild,
-};
+use lockstep_protocol::{Beacon, CoordinatorId, JobKey, Reply, Request, Term, ToCoordinator, WorkerBuild};
 
 use self::departure::Departure;
 use self::leader::Leader;
-use self::membership::Membership;
 use self::presence::{Figures, Presence};
-use crate::io::{Io, Operation, OperationId, Outcome, ProcessName};
+pub use crate::action::Action;
+use crate::action::{Outbox, reply};
+pub use crate::config::Config;
+use crate::io::{Io, OperationId, Outcome};
 use crate::ledger::{Entry, Leadership, Ledger};
 use crate::log::Log;
+use crate::membership::Membership;
 use crate::{ConnectionId, Machine, Tick};
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub store_url: String,
-    pub store_id: StoreId,
-    /// Where workers and clients reach this coordinator.
-    pub address: String,
-    /// Where it serves HTTP.
-    pub url: String,
-    /// The jobs that this coordinator starts run on workers of this build alone.
-    pub build: Build,
-    /// That build's [`lockstep_protocol::VERSION`].
-    pub protocol: u32,
-    pub failure_timeout: Duration,
-    /// The least time after which a member that nobody hears is given up. It is at most the failure timeout.
-    pub suspicion_timeout: Duration,
-    pub max_queued_jobs: u32,
-    pub max_store_transfers: Option<u32>,
-    pub store_bytes_per_second: Option<u64>,
-    /// How long an ended job stays listed, with its history.
-    pub retention: Duration,
-    /// This process, if the cluster ends with it. Its claims on outputs may then be broken once it is gone.
-    pub ephemeral: Option<ProcessName>,
-    /// The Unix time at which this process's [`Tick`] is zero. It decides nothing. It is shown, and refines the
-    /// age that the store gives an inherited job.
-    pub unix_time_at_zero: Duration,
-}
-
-impl Config {
-    pub(crate) fn unix_seconds(&self, io: &Io) -> f64 {
-        (self.unix_time_at_zero + io.clock().real.0).as_secs_f64()
-    }
-}
 
 #[derive(Debug)]
 pub enum Event {
@@ -84,21 +45,6 @@ pub enum Event {
     /// The machine is about to be taken away, as SIGTERM says.
     Notice,
 }
-
-#[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "nearly all are directives")]
-pub enum Action {
-    Send(ConnectionId, FromCoordinator),
-    /// Close the connection after what was sent on it.
-    Close(ConnectionId),
-    Perform(OperationId, Operation),
-    /// The log cannot be used, for this reason. End the process.
-    Exit(String),
-    /// End the process, with success.
-    Leave,
-}
-
-type Outbox = VecDeque<Action>;
 
 pub struct Coordinator {
     config: Config,
@@ -320,8 +266,4 @@ impl Machine for Coordinator {
     fn wake_at(&self) -> Tick {
         self.io.wake_at()
     }
-}
-
-fn reply(connection: ConnectionId, reply: Reply) -> Action {
-    Action::Send(connection, FromCoordinator::Reply(Box::new(reply)))
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use lockstep_protocol::{Beacon, CoordinatorId, JobKey, Term};
 use lockstep_store::{Error, Owned};
 
-use super::Config;
+use crate::config::Config;
 use crate::io::{Io, Operation, Task};
 use crate::ledger::Leadership;
 use crate::periods::beat_interval;

@@ -19,8 +19,8 @@ use lockstep_protocol::{Beacon, CoordinatorId, JobId, JobKey, JobSpec};
 use lockstep_store::{Error, Object, Owned};
 use tracing::Instrument;
 
-use super::Config;
 use crate::Tick;
+use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::ledger::{JobRecord, Ledger};
 use crate::log::{self, Log, Ticket};

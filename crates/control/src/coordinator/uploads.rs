@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, KeptFiles, SegmentName, Upload};
 
-use super::membership::Membership;
-use super::permits::{Permits, Requester, Transfer, Wish};
 use crate::Tick;
 use crate::job::Job;
+use crate::membership::Membership;
+use crate::permits::{Permits, Requester, Transfer, Wish};
 
 /// An amended order that crosses the report of a failure starts the upload again, until its withdrawal arrives.
 const RESTART_TIME: Duration = Duration::from_millis(200);

@@ -53,6 +53,12 @@ struct Shared {
 }
 
 /// For the machine that owns the handle.
+impl Shared {
+    fn is_pending(&self, id: OperationId) -> bool {
+        matches!(self.awaited.get(&id), Some(None))
+    }
+}
+
 impl Io {
     pub fn new(now: Tick, seed: u64) -> Io {
         let shared = Shared {
@@ -164,7 +170,7 @@ impl Io {
             _ => None,
         };
         shared.puts_in_flight.extend(written.map(|place| (id, place)));
-        self.silence.borrow_mut().begin(&shared, id, &operation);
+        self.silence.borrow_mut().begin(shared.clock.awake, |it| shared.is_pending(it), id, &operation);
         shared.unsent.push_back((id, operation));
         shared.awaited.insert(id, None);
         Pending { shared: self.shared.clone(), id }

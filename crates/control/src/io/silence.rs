@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use super::{Operation, OperationId, Shared};
+use super::operation::{Operation, OperationId};
 use crate::Tick;
 
 const NOTABLE_SILENCE: Duration = Duration::from_secs(10);
@@ -17,26 +17,32 @@ pub(super) struct Silence {
 }
 
 impl Silence {
-    pub fn begin(&mut self, shared: &Shared, id: OperationId, operation: &Operation) {
+    pub fn begin(
+        &mut self,
+        now: Tick,
+        is_pending: impl Fn(OperationId) -> bool,
+        id: OperationId,
+        operation: &Operation,
+    ) {
         if let Operation::Store { url, .. } = operation
             && url.starts_with('/')
         {
-            self.review(shared);
+            self.review(now, is_pending);
             self.calls.push((id, url.clone()));
         }
     }
 
-    pub fn complaint(&mut self, shared: &Shared) -> Option<String> {
-        self.review(shared);
+    pub fn complaint(&mut self, now: Tick, is_pending: impl Fn(OperationId) -> bool) -> Option<String> {
+        self.review(now, is_pending);
         let (_, url) = self.calls.first()?;
-        (shared.clock.awake - self.since > NOTABLE_SILENCE).then(|| format!("{url} does not answer"))
+        (now - self.since > NOTABLE_SILENCE).then(|| format!("{url} does not answer"))
     }
 
-    fn review(&mut self, shared: &Shared) {
+    fn review(&mut self, now: Tick, is_pending: impl Fn(OperationId) -> bool) {
         let before = self.calls.len();
-        self.calls.retain(|(id, _)| matches!(shared.awaited.get(id), Some(None)));
+        self.calls.retain(|(id, _)| is_pending(*id));
         if before == 0 || self.calls.len() < before {
-            self.since = shared.clock.awake;
+            self.since = now;
         }
     }
 }

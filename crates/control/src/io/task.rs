@@ -48,7 +48,8 @@ impl<T> Task<T> {
 
     /// The error that the procedure is now retrying past, or the folder that has long left it without an answer.
     pub fn obstacle(&self) -> Option<String> {
-        let silence = self.io.silence.borrow_mut().complaint(&self.io.shared.borrow());
+        let shared = self.io.shared.borrow();
+        let silence = self.io.silence.borrow_mut().complaint(shared.clock.awake, |it| shared.is_pending(it));
         silence.or_else(|| self.io.obstacle.borrow().clone())
     }
 }

@@ -12,12 +12,13 @@ use std::time::Duration;
 use lockstep_protocol::{JobSpec, PinnedInput, WorkerInfo};
 use lockstep_store::Error;
 
-use super::{Context, input, staffing};
+use super::{input, staffing};
 use crate::Tick;
-use crate::coordinator::Config;
-use crate::coordinator::membership::WAVE_GAP;
+use crate::config::Config;
 use crate::io::{Io, Task};
+use crate::job::context::Context;
 use crate::ledger::{JobRecord, Roster, Start};
+use crate::membership::WAVE_GAP;
 use crate::output::Output;
 use crate::output::claim::{self, Claim};
 use crate::scheduler::Demand;

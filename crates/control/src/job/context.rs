@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, WorkerInfo};
 
-use crate::coordinator::Config;
-use crate::coordinator::membership::Membership;
+use crate::config::Config;
 use crate::ledger::Roster;
+use crate::membership::Membership;
 use crate::scheduler::Turn;
 
 #[derive(Clone)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lockstep_protocol::{InputSpec, MOST_PARTITIONS, PinnedInput, SubmittedInput};
 use lockstep_store::{Bytes, Error};
 
-use crate::coordinator::Config;
+use crate::config::Config;
 use crate::io::{Answer, Io, Operation, Task};
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::claim::ReadOnlySpell;

@@ -42,7 +42,7 @@ use lockstep_protocol::{
 };
 
 use self::admission::{ARRIVAL_GAP, Admission, Preparation};
-pub(crate) use self::attempt::LiveAttempt;
+use self::attempt::LiveAttempt;
 use self::checkpoints::{RollCall, Sweeper};
 pub(crate) use self::context::Context;
 use self::durability::Durability;
@@ -52,15 +52,15 @@ use self::history::Historian;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
 use self::staffing::Prospects;
-use self::status::{Holdup, InheritedAge, Meter, Narrator, Unsaved};
+use self::status::{EventLogger, Holdup, InheritedAge, Meter, Unsaved};
 use self::succession::{Interrupted, Succession};
 use crate::Tick;
-use crate::coordinator::Config;
-use crate::coordinator::membership::{Membership, WAVE_GAP};
-use crate::coordinator::permits::{Transfer, Wish};
+use crate::config::Config;
 use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
+use crate::membership::{Membership, WAVE_GAP};
 use crate::output::Output;
+use crate::permits::{Transfer, Wish};
 use crate::scheduler::{Demand, OpenJob, Release};
 
 pub(crate) struct Job {
@@ -72,7 +72,7 @@ pub(crate) struct Job {
     meter: Meter,
     inherited_age: Option<InheritedAge>,
     historian: Historian,
-    narrator: Narrator,
+    event_logger: EventLogger,
     is_cancelled: bool,
     preparation: Option<Preparation>,
     attempt: Option<LiveAttempt>,
@@ -114,7 +114,7 @@ impl Job {
             meter,
             inherited_age: is_inherited.then(|| InheritedAge::look_up(io, config, record, ledger.length - 1)),
             historian: Historian::new(io, &config.store_url, ledger.term(), record, is_inherited),
-            narrator: Narrator::new(record, is_inherited),
+            event_logger: EventLogger::new(record, is_inherited),
             is_cancelled: false,
             preparation: None,
             attempt: None,
@@ -199,7 +199,7 @@ impl Job {
 
     /// For a job that has ended, whose history may not be saved yet.
     pub fn end(mut self, status: &JobStatus) -> Historian {
-        self.narrator.tell_state(status.state, status.reason.as_ref());
+        self.event_logger.log_state(status.state, status.reason.as_ref());
         self.historian
     }
 
@@ -225,8 +225,9 @@ impl Job {
             };
             free.retain(|worker| record.seats().is_empty() || attempt.rank_of(worker.incarnation).is_none());
             let context = &Context { free, ..context.clone() };
-            let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
-            self.succession.can_staff(&Prospects { record, attempt, bars, footprint, context }, &self.meter)
+            let (exclusions, footprint) = (self.monitor.exclusions(), self.meter.footprint());
+            self.succession
+                .can_staff(&Prospects { record, attempt, exclusions, footprint, context }, &self.meter)
         };
         // Workers arrive one by one, and each alone may be enough for a later job.
         let gap = if record.start.is_some() { WAVE_GAP } else { ARRIVAL_GAP };
@@ -290,7 +291,7 @@ impl Job {
         self.durability.take_if(|_| !record.may_compute());
         if let Some(durability) = self.durability.as_mut().filter(|_| record.start.is_some()) {
             let attempt = self.attempt.as_mut().or(self.committed_attempt.as_mut());
-            durability.step(record, attempt, self.monitor.bars(), self.meter.age(), context);
+            durability.step(record, attempt, self.monitor.exclusions(), self.meter.age(), context);
         }
         let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
@@ -328,7 +329,7 @@ impl Job {
             events.push(JobEvent::Recounted);
         }
         let (state, reason) = self.meter.state();
-        self.meter.span().in_scope(|| self.narrator.tell_state(state, reason));
+        self.meter.span().in_scope(|| self.event_logger.log_state(state, reason));
         self.historian.step(record, self.attempt.as_ref(), &self.meter, context.membership);
         // Until the files that it names have been seen, an entry waits as it does for a busy log.
         let files = events.iter().flat_map(checkpoints::files_of);
@@ -364,7 +365,7 @@ impl Job {
     /// Acts on whatever the log has decided since the last step, or before this leader's time.
     fn follow(&mut self, record: &JobRecord, context: &Context) {
         self.keeps_workers = !record.seats().is_empty();
-        self.narrator.tell_checkpoint(self.io.now(), record);
+        self.event_logger.log_checkpoint(self.io.now(), record);
         if record.stage != Stage::Active {
             let inherit = || LiveAttempt::new(&self.io, context.config, record, &self.output, true);
             let inherited = (self.live_attempt().is_none() && self.keeps_workers).then(inherit);
@@ -379,13 +380,13 @@ impl Job {
             // A move may have turned into a rollback.
             if self.meter.follow_attempt(record) {
                 attempt.count_as_rollback();
-                self.narrator.tell_attempt(record);
+                self.event_logger.log_attempt(record);
             }
             return;
         }
         let is_inherited = self.preparation.take().is_none() && self.attempt.is_none();
         if !is_inherited {
-            self.narrator.tell_attempt(record);
+            self.event_logger.log_attempt(record);
         }
         if let Some(over) = &self.attempt {
             self.succession.end_attempt(over);
@@ -577,8 +578,8 @@ impl Job {
             return None;
         }
         let attempt = self.attempt.as_mut().expect("the caller has checked");
-        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
-        let prospects = Prospects { record, attempt, bars, footprint, context };
+        let (exclusions, footprint) = (self.monitor.exclusions(), self.meter.footprint());
+        let prospects = Prospects { record, attempt, exclusions, footprint, context };
         let step = match may_move {
             true => {
                 let leaver =

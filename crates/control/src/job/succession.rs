@@ -135,8 +135,8 @@ impl Succession {
     }
 
     fn decide(&mut self, job: &mut Interrupted, context: &Context) -> Next {
-        let (record, attempt, bars) = (job.record, &*job.attempt, job.monitor.bars());
-        let prospects = Prospects { record, attempt, bars, footprint: job.meter.footprint(), context };
+        let (record, attempt, exclusions) = (job.record, &*job.attempt, job.monitor.exclusions());
+        let prospects = Prospects { record, attempt, exclusions, footprint: job.meter.footprint(), context };
         let staffing = self.vacancies.fill(&self.io, &prospects, job.meter, job.pace);
         let (roster, falls_back, starts_over) = match staffing {
             Staffing::Impossible(reason) => return Next::Fail(reason),
@@ -158,7 +158,8 @@ impl Succession {
         let resume_from = match starts_over {
             true => stored,
             false => {
-                match job.durability.choose((record, attempt), (&roster, bars), stored, stake, context) {
+                match job.durability.choose((record, attempt), (&roster, exclusions), stored, stake, context)
+                {
                     Resumption::From(checkpoint) => checkpoint,
                     Resumption::Wait(need) => return Next::Wait(need),
                 }

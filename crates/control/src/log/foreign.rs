@@ -9,7 +9,7 @@ use lockstep_protocol::{JobId, JobKey};
 use lockstep_store::Error;
 use serde::Deserialize;
 
-use super::path;
+use super::layout::path;
 use crate::io::Io;
 use crate::sealed;
 

@@ -14,8 +14,8 @@ use lockstep_protocol::{Beacon, LogEnd};
 use lockstep_store::outputs::if_readable;
 use lockstep_store::{Bytes, Error};
 
+use super::layout::{FOLDER, MOST_READS_AT_ONCE, path};
 use super::link::{self, Cursor, Evidence};
-use super::{FOLDER, MOST_READS_AT_ONCE, path};
 use crate::io::Io;
 use crate::sealed::has_checksum;
 

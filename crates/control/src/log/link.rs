@@ -10,7 +10,7 @@ use lockstep_protocol::{Beacon, LogEnd};
 use lockstep_store::{Bytes, Error};
 use serde::{Deserialize, Serialize};
 
-use super::path;
+use super::layout::path;
 use crate::ledger::Entry;
 use crate::sealed::{FORMAT, Unreadable, checksum_of, seal, unseal_strictly};
 

@@ -13,6 +13,7 @@
 
 pub mod foreign;
 mod integrity;
+mod layout;
 mod link;
 mod readable;
 
@@ -24,6 +25,9 @@ use lockstep_protocol::LogEnd;
 use lockstep_store::{Bytes, Error};
 
 use self::integrity::Versions;
+pub(crate) use self::layout::FOLDER;
+use self::layout::MOST_READS_AT_ONCE;
+pub use self::layout::path;
 use self::link::{Cursor, Link};
 pub use self::link::{decode, encode, encode_after, fault, needs_migration};
 pub(crate) use self::readable::check_readable;
@@ -33,20 +37,12 @@ use crate::periods::{beat_interval, scrub_interval};
 use crate::sealed;
 use crate::time::Tick;
 
-const MOST_READS_AT_ONCE: u64 = 64;
-
 /// A reader holds no more entries than this before it applies or drops them, since the log grows for the store's whole life.
 /// Batches that double up to [`MOST_READS_AT_ONCE`] add up to it exactly.
 const LONGEST_STRETCH: usize = 256;
 
 /// An append that takes longer than this is worth telling users about.
 const SLOW_APPEND: Duration = Duration::from_secs(2);
-
-pub(crate) const FOLDER: &str = "log";
-
-pub fn path(position: u64) -> String {
-    format!("{FOLDER}/{position:012}")
-}
 
 /// The objects at consecutive positions.
 type Stretch = Vec<Link>;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Output, keys, uploads};
 use crate::Tick;
-use crate::coordinator::Config;
+use crate::config::Config;
 use crate::io::{Io, Operation, ProcessName};
 use crate::ledger::JobRecord;
 use crate::log::foreign::{self, Fate};
@@ -112,7 +112,7 @@ pub(super) async fn check_not_nested(io: &Io, output: &Output) -> Result<(), Err
         // These folders may be strangers', so nothing is deleted there, and all their claims share one deadline.
         let deadline = io.now() + CLAIMANT_PATIENCE;
         for key in keys(&names.unwrap_or_default(), CLAIM_PREFIX) {
-            if let Standing::Live(rival) = judge(io, outer, key, deadline).await? {
+            if let Liveness::Live(rival) = judge(io, outer, key, deadline).await? {
                 return Err(rival.refusal(output, outer));
             }
         }
@@ -148,29 +148,29 @@ async fn first_rival(io: &Io, output: &Output, own: Option<JobKey>) -> Result<Op
     let names = io.persist(|| output.companions(io)).await?;
     for key in keys(&names, CLAIM_PREFIX).into_iter().filter(|key| Some(*key) != own) {
         match judge(io, output, key, io.now() + CLAIMANT_PATIENCE).await? {
-            Standing::Live(rival) => return Ok(Some(rival)),
-            Standing::Stale(submission) => {
+            Liveness::Live(rival) => return Ok(Some(rival)),
+            Liveness::Stale(submission) => {
                 tracing::info!("breaking the stale claim {}", output.url_of(&output.claim(key)));
                 release(io, output, key, submission).await?;
             }
-            Standing::Gone => {}
+            Liveness::Gone => {}
         }
     }
     Ok(None)
 }
 
-enum Standing {
+enum Liveness {
     Live(Rival),
     /// Every ground for this is for ever, so it does no harm to act on it much later.
     Stale(Option<SubmissionKey>),
     Gone,
 }
 
-async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<Standing, Error> {
+async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<Liveness, Error> {
     let store = output.parent(io);
     let claim = match io.persist(|| store.peek(&output.claim(key), MOST_CLAIM_BYTES)).await {
-        Err(Error::NotFound(_)) => return Ok(Standing::Gone),
-        Ok(content) if content.trim_ascii() == ABANDONED.as_bytes() => return Ok(Standing::Stale(None)),
+        Err(Error::NotFound(_)) => return Ok(Liveness::Gone),
+        Ok(content) if content.trim_ascii() == ABANDONED.as_bytes() => return Ok(Liveness::Stale(None)),
         content => serde_json::from_slice::<Claim>(&content?).ok(),
     };
     let (holder, fate) = match &claim {
@@ -181,8 +181,8 @@ async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<
         None => ("an unknown job".to_owned(), Fate::MayBeOpen),
     };
     Ok(match fate {
-        Fate::Ended => Standing::Stale(claim.and_then(|it| it.submission)),
-        fate => Standing::Live(Rival { key, holder, is_unrecorded: fate == Fate::Unrecorded }),
+        Fate::Ended => Liveness::Stale(claim.and_then(|it| it.submission)),
+        fate => Liveness::Live(Rival { key, holder, is_unrecorded: fate == Fate::Unrecorded }),
     })
 }
 

@@ -10,7 +10,7 @@ use lockstep_store::outputs::SUCCESS;
 use super::retry::{PATIENCE, outlast};
 use super::rivals::{Claim, check_not_nested, check_unrivalled};
 use super::{Output, receipt};
-use crate::coordinator::Config;
+use crate::config::Config;
 use crate::io::Io;
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::log::{self, read_ledger};

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use lockstep_protocol::{CoordinatorId, FromCoordinator, Term, ToCoordinator, WorkerInfo};
 
+use super::action::{Action, Outbox};
 use super::lineage::Verdict;
-use super::{Action, Outbox};
 use crate::io::{Io, Task};
 use crate::periods::{heartbeat_interval, stall_time};
 use crate::{ConnectionId, Tick};

@@ -15,9 +15,9 @@ use lockstep_protocol::{
 };
 use lockstep_store::Error;
 
+use super::action::{Action, Outbox};
 use super::contact::{Contact, Dialler};
 use super::lineage::{self, Lineage, Verdict};
-use super::{Action, Outbox};
 use crate::io::{Io, Task};
 use crate::periods::{beat_interval, heartbeat_interval, report_gap, search_spread};
 use crate::{ConnectionId, Tick};

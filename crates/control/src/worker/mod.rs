@@ -10,6 +10,7 @@
 //! over from there, even if it has been halted. The worker exits as soon as its job has let it go or can gain nothing from it,
 //! and within [`Config::notice`] whatever happens.
 
+mod action;
 mod contact;
 mod coordinators;
 mod input_check;
@@ -17,20 +18,21 @@ mod lineage;
 mod post;
 mod verifier;
 
-use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use lockstep_checkpoint::keeper::{self, Keeper, Room};
 use lockstep_protocol::{
     Build, Directive, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, Phase, Progress, Reached,
-    Report, Resources, ToCoordinator, ToExecutor, Trouble, WorkerInfo,
+    Report, Resources, Trouble, WorkerInfo,
 };
 
+use self::action::Outbox;
+pub use self::action::{Action, ExecutorId};
 use self::coordinators::Coordinators;
 use self::post::Post;
 use self::verifier::Verifier;
-use crate::io::{Io, Operation, OperationId, Outcome};
+use crate::io::{Io, OperationId, Outcome};
 use crate::{ConnectionId, Machine, Tick};
 
 /// What is left of the notice for stopping the executor and the process, on a machine that may be busy.
@@ -64,10 +66,6 @@ pub struct Config {
     pub only_job: Option<JobId>,
 }
 
-/// Names one of a worker's executors. At most one is at work, but a dead one's last words may come late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ExecutorId(pub u64);
-
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "events are handled one at a time")]
 pub enum Event {
@@ -86,23 +84,6 @@ pub enum Event {
     /// The machine is about to be taken away, as SIGTERM says.
     Notice,
 }
-
-#[derive(Debug)]
-pub enum Action {
-    /// Connect to this address. What is sent meanwhile waits for the connection.
-    Dial(ConnectionId, String),
-    Send(ConnectionId, ToCoordinator),
-    Close(ConnectionId),
-    Perform(OperationId, Operation),
-    StartExecutor(ExecutorId),
-    Instruct(ExecutorId, ToExecutor),
-    KillExecutor(ExecutorId),
-    Files(keeper::Action),
-    /// End the process, with success.
-    Leave,
-}
-
-type Outbox = VecDeque<Action>;
 
 pub struct Worker {
     io: Io,

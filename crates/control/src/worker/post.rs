@@ -9,8 +9,8 @@ use lockstep_protocol::{
     Assignment, Duty, JobId, JobKey, JobSetup, Orders, Progress, Resources, Share, ToExecutor, Trouble, Work,
 };
 
+use super::action::{Action, ExecutorId, Outbox};
 use super::input_check::InputCheck;
-use super::{Action, ExecutorId, Outbox};
 use crate::Tick;
 use crate::io::Io;
 use crate::periods::report_gap;

@@ -20,13 +20,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::briefing::Briefing;
 pub(super) use self::briefing::number_machines;
 use crate::Tick;
-use crate::coordinator::Config;
-use crate::coordinator::membership::{Membership, Standing};
-use crate::coordinator::permits::{Transfer, Wish};
+use crate::config::Config;
 use crate::io::Io;
 use crate::ledger::{JobRecord, Plan, Seat};
+use crate::membership::{Liveness, Membership};
 use crate::output::Output;
 use crate::periods::{beat_interval, longest_report_gap, wait_report_limit};
+use crate::permits::{Transfer, Wish};
 
 pub(crate) struct LiveAttempt {
     io: Io,
@@ -394,12 +394,12 @@ impl LiveAttempt {
     }
 
     pub(super) fn is_lost(&self, rank: Rank, membership: &Membership) -> bool {
-        membership.standing(self.worker(rank)) == Standing::Lost
+        membership.liveness(self.worker(rank)) == Liveness::Lost
     }
 
     /// The members that have been given notice, ascending.
     pub(super) fn leavers(&self, membership: &Membership) -> impl Iterator<Item = Rank> {
-        self.ranks().filter(|&rank| membership.standing(self.worker(rank)) == Standing::Leaving)
+        self.ranks().filter(|&rank| membership.liveness(self.worker(rank)) == Liveness::Leaving)
     }
 
     pub(super) fn work(&self, rank: Rank) -> Option<&Work> {

@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 
 pub(super) use self::roll_call::{Findings, RollCall, look};
 pub(super) use self::sweeper::Sweeper;
-use super::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord};
 
 /// What the members' reports add to the record. Graph files are logged together once they are all there,

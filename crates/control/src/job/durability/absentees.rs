@@ -8,9 +8,9 @@ use std::time::Duration;
 use lockstep_protocol::{Incarnation, WorkerInfo};
 
 use crate::Tick;
-use crate::coordinator::membership::await_closed_port;
 use crate::io::{Io, Task};
-use crate::job::Context;
+use crate::job::context::Context;
+use crate::membership::await_closed_port;
 
 /// A worker that is silent, and not known to be dead, is waited for this many failure timeouts, however little is at stake.
 const LEAST_TIMEOUTS: u32 = 2;

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use lockstep_checkpoint::{Census, Placement, Site};
 use lockstep_protocol::{CheckpointId, CheckpointName, Incarnation, KeptFiles, Protect, Rank, WorkerInfo};
 
-use crate::coordinator::membership::{Membership, Standing};
 use crate::ledger::JobRecord;
+use crate::membership::{Liveness, Membership};
 
 /// What a worker is good for.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,7 +42,7 @@ impl<'a> Catalogue<'a> {
             let is_staying = role == Role::Keeper
                 && files.cannot_keep.is_none()
                 && record.may_use(membership.only_job(worker))
-                && membership.standing(worker) != Standing::Leaving;
+                && membership.liveness(worker) != Liveness::Leaving;
             sites.push(Site { address: &worker.address, machine: &worker.machine, zone, is_staying, files });
             workers.push(worker);
         }

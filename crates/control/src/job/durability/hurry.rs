@@ -5,7 +5,7 @@ use std::time::Duration;
 use lockstep_protocol::{CheckpointName, Phase};
 
 use crate::Tick;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 
 /// One attempt that dies before its first checkpoint is bad luck. This many in a row are a pattern.
 const FRUITLESS_ATTEMPTS_BEFORE_HURRY: u32 = 2;

@@ -16,6 +16,7 @@
 mod absentees;
 mod catalogue;
 mod hurry;
+mod levels;
 mod protection;
 mod retention;
 mod second_opinion;
@@ -33,15 +34,17 @@ use rustc_hash::FxHashMap;
 use self::absentees::Absentees;
 use self::catalogue::{Catalogue, Role};
 use self::hurry::Hurry;
+use self::levels::{Levels, Urgency};
 use self::protection::Protection;
 use self::retention::Retention;
 use self::upload::Uploader;
-use super::staffing::Bars;
-use super::{Context, LiveAttempt};
+use super::staffing::Exclusions;
 use crate::Tick;
-use crate::coordinator::membership::Standing;
 use crate::io::Io;
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 use crate::ledger::{JobRecord, Roster, Stage};
+use crate::membership::Liveness;
 use crate::periods::review_gap;
 
 /// A new leader releases only what a protected checkpoint has superseded for this many failure timeouts. Until it has
@@ -50,24 +53,6 @@ const TAKEOVER_TIMEOUTS: u32 = 4;
 
 /// A checkpoint is passed over once so many attempts could not read it from workers that report it.
 const MOST_FAILED_READS: u32 = 3;
-
-/// The newest checkpoint at each level on the live workers.
-#[derive(Clone, Copy, Default)]
-struct Levels {
-    local: Option<CheckpointName>,
-    protected: Option<CheckpointName>,
-    /// How many machines may be lost without that one. It is 0 if at most one worker stays.
-    tolerance: usize,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Urgency {
-    Routine,
-    /// The next checkpoint is not to wait for its interval.
-    Soon,
-    /// No newer checkpoint will come for now, so work on an older one is dropped.
-    Final,
-}
 
 /// Where the next attempt resumes.
 pub(super) enum Resumption {
@@ -175,7 +160,7 @@ impl Durability {
         &mut self,
         record: &JobRecord,
         mut attempt: Option<&mut LiveAttempt>,
-        bars: &Bars,
+        exclusions: &Exclusions,
         job_age: Duration,
         context: &Context,
     ) {
@@ -185,7 +170,7 @@ impl Durability {
             return;
         }
         let catalogue = Catalogue::new(record, context.membership, |worker| {
-            let is_cut_off = bars.is_cut_off(worker) || self.protection.avoids(&worker.address);
+            let is_cut_off = exclusions.is_cut_off(worker) || self.protection.avoids(&worker.address);
             if is_cut_off { Role::Source } else { Role::Keeper }
         });
         self.next_review = self.io.now() + review_gap(catalogue.workers.len() as u32);
@@ -210,7 +195,7 @@ impl Durability {
             self.orders.insert(worker.incarnation, FileOrders { release, shed, is_needed, ..orders });
         }
         if let Some(attempt) = attempt.as_mut() {
-            self.brief(attempt, record, bars, context);
+            self.brief(attempt, record, exclusions, context);
             if let Some((worker, order)) = second_opinion::seek(&catalogue, attempt) {
                 self.orders.entry(worker).or_default().verify = Some(order);
             }
@@ -253,7 +238,7 @@ impl Durability {
             Some(_) => Duration::ZERO,
             None => self.hurry.longest_interval().unwrap_or(Duration::MAX),
         };
-        let is_leaving = |worker| context.membership.standing(worker) == Standing::Leaving;
+        let is_leaving = |worker| context.membership.liveness(worker) == Liveness::Leaving;
         let has_leavers = catalogue.workers.iter().copied().any(is_leaving);
         let is_finished = attempt.is_some_and(|it| it.furthest_phase() >= Phase::Halted);
         if is_finished && !std::mem::replace(&mut self.is_finished, true) {
@@ -343,7 +328,7 @@ impl Durability {
         context: &Context,
     ) -> bool {
         let record = catalogue.record;
-        let is_leaving = context.membership.standing(worker) == Standing::Leaving;
+        let is_leaving = context.membership.liveness(worker) == Liveness::Leaving;
         let is_needed = |name: CheckpointName| {
             let is_safe = record.spec.checkpoint_every == Some(0)
                 || Some(name) <= self.levels.protected.max(catalogue.stored());
@@ -359,7 +344,13 @@ impl Durability {
             .any(is_needed)
     }
 
-    fn brief(&mut self, attempt: &mut LiveAttempt, record: &JobRecord, bars: &Bars, context: &Context) {
+    fn brief(
+        &mut self,
+        attempt: &mut LiveAttempt,
+        record: &JobRecord,
+        exclusions: &Exclusions,
+        context: &Context,
+    ) {
         // The next attempt goes back to what its entry names, whatever has been protected since.
         let is_chosen = |name: &CheckpointName| self.proposed.iter().all(|&it| it >= Some(*name));
         let protected = self.levels.protected.filter(|name| self.levels.tolerance > 0 && is_chosen(name));
@@ -373,7 +364,8 @@ impl Durability {
             self.uploader.target().is_some(),
         );
         if let Some(name) = attempt.checkpoint_being_restored() {
-            let role_of = |it: &WorkerInfo| if bars.is_cut_off(it) { Role::Excluded } else { Role::Source };
+            let role_of =
+                |it: &WorkerInfo| if exclusions.is_cut_off(it) { Role::Excluded } else { Role::Source };
             let catalogue = Catalogue::new(record, context.membership, role_of);
             let census = catalogue.census(name);
             // An attempt does not outlast a member, so a segment that a member has needs no other source.
@@ -393,14 +385,14 @@ impl Durability {
     pub fn choose(
         &mut self,
         (record, attempt): (&JobRecord, &LiveAttempt),
-        (roster, bars): (&Roster, &Bars),
+        (roster, exclusions): (&Roster, &Exclusions),
         stored: Option<CheckpointName>,
         stake: impl Fn(u64) -> Duration,
         context: &Context,
     ) -> Resumption {
         let is_seated = |worker: &WorkerInfo| roster.seats.iter().any(|seat| seat.worker == *worker);
         let role_of =
-            |it: &_| if bars.is_cut_off(it) && !is_seated(it) { Role::Excluded } else { Role::Source };
+            |it: &_| if exclusions.is_cut_off(it) && !is_seated(it) { Role::Excluded } else { Role::Source };
         let catalogue = Catalogue::new(record, context.membership, role_of);
         let is_passed_over = |name| {
             let failed_reads = self.failed_reads.get(&name).unwrap_or(&0);

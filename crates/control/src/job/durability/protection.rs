@@ -9,7 +9,7 @@ use std::time::Duration;
 use lockstep_protocol::{CheckpointName, Incarnation, Protect, TransferFailure};
 
 use super::catalogue::Catalogue;
-use super::{Levels, Urgency};
+use super::levels::{Levels, Urgency};
 use crate::Tick;
 use crate::io::Io;
 

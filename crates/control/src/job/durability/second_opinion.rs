@@ -4,7 +4,7 @@ use lockstep_protocol::{Incarnation, SegmentName, WorkerInfo};
 
 use super::catalogue::Catalogue;
 use super::upload;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 
 /// Tells the `attempt` of a verdict, or returns the worker that is to give one, with the segment and its path. If no worker can,
 /// nobody vouches for the file.

@@ -18,7 +18,7 @@ use lockstep_protocol::{
 };
 
 use super::catalogue::Catalogue;
-use super::{Levels, Urgency};
+use super::levels::{Levels, Urgency};
 use crate::Tick;
 use crate::io::Io;
 use crate::ledger::JobRecord;

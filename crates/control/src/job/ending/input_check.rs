@@ -10,9 +10,10 @@ use lockstep_protocol::{InputView, Rank};
 use lockstep_store::Error;
 
 use crate::Tick;
-use crate::coordinator::Config;
+use crate::config::Config;
 use crate::io::{Io, Task};
-use crate::job::{LiveAttempt, input};
+use crate::job::attempt::LiveAttempt;
+use crate::job::input;
 use crate::ledger::JobRecord;
 
 const MOST_WITNESSES: usize = 3;

@@ -22,10 +22,10 @@ use lockstep_store::Error;
 
 pub(super) use self::precommit::Precommit;
 pub(super) use self::recognition::Recognition;
-use super::Context;
 use super::status::Meter;
 use crate::Tick;
 use crate::io::{Io, Task};
+use crate::job::context::Context;
 use crate::ledger::{JobEvent, JobRecord, Stage};
 use crate::output::marker::Marker;
 use crate::output::publication::{self, Escape, Publication, Setback};

@@ -6,9 +6,9 @@ use lockstep_protocol::JobState;
 use lockstep_store::Error;
 
 use super::input_check::InputCheck;
-use crate::coordinator::Config;
+use crate::config::Config;
 use crate::io::{Io, Task};
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::status::Meter;
 use crate::ledger::{Commit, JobEvent, JobRecord};
 use crate::output::Output;

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{PartitionId, Rank, WorkerInfo};
 
-use super::Eviction;
+use super::verdict::Eviction;
 use crate::job::context::Context;
 use crate::job::staffing::Prospects;
 use crate::ledger::{JobRecord, Tally};

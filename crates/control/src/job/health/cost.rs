@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::ledger::JobRecord;
 

@@ -22,13 +22,15 @@ use super::newcomers::Newcomers;
 use super::silence::Silences;
 use super::slow_links::SlowLinks;
 use super::store_silence::StoreSilence;
-use super::{Eviction, Health, Verdict};
+use super::verdict::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
+use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::{self, Findings};
-use crate::job::staffing::{Bars, Crowding, Prospects};
+use crate::job::context::Context;
+use crate::job::input;
+use crate::job::staffing::{Crowding, Exclusions, Prospects};
 use crate::job::status::Meter;
-use crate::job::{Context, LiveAttempt, input};
 use crate::ledger::JobRecord;
 
 /// Lets workers that were killed together be noticed together.
@@ -92,7 +94,7 @@ impl Diagnosis {
         record: &JobRecord,
         attempt: &LiveAttempt,
         (handover, slow_links, silences): (Handover, &SlowLinks, &Silences),
-        (bars, backoff): (&mut Bars, &mut Backoff),
+        (exclusions, backoff): (&mut Exclusions, &mut Backoff),
         (context, meter): (&Context, &mut Meter),
     ) -> Health {
         let computed = meter.tally().status.seconds.compute;
@@ -168,9 +170,9 @@ impl Diagnosis {
             return Health::Failing(reason);
         }
         if evidence.has_input_fault {
-            let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
+            let prospects = Prospects { record, attempt, exclusions, footprint: meter.footprint(), context };
             match self.input_faults.judge(io, &prospects) {
-                Ok(remedy) => remedy.apply(bars, attempt, io.now(), timeout),
+                Ok(remedy) => remedy.apply(exclusions, attempt, io.now(), timeout),
                 Err(health) => return health,
             }
         }
@@ -180,7 +182,7 @@ impl Diagnosis {
         let mut verdicts = vec![unfit];
         let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
         let was_outage = silences.was_shared(io.now(), timeout);
-        let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
+        let prospects = Prospects { record, attempt, exclusions, footprint: meter.footprint(), context };
         if suspects_newcomers
             && !was_outage
             && let Some(verdict) = self.newcomers.blame(&evidence.links, &prospects)
@@ -189,12 +191,12 @@ impl Diagnosis {
         } else if links_persist
             && !self.links.are_excused(&evidence.links, &slow_machines, attempt, was_outage)
         {
-            verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, bars));
+            verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, exclusions));
             backoff.count_eviction(io.now(), None);
         } else if evidence.only_links {
             backoff.count_relapse();
         }
-        verdicts.iter().for_each(|verdict| verdict.impose(bars, attempt, io.now(), timeout));
+        verdicts.iter().for_each(|verdict| verdict.impose(exclusions, attempt, io.now(), timeout));
         if evidence.only_links {
             self.links.count(&evidence.links, attempt);
         }
@@ -216,17 +218,17 @@ impl Diagnosis {
             (Kind::Crash, &mut self.crashes, &evidence.crashes),
             (Kind::Overflow, &mut self.overflows, &evidence.overflows),
         ] {
-            let prospects = Prospects { record, attempt, bars, footprint: meter.footprint(), context };
+            let prospects = Prospects { record, attempt, exclusions, footprint: meter.footprint(), context };
             match blame.judge(kind, troubled, &prospects, (has_loaded, meter.tally())) {
                 Ruling::Evict(evictions) => {
-                    let (bars_machines, crowding) =
+                    let (excludes_machines, crowding) =
                         (kind == Kind::Crash, crowding(true).filter(|_| kind == Kind::Overflow));
-                    let verdict = Verdict { evictions, bars_machines, crowding, ..Verdict::default() };
-                    verdict.impose(bars, attempt, io.now(), timeout)
+                    let verdict = Verdict { evictions, excludes_machines, crowding, ..Verdict::default() };
+                    verdict.impose(exclusions, attempt, io.now(), timeout)
                 }
-                Ruling::Swap(pairs) => {
-                    bars.swaps.extend(pairs.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)))
-                }
+                Ruling::Swap(pairs) => exclusions
+                    .swaps
+                    .extend(pairs.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation))),
                 Ruling::Fail(attempts) => {
                     let reason = explain_failure(kind, &troubled[0], attempts, attempt);
                     return self.verdict.insert(Health::Hopeless(reason)).clone();

@@ -2,11 +2,11 @@
 
 use lockstep_protocol::{InputFault, Phase, Rank, Trouble};
 
-use super::Eviction;
 use super::handover::Handover;
 use super::links::Complaint;
-use crate::coordinator::membership::{Membership, Standing};
-use crate::job::LiveAttempt;
+use super::verdict::Eviction;
+use crate::job::attempt::LiveAttempt;
+use crate::membership::{Liveness, Membership};
 
 #[derive(Default)]
 pub(super) struct Evidence {
@@ -70,16 +70,16 @@ impl Evidence {
         for (rank, seat) in attempt.ranks().zip(attempt.seats()) {
             let has_finished =
                 attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
-            match membership.standing(&seat.worker) {
-                Standing::Lost if !has_finished || !evidence.links.is_empty() => evidence.lost.push(rank),
-                Standing::Leaving
+            match membership.liveness(&seat.worker) {
+                Liveness::Lost if !has_finished || !evidence.links.is_empty() => evidence.lost.push(rank),
+                Liveness::Leaving
                     if (handover.lets_leavers_go() && !has_finished) || !evidence.links.is_empty() =>
                 {
                     evidence.lost.push(rank);
                     evidence.leaving += 1;
                 }
-                Standing::Quiet | Standing::Expected => evidence.anyone_in_doubt = true,
-                Standing::Lost | Standing::Leaving | Standing::Present => {}
+                Liveness::Quiet | Liveness::Expected => evidence.anyone_in_doubt = true,
+                Liveness::Lost | Liveness::Leaving | Liveness::Present => {}
             }
         }
         evidence.anyone_in_doubt |=

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Phase, Rank};
 
-use super::Departure;
+use super::verdict::Departure;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::pace::Pace;

@@ -11,11 +11,11 @@ use lockstep_protocol::{InputFault, Rank, Trouble, WorkerInfo};
 use lockstep_store::split_url;
 
 use super::blame::Sites;
-use super::{Eviction, Health, Verdict};
+use super::verdict::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
-use crate::job::LiveAttempt;
-use crate::job::staffing::{Bars, Prospects};
+use crate::job::attempt::LiveAttempt;
+use crate::job::staffing::{Exclusions, Prospects};
 
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 
@@ -53,10 +53,16 @@ pub(super) struct Remedy {
 }
 
 impl Remedy {
-    pub fn apply(&self, bars: &mut Bars, attempt: &LiveAttempt, now: Tick, failure_timeout: Duration) {
-        self.pardoned.iter().for_each(|worker| bars.lift(worker.incarnation, &worker.machine));
-        bars.swaps.extend(self.swaps.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)));
-        self.verdict.impose(bars, attempt, now, failure_timeout);
+    pub fn apply(
+        &self,
+        exclusions: &mut Exclusions,
+        attempt: &LiveAttempt,
+        now: Tick,
+        failure_timeout: Duration,
+    ) {
+        self.pardoned.iter().for_each(|worker| exclusions.lift(worker.incarnation, &worker.machine));
+        exclusions.swaps.extend(self.swaps.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)));
+        self.verdict.impose(exclusions, attempt, now, failure_timeout);
     }
 }
 
@@ -161,7 +167,7 @@ impl Sites {
             let eviction =
                 |(rank, it): (Rank, &Complaint)| (rank, format!("cannot read the input: {}", it.why));
             let evictions: Vec<Eviction> = struck.map(eviction).collect();
-            let verdict = Verdict { evictions, bars_machines: self.are_machines, ..Verdict::default() };
+            let verdict = Verdict { evictions, excludes_machines: self.are_machines, ..Verdict::default() };
             return Some(Remedy { verdict, ..Remedy::default() });
         }
         // Splits are dealt by rank, so a member that changes ranks with a reader gives the second opinion.

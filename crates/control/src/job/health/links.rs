@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, Rank};
 
+use super::loss;
 use super::slow_links::testimony::Machine;
+use super::verdict::Verdict;
 use super::vertex_cover::{small_vertex_cover, vertex_cover};
-use super::{Verdict, loss};
-use crate::job::LiveAttempt;
-use crate::job::staffing::Bars;
+use crate::job::attempt::LiveAttempt;
+use crate::job::staffing::Exclusions;
 use crate::periods::{heartbeat_interval, report_gap};
 
 const MOST_RETRIES: u32 = 2;
@@ -61,7 +62,7 @@ impl BrokenLinks {
         follow_an_outage: bool,
     ) -> bool {
         let cost_several = || {
-            let verdicts = self.clone().blame(complaints, slow_machines, attempt, &mut Bars::default());
+            let verdicts = self.clone().blame(complaints, slow_machines, attempt, &mut Exclusions::default());
             let evicted = BTreeSet::from_iter(verdicts.iter().flat_map(|it| &it.evictions).map(|it| it.0));
             let routes = attempt.routes();
             let are_apart = |&a: &Rank, &b: &Rank| routes.is_one_machine() || !routes.share_a_machine(a, b);
@@ -108,7 +109,7 @@ impl BrokenLinks {
         complaints: &[Complaint],
         slow_machines: &[Machine],
         attempt: &LiveAttempt,
-        bars: &mut Bars,
+        exclusions: &mut Exclusions,
     ) -> [Verdict; 2] {
         let end = |rank| {
             let worker = attempt.worker(rank);
@@ -155,11 +156,11 @@ impl BrokenLinks {
         workers.extend(small_vertex_cover(others.into_iter().filter(is_left).collect()));
         for end in self.lasting.iter().flat_map(|(a, b)| [a, b]) {
             if !is_on_those(end) && !workers.contains(&end.worker) {
-                bars.lift(end.worker, &end.machine);
+                exclusions.lift(end.worker, &end.machine);
             }
         }
-        [true, false].map(|bars_machines| {
-            let eviction = |rank| match (end(rank), bars_machines) {
+        [true, false].map(|excludes_machines| {
+            let eviction = |rank| match (end(rank), excludes_machines) {
                 (end, true) => is_on_those(&end).then(|| {
                     (rank, format!("is on machine {}, which cannot reach all of its peers", end.machine))
                 }),
@@ -169,7 +170,7 @@ impl BrokenLinks {
             };
             Verdict {
                 evictions: attempt.ranks().filter_map(eviction).collect(),
-                bars_machines,
+                excludes_machines,
                 are_cut_off: true,
                 pace: None,
                 crowding: None,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lockstep_protocol::{Comparison, Packets};
 
 use super::slow_links::testimony::{Machine, median};
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 
 /// A path is lossy if this share of its packets was retransmitted, and this many times the share of the other
 /// machines' paths to or from the same peer. TCP itself causes some loss wherever it fills a queue.

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 
 use lockstep_protocol::{Attempt, CheckpointId, Incarnation, Rank};
 
-use super::Eviction;
+use super::verdict::Eviction;
 use crate::io::{Io, Task};
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 
 /// The leader's own cache may hide real damage, so after this many attempts another worker must find the file sound too.
 const MOST_DOUBTED_ATTEMPTS: u32 = 3;

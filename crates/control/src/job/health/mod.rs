@@ -37,6 +37,7 @@ mod silence;
 mod slow_links;
 mod store_silence;
 mod stranded;
+mod verdict;
 mod vertex_cover;
 
 use std::collections::BTreeSet;
@@ -53,71 +54,20 @@ use self::handover::Handover;
 use self::silence::Silences;
 use self::slow_links::SlowLinks;
 use self::stranded::Stranded;
+use self::verdict::Verdict;
+pub(super) use self::verdict::{Departure, Health};
 use super::pace::Pace;
-use super::staffing::{Bars, Crowding, Prospects};
+use super::staffing::{Exclusions, Prospects};
 use super::status::{Congestion, Meter};
-use super::{Context, LiveAttempt};
 use crate::Tick;
 use crate::io::Io;
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 use crate::ledger::{JobRecord, Seat};
 use crate::output::Output;
 
 /// Members that are evicted for slowness have as long to leave by a move as a rollback would cost, and at least this.
 const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
-
-#[derive(Clone)]
-pub(super) enum Health {
-    Sound,
-    /// Something is wrong, and the evidence is still coming in.
-    Failing(String),
-    /// The attempt is over, and the job pauses before the next. Younger jobs need not wait for it.
-    Waiting(String),
-    /// The attempt must be replaced.
-    Over(String),
-    /// The job must fail.
-    Hopeless(String),
-}
-
-/// Members that are to leave by a move.
-#[derive(Clone)]
-pub(super) struct Departure {
-    /// Ascending.
-    pub leavers: Vec<Rank>,
-    pub reason: String,
-}
-
-/// A member to go on without, and why, in words that follow its name.
-type Eviction = (Rank, String);
-
-/// The members to go on without for one reason.
-#[derive(Default)]
-struct Verdict {
-    evictions: Vec<Eviction>,
-    /// Whether the fault lies in their machines, so that no other worker there may take their place.
-    bars_machines: bool,
-    /// Whether they go for their broken links.
-    are_cut_off: bool,
-    /// The seconds that a superstep takes with them, if they go for slowing supersteps down.
-    pace: Option<f64>,
-    /// This is set if they may do in a larger team.
-    crowding: Option<Crowding>,
-}
-
-impl Verdict {
-    fn reason(&self, attempt: &LiveAttempt) -> Option<String> {
-        self.evictions.last().map(|(rank, why)| format!("worker {} {why}", attempt.name(*rank)))
-    }
-
-    fn impose(&self, bars: &mut Bars, attempt: &LiveAttempt, now: Tick, failure_timeout: Duration) {
-        for (rank, why) in &self.evictions {
-            bars.impose(attempt.worker(*rank), why, self.are_cut_off, now, failure_timeout);
-            bars.note_crowding(attempt.worker(*rank), self.crowding);
-            if self.bars_machines {
-                bars.widen_to_machine(attempt.worker(*rank));
-            }
-        }
-    }
-}
 
 /// Watches over all of one job's attempts.
 pub(super) struct Monitor {
@@ -132,7 +82,7 @@ pub(super) struct Monitor {
     slow_links: SlowLinks,
     stranded: Stranded,
     backoff: Backoff,
-    bars: Bars,
+    exclusions: Exclusions,
 }
 
 impl Monitor {
@@ -147,7 +97,7 @@ impl Monitor {
             slow_links: SlowLinks::default(),
             stranded: Stranded::default(),
             backoff: Backoff::default(),
-            bars: Bars::default(),
+            exclusions: Exclusions::default(),
         }
     }
 
@@ -158,12 +108,12 @@ impl Monitor {
         self.evicted = None;
         self.slow_links.begin_attempt();
         self.stranded.begin_attempt();
-        self.bars.swaps.clear();
-        seats.iter().for_each(|seat| self.bars.lift(seat.worker.incarnation, &seat.worker.machine));
+        self.exclusions.swaps.clear();
+        seats.iter().for_each(|seat| self.exclusions.lift(seat.worker.incarnation, &seat.worker.machine));
     }
 
-    pub fn bars(&self) -> &Bars {
-        &self.bars
+    pub fn exclusions(&self) -> &Exclusions {
+        &self.exclusions
     }
 
     /// Whether attempt after attempt has ended without progress, for the members' own troubles.
@@ -204,8 +154,13 @@ impl Monitor {
         pace: &Pace,
         meter: &mut Meter,
     ) -> Health {
-        let prospects =
-            Prospects { record, attempt, bars: &self.bars, footprint: meter.footprint(), context };
+        let prospects = Prospects {
+            record,
+            attempt,
+            exclusions: &self.exclusions,
+            footprint: meter.footprint(),
+            context,
+        };
         self.handover.step(&self.io, &prospects, pace);
         if let Some((departure, _)) = self.evicted.take_if(|(_, deadline)| self.io.has_reached(*deadline)) {
             self.diagnosis.end_attempt(departure.reason);
@@ -213,9 +168,10 @@ impl Monitor {
         match &mut self.checkup {
             Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
             None => {
-                let (bars, footprint) = (&self.bars, meter.footprint());
-                self.silences.examine(&self.io, &Prospects { record, attempt, bars, footprint, context });
-                let sanctions = (&mut self.bars, &mut self.backoff);
+                let (exclusions, footprint) = (&self.exclusions, meter.footprint());
+                self.silences
+                    .examine(&self.io, &Prospects { record, attempt, exclusions, footprint, context });
+                let sanctions = (&mut self.exclusions, &mut self.backoff);
                 let observations = (self.handover, &self.slow_links, &self.silences);
                 self.diagnosis.examine(&self.io, record, attempt, observations, sanctions, (context, meter))
             }
@@ -251,14 +207,14 @@ impl Monitor {
             return;
         }
         self.backoff.review(now, pace, timeout);
-        let prospects = Prospects { record, attempt, bars: &self.bars, footprint, context };
+        let prospects = Prospects { record, attempt, exclusions: &self.exclusions, footprint, context };
         let caution = self.backoff.caution_for_slowness();
         if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {
             self.backoff.count_eviction(now, verdict.pace);
             self.evict_for_slowness(&verdict, record, attempt, pace, timeout);
         } else if let Some(evictions) = self.stranded.examine(&self.io, output, &prospects) {
             let verdict = Verdict { evictions, ..Verdict::default() };
-            verdict.impose(&mut self.bars, attempt, now, timeout);
+            verdict.impose(&mut self.exclusions, attempt, now, timeout);
             verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
             self.io.step_soon();
         }
@@ -289,7 +245,7 @@ impl Monitor {
         failure_timeout: Duration,
     ) {
         let Some(reason) = verdict.reason(attempt) else { return };
-        verdict.impose(&mut self.bars, attempt, self.io.now(), failure_timeout);
+        verdict.impose(&mut self.exclusions, attempt, self.io.now(), failure_timeout);
         let rollback =
             Rollback::of(record, attempt, pace).seconds(pace.usual().unwrap_or_default().as_secs_f64());
         let patience = LEAST_TIME_TO_LEAVE.max(Duration::from_secs_f64(rollback));

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 
 use lockstep_protocol::{Incarnation, Rank};
 
-use super::Verdict;
 use super::links::Complaint;
-use crate::job::LiveAttempt;
+use super::verdict::Verdict;
+use crate::job::attempt::LiveAttempt;
 use crate::job::staffing::Prospects;
 
 #[derive(Default)]

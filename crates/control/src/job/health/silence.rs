@@ -20,10 +20,10 @@ use std::time::Duration;
 use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
 
 use crate::Tick;
-use crate::coordinator::membership::Standing;
 use crate::io::Io;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::staffing::Prospects;
+use crate::membership::Liveness;
 use crate::periods::longest_report_gap;
 
 /// A member is given this many times the longest silence that has lately ended on its machine.
@@ -168,7 +168,7 @@ impl Silences {
     fn count_false_alarms(&mut self, now: Tick, prospects: &Prospects) {
         let (membership, timeout) = (prospects.context.membership, prospects.context.config.failure_timeout);
         self.absent.retain(|(_, due_at)| now - *due_at < timeout);
-        let is_back = |(worker, _): &mut (WorkerInfo, Tick)| membership.standing(worker) == Standing::Present;
+        let is_back = |(worker, _): &mut (WorkerInfo, Tick)| membership.liveness(worker) == Liveness::Present;
         for (_, due_at) in self.absent.extract_if(.., is_back) {
             self.false_alarms.note(now, now - due_at, timeout * MEMORY_TIMEOUTS);
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use lockstep_protocol::{Phase, Progress, Rank};
 
 use crate::Tick;
-use crate::job::{Context, LiveAttempt};
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 use crate::ledger::JobRecord;
 
 const SILENCE_TIMEOUTS: u32 = 3;

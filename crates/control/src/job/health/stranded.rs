@@ -6,12 +6,13 @@
 use lockstep_protocol::{Phase, Rank};
 use lockstep_store::Error;
 
-use super::Eviction;
+use super::verdict::Eviction;
 use crate::Tick;
-use crate::coordinator::Config;
+use crate::config::Config;
 use crate::io::{Io, Task};
+use crate::job::attempt::LiveAttempt;
+use crate::job::input;
 use crate::job::staffing::Prospects;
-use crate::job::{LiveAttempt, input};
 use crate::ledger::JobRecord;
 use crate::output::tenure::Tenure;
 use crate::output::{Output, commit};
@@ -63,7 +64,7 @@ impl Stranded {
         let are_few = || {
             waiting.len() <= members.div_ceil(MEMBERS_FOR_EACH_SUSPECT)
                 || waiting.len()
-                    <= prospects.newcomers(members / 2, &|it| !prospects.bars.is_barred(it)).len()
+                    <= prospects.newcomers(members / 2, &|it| !prospects.exclusions.is_excluded(it)).len()
         };
         let routes = attempt.routes();
         let share_a_machine =

@@ -11,7 +11,7 @@ use lockstep_net::Leg;
 use lockstep_protocol::{BarrierStatus, Rank};
 
 use crate::Tick;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::periods::wait_report_limit;
 
 /// One member is blocked on another.

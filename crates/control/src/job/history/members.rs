@@ -2,8 +2,8 @@
 
 use lockstep_protocol::{JobHistory, MOST_SPANS, MemberHistory, Rank, Span};
 
-use crate::coordinator::membership::Membership;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
+use crate::membership::Membership;
 
 pub fn take_in(history: &mut JobHistory, attempt: &LiveAttempt, membership: &Membership) {
     if let Some(series) = attempt.progress(Rank(0)).and_then(|progress| progress.series.as_ref()) {

@@ -16,12 +16,12 @@ use lockstep_protocol::{
 use lockstep_store::Error;
 
 use self::archive::Shelf;
-use super::LiveAttempt;
 use super::status::Meter;
 use crate::Tick;
-use crate::coordinator::membership::Membership;
 use crate::io::{Io, Task};
+use crate::job::attempt::LiveAttempt;
 use crate::ledger::{JobRecord, Stage};
+use crate::membership::Membership;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 

@@ -11,8 +11,8 @@ use lockstep_protocol::WorkerInfo;
 
 use super::balance::{self, Candidate};
 use crate::Tick;
-use crate::job::LiveAttempt;
-use crate::job::staffing::{Bars, Prospects};
+use crate::job::attempt::LiveAttempt;
+use crate::job::staffing::{Exclusions, Prospects};
 
 /// The job waits for more arrivals for as long as a move costs, within these bounds.
 const SHORTEST_GATHERING: Duration = Duration::from_millis(250);
@@ -39,8 +39,8 @@ impl Joiners {
     }
 
     /// Returns how often a worker has let the job down.
-    pub fn setbacks(&self, worker: &WorkerInfo, bars: &Bars) -> u32 {
-        bars.evictions_of(worker).max(self.admissions.get(&worker.name).map_or(0, |it| *it))
+    pub fn setbacks(&self, worker: &WorkerInfo, exclusions: &Exclusions) -> u32 {
+        exclusions.evictions_of(worker).max(self.admissions.get(&worker.name).map_or(0, |it| *it))
     }
 
     /// Gives the workers to take in now, and the quotas of the members followed by theirs. `candidates` gives the
@@ -52,7 +52,7 @@ impl Joiners {
         candidates: impl Fn(&[WorkerInfo]) -> Vec<Candidate>,
         cost: Duration,
     ) -> Option<(Vec<WorkerInfo>, Vec<u32>)> {
-        let Prospects { record, attempt, bars, context, .. } = *prospects;
+        let Prospects { record, attempt, exclusions, context, .. } = *prospects;
         let vacancies = (record.started().workers as usize).saturating_sub(attempt.seats().len());
         let is_kept = |worker: &WorkerInfo| context.membership.only_job(worker) == Some(&record.id);
         if vacancies == 0 || (context.turn.is_blocked && !context.free.iter().any(|it| is_kept(it))) {
@@ -65,7 +65,7 @@ impl Joiners {
             let quotas = balance::quotas(&candidates, 0.0)?;
             Some((gain(attempt, &candidates, &quotas)?, workers, quotas))
         };
-        let Some((best_gain, ..)) = weigh(&|worker| bars.is_served(worker, now)) else {
+        let Some((best_gain, ..)) = weigh(&|worker| exclusions.is_served(worker, now)) else {
             self.waiting_since = None;
             return None;
         };
@@ -73,10 +73,10 @@ impl Joiners {
         let lost_seconds = best_gain * (superstep - *self.waiting_since.get_or_insert(superstep)) as f64;
         let relapse_seconds = (context.config.failure_timeout + 2 * cost).as_secs_f64();
         let is_missed_enough = |worker: &WorkerInfo| {
-            lost_seconds >= relapse_seconds * (f64::from(self.setbacks(worker, bars)).exp2() - 1.0)
+            lost_seconds >= relapse_seconds * (f64::from(self.setbacks(worker, exclusions)).exp2() - 1.0)
         };
         let (gain, workers, quotas) =
-            weigh(&|worker| bars.is_served(worker, now) && is_missed_enough(worker))?;
+            weigh(&|worker| exclusions.is_served(worker, now) && is_missed_enough(worker))?;
 
         // A job whose length is unknown is expected to run for as long again.
         let supersteps_left = attempt.supersteps_left().unwrap_or(superstep);

@@ -31,7 +31,6 @@ use self::balance::Candidate;
 use self::joiners::Joiners;
 use self::relief::{Relief, Remedy};
 use self::restart::Restart;
-use super::LiveAttempt;
 use super::attempt::{StopOrder, number_machines};
 use super::health::Departure;
 use super::health::cost::RESTART_PER_MEMBER;
@@ -39,6 +38,7 @@ use super::pace::Pace;
 use super::staffing::Prospects;
 use crate::Tick;
 use crate::io::Io;
+use crate::job::attempt::LiveAttempt;
 use crate::ledger::Roster;
 
 /// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
@@ -194,7 +194,7 @@ impl Mover {
 
     /// Returns the reason for a restart, if there are joiners that are worth one.
     fn restart_for_joiners(&mut self, io: &Io, prospects: &Prospects) -> Option<String> {
-        let is_untried = |worker: &WorkerInfo| self.joiners.setbacks(worker, prospects.bars) == 0;
+        let is_untried = |worker: &WorkerInfo| self.joiners.setbacks(worker, prospects.exclusions) == 0;
         let joiners =
             self.restart.examine(prospects, io.now() - prospects.attempt.known_since(), &is_untried)?;
         self.joiners.count_admissions(&joiners);

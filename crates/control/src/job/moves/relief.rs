@@ -15,7 +15,7 @@ use lockstep_protocol::{Incarnation, Phase, Rank};
 use super::balance::{self, Candidate};
 use super::speeds::{COARSE_FACTOR, Effort, Speeds, Window, round_to};
 use crate::Tick;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::health::cost::{Loss, are_few};
 use crate::job::staffing::Prospects;
 

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use lockstep_protocol::{Phases, WorkerInfo};
 
-use crate::coordinator::membership::WAVE_GAP;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::staffing::Prospects;
+use crate::membership::WAVE_GAP;
 
 /// After a shorter load a move is cheap too, and users see no rollback.
 const LEAST_LOADING: Duration = Duration::from_secs(45);

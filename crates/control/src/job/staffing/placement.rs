@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 
 use lockstep_protocol::{Footprint, PartitionId, Rank, WorkerInfo};
 
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::ledger::Start;
 
 /// A member of the attempt that is being planned.

@@ -6,31 +6,22 @@ use std::collections::BTreeMap;
 use lockstep_protocol::{Footprint, WorkerInfo};
 
 use super::placement::{are_enough, capacity, usable_bytes};
-use super::{Prospects, Staffing};
-use crate::job::{Context, LiveAttempt};
+use super::prospects::{Prospects, Staffing};
+use super::team::Shortage;
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 use crate::ledger::{JobRecord, Start};
 use crate::periods::beat_interval;
-
-pub(super) enum Shortage {
-    Workers {
-        have: usize,
-    },
-    /// The best team in sight has `room` for so many partitions.
-    Memory {
-        footprint: Footprint,
-        room: u64,
-    },
-}
 
 impl Shortage {
     /// A job that `is_too_large` fails if no team of the cluster's workers has the memory for it.
     pub fn explain(self, prospects: &Prospects, is_too_large: bool, is_patient: bool) -> Staffing {
-        let Prospects { record, attempt, bars, context, .. } = *prospects;
+        let Prospects { record, attempt, exclusions, context, .. } = *prospects;
         let start = record.started();
         let need = match self {
             Shortage::Workers { have } => {
                 format!(
-                    "the job needs at least {} workers, and has {have}; it will resume when more join",
+                    "the job needs at least {} workers, and has {have}; it will resume when more join or are free",
                     start.min_workers
                 )
             }
@@ -68,9 +59,9 @@ impl Shortage {
             ),
             None => need,
         };
-        let barred = context.membership.joined().find_map(|worker| bars.on(worker));
-        Staffing::Pause(match barred {
-            Some(bar) => format!("{need} ({}, and will be tried again)", bar.reason),
+        let excluded = context.membership.joined().find_map(|worker| exclusions.on(worker));
+        Staffing::Pause(match excluded {
+            Some(exclusion) => format!("{need} ({}, and will be tried again)", exclusion.reason),
             None => need,
         })
     }

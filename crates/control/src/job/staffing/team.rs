@@ -12,10 +12,22 @@ use std::collections::{BTreeMap, VecDeque};
 use lockstep_protocol::{Footprint, PartitionId, Rank, WorkerInfo};
 
 use super::placement::{self, Candidate, are_enough, capacity, usable_bytes};
-use super::shortage::Shortage;
-use crate::coordinator::membership::Standing;
-use crate::job::{Context, LiveAttempt};
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
+use crate::membership::Liveness;
+
+/// Why there is no team.
+pub(super) enum Shortage {
+    Workers {
+        have: usize,
+    },
+    /// The best team in sight has `room` for so many partitions.
+    Memory {
+        footprint: Footprint,
+        room: u64,
+    },
+}
 
 /// A rank of the attempt that is over.
 pub(super) struct OldRank<'a> {
@@ -38,7 +50,7 @@ pub(super) fn old_ranks<'a>(
     let old = |(rank, seat): (_, &'a Seat)| OldRank {
         worker: &seat.worker,
         is_kept: !record.seats().is_empty()
-            && matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Quiet),
+            && matches!(context.membership.liveness(&seat.worker), Liveness::Present | Liveness::Quiet),
         partitions: Vec::new(),
         rank,
         attempt,

@@ -7,16 +7,15 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, Exchange, Incarnation, WorkerInfo};
 
-use super::shortage::Shortage;
-use super::team::Team;
-use super::{Prospects, Staffing};
+use super::prospects::{Prospects, Staffing};
+use super::team::{Shortage, Team};
 use crate::Tick;
-use crate::coordinator::membership::Standing;
 use crate::io::Io;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::pace::Pace;
 use crate::job::status::Meter;
 use crate::ledger::Roster;
+use crate::membership::Liveness;
 
 /// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
 const TRICKLE_GAP: Duration = Duration::from_secs(2);
@@ -46,7 +45,7 @@ impl Vacancies {
     }
 
     pub fn fill(&mut self, io: &Io, prospects: &Prospects, meter: &Meter, pace: &Pace) -> Staffing {
-        let Prospects { record, attempt, bars, context, .. } = *prospects;
+        let Prospects { record, attempt, exclusions, context, .. } = *prospects;
         self.note_fit(attempt);
         let (team, ready): (_, fn(Roster) -> Staffing) = match best_team(io, prospects, |_| true) {
             Ok(team) => (team, Staffing::Ready),
@@ -72,7 +71,7 @@ impl Vacancies {
             ));
         }
         // A pause needs no diagnosis, which would have waited for the members to find a new leader.
-        let is_expected = |worker| context.membership.standing(worker) == Standing::Expected;
+        let is_expected = |worker| context.membership.liveness(worker) == Liveness::Expected;
         if record.paused_for().is_some() && record.seats().iter().any(|seat| is_expected(&seat.worker)) {
             return Staffing::Pause(
                 "some members have yet to find this coordinator; waiting a moment for the rest".into(),
@@ -81,7 +80,7 @@ impl Vacancies {
 
         let mut roster = prospects.roster(&team);
         // A team that shrinks deals partitions anew anyway.
-        for pair in bars.swaps.iter().filter(|_| have >= attempt.seats().len()) {
+        for pair in exclusions.swaps.iter().filter(|_| have >= attempt.seats().len()) {
             let position = |worker| roster.seats.iter().position(|seat| seat.worker.incarnation == worker);
             if let [Some(a), Some(b)] = pair.map(position) {
                 roster.seats.swap(a, b);
@@ -162,27 +161,31 @@ fn best_team<'a>(
     prospects: &Prospects<'a>,
     is_wanted: impl Fn(&WorkerInfo) -> bool,
 ) -> Result<Team<'a>, Shortage> {
-    let has_served =
-        |worker: &WorkerInfo| prospects.bars.on(worker).is_none_or(|bar| io.has_reached(bar.until));
-    let unbarred = prospects.team(|worker| is_wanted(worker) && prospects.bars.on(worker).is_none());
+    let has_served = |worker: &WorkerInfo| {
+        prospects.exclusions.on(worker).is_none_or(|exclusion| io.has_reached(exclusion.until))
+    };
+    let without_excluded =
+        prospects.team(|worker| is_wanted(worker) && prospects.exclusions.on(worker).is_none());
     let crowded_among = |worker: &WorkerInfo| {
         prospects
-            .bars
+            .exclusions
             .crowding_of(worker)
-            .filter(|it| it.is_certain || unbarred.is_err())
+            .filter(|it| it.is_certain || without_excluded.is_err())
             .map(|it| it.members)
     };
     let sizes = BTreeSet::from_iter(prospects.context.membership.joined().filter_map(crowded_among));
     let larger_than = |size: usize| {
         let may_do = |worker: &WorkerInfo| {
-            !prospects.bars.is_barred(worker) || crowded_among(worker).is_some_and(|it| it <= size)
+            !prospects.exclusions.is_excluded(worker) || crowded_among(worker).is_some_and(|it| it <= size)
         };
         let team = prospects.team(|worker| is_wanted(worker) && may_do(worker)).ok()?;
-        (team.len() > size.max(unbarred.as_ref().map_or(0, Vec::len))).then_some(team)
+        (team.len() > size.max(without_excluded.as_ref().map_or(0, Vec::len))).then_some(team)
     };
     match sizes.into_iter().rev().find_map(larger_than) {
         Some(team) => Ok(team),
-        None => unbarred.or_else(|_| prospects.team(|worker| is_wanted(worker) && has_served(worker))),
+        None => {
+            without_excluded.or_else(|_| prospects.team(|worker| is_wanted(worker) && has_served(worker)))
+        }
     }
 }
 

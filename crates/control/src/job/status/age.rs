@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::Tick;
-use crate::coordinator::Config;
+use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::ledger::JobRecord;
 use crate::log;

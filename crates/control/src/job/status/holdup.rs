@@ -5,7 +5,7 @@ use std::time::Duration;
 use lockstep_protocol::{Phase, Rank};
 
 use crate::Tick;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::history::barrier::{self, Awaited};
 use crate::job::pace::Pace;
 

@@ -10,13 +10,13 @@ use lockstep_protocol::{
     Summary, Trouble, seconds,
 };
 
-use super::narrator;
+use super::event_logger;
 use crate::Tick;
-use crate::coordinator::membership::Membership;
 use crate::io::Io;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::staffing::{cut_to_fit, more_threads_bytes};
 use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
+use crate::membership::Membership;
 use crate::output::receipt::Receipt;
 
 pub(crate) struct Meter {
@@ -102,7 +102,7 @@ impl Meter {
     }
 
     pub fn span(&self) -> tracing::Span {
-        narrator::span(&self.tally.status)
+        event_logger::span(&self.tally.status)
     }
 
     pub fn checkup(&mut self) -> &mut CheckupStatus {

@@ -3,14 +3,14 @@
 mod age;
 mod bottleneck;
 mod description;
+pub(crate) mod event_logger;
 mod holdup;
 mod meter;
-pub(crate) mod narrator;
 mod unsaved;
 
 pub(super) use self::age::InheritedAge;
 pub use self::description::describe;
+pub(super) use self::event_logger::EventLogger;
 pub(super) use self::holdup::{Congestion, Holdup};
 pub(super) use self::meter::Meter;
-pub(super) use self::narrator::Narrator;
 pub(super) use self::unsaved::Unsaved;

@@ -6,7 +6,7 @@ use lockstep_protocol::{JobId, Progress};
 
 use crate::Tick;
 use crate::io::Io;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 
 const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 

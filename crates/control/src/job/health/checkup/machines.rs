@@ -12,7 +12,7 @@ use super::super::loss;
 use super::super::slow_links::testimony::{Flow, Machine, Path, TOLERANCE, Testimony, median};
 use super::super::slow_links::testimony_so_far;
 use crate::Tick;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::ledger::JobRecord;
 
 /// The verdict is renewed this often, so that a doctor that loses the coordinator still has a recent one.

@@ -12,13 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use lockstep_protocol::{Findings, MachineFault, Phase, Problem, Rank, Trouble};
 
 use self::machines::Survey;
-use super::Health;
+use super::verdict::Health;
 use super::vertex_cover::vertex_cover;
 use crate::Tick;
 use crate::io::Io;
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 use crate::job::history::barrier;
 use crate::job::status::Meter;
-use crate::job::{Context, LiveAttempt};
 use crate::ledger::JobRecord;
 
 /// How long a verdict waits for members that are still trying the store.

@@ -15,10 +15,10 @@ use lockstep_protocol::{LinkUse, Rank, Transit};
 
 use self::inquiry::{Circumstances, Finding, Inquiry};
 use self::testimony::{Flow, Machine, Path, Testimony};
-use super::Verdict;
 use super::cost::{Rollback, are_few};
+use super::verdict::Verdict;
 use crate::Tick;
-use crate::job::LiveAttempt;
+use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::is_graph_saved;
 use crate::job::pace::Pace;
 use crate::job::staffing::Prospects;
@@ -153,7 +153,7 @@ impl SlowLinks {
         let pace = attempt.furthest().map(|_| finding.pace);
         Some(Verdict {
             evictions: ranks.map(eviction).collect(),
-            bars_machines: true,
+            excludes_machines: true,
             are_cut_off: false,
             pace,
             crowding: None,

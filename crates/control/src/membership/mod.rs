@@ -19,15 +19,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Build, CoordinatorId, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles, LogEnd, Report, StoreId,
-    Term, WorkerInfo,
+    Attempt, Build, CoordinatorId, Duty, FileOrders, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles,
+    LogEnd, Report, StoreId, Term, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
-use self::directives::Told;
 use self::machines::Machines;
 use self::register::Register;
-use super::{Action, Outbox};
+use crate::action::{Action, Outbox};
 use crate::io::{Io, Operation, Task};
 use crate::ledger::{JobRecord, Ledger};
 use crate::periods::{
@@ -50,7 +49,7 @@ const FIRST_PROBE_PAUSE: Duration = Duration::from_millis(20);
 
 /// How things stand with one worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum Liveness {
     Present,
     /// It has been silent for half the failure timeout, or its machine may have failed. It is not lost, but nothing new is built on it.
     Quiet,
@@ -95,7 +94,7 @@ pub(crate) struct Membership {
     register: Register,
 }
 
-/// A worker that is [`Standing::Expected`].
+/// A worker that is [`Liveness::Expected`].
 struct Absentee {
     name: String,
     deadline: Tick,
@@ -121,6 +120,16 @@ struct Contact {
     /// As of its last report to this leader.
     files: KeptFiles,
     told: Option<Told>,
+}
+
+/// The last directive that was sent on a connection.
+struct Told {
+    at: Tick,
+    duty: Option<Duty>,
+    in_doubt: bool,
+    files: FileOrders,
+    /// The attempt whose assignment has been sent on this connection.
+    assigned: Option<(JobKey, Attempt)>,
 }
 
 impl Contact {
@@ -371,14 +380,14 @@ impl Membership {
         }
     }
 
-    pub fn standing(&self, worker: &WorkerInfo) -> Standing {
+    pub fn liveness(&self, worker: &WorkerInfo) -> Liveness {
         match self.contact(worker.incarnation).filter(|contact| contact.is_present()) {
-            Some(contact) if contact.is_leaving => Standing::Leaving,
-            Some(contact) if self.io.now() - contact.heard_at > self.failure_timeout / 2 => Standing::Quiet,
-            Some(_) if self.machines.suspected_since(&worker.machine).is_some() => Standing::Quiet,
-            Some(_) => Standing::Present,
-            None if self.expected.contains_key(&worker.incarnation) => Standing::Expected,
-            None => Standing::Lost,
+            Some(contact) if contact.is_leaving => Liveness::Leaving,
+            Some(contact) if self.io.now() - contact.heard_at > self.failure_timeout / 2 => Liveness::Quiet,
+            Some(_) if self.machines.suspected_since(&worker.machine).is_some() => Liveness::Quiet,
+            Some(_) => Liveness::Present,
+            None if self.expected.contains_key(&worker.incarnation) => Liveness::Expected,
+            None => Liveness::Lost,
         }
     }
 

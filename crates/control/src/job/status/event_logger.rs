@@ -22,25 +22,25 @@ pub(crate) fn span(status: &JobStatus) -> Span {
     tracing::error_span!("job", job = %status.job, attempt, superstep = status.superstep)
 }
 
-pub(crate) struct Narrator {
+pub(crate) struct EventLogger {
     state: JobState,
     checkpoint: Option<CheckpointId>,
     next_checkpoint_line: Tick,
 }
 
-impl Narrator {
-    pub fn new(record: &JobRecord, is_inherited: bool) -> Narrator {
+impl EventLogger {
+    pub fn new(record: &JobRecord, is_inherited: bool) -> EventLogger {
         let _span = span(&record.tally.status).entered();
         match is_inherited {
             true => tracing::info!(event = "inherited", "the job is taken over from an earlier leader"),
             false => tracing::info!(event = "submitted", "{} is submitted", record.spec.program.name),
         }
         let checkpoint = record.newest_checkpoint();
-        Narrator { state: JobState::Queued, checkpoint, next_checkpoint_line: Tick::default() }
+        EventLogger { state: JobState::Queued, checkpoint, next_checkpoint_line: Tick::default() }
     }
 
     /// Only for an attempt that this leader has logged.
-    pub fn tell_attempt(&mut self, record: &JobRecord) {
+    pub fn log_attempt(&mut self, record: &JobRecord) {
         let Some(logged) = &record.attempt else { return };
         self.next_checkpoint_line = Tick::default();
         let (attempt, workers) = (record.shown_attempt(logged.plan.attempt).0, logged.seats.len());
@@ -79,7 +79,7 @@ impl Narrator {
         );
     }
 
-    pub fn tell_checkpoint(&mut self, now: Tick, record: &JobRecord) {
+    pub fn log_checkpoint(&mut self, now: Tick, record: &JobRecord) {
         let Some(id) = record.newest_checkpoint().filter(|&id| Some(id) > self.checkpoint) else { return };
         self.checkpoint = Some(id);
         let (attempt, superstep) = (record.shown_attempt(id.attempt).0, id.superstep);
@@ -90,7 +90,7 @@ impl Narrator {
         tracing::info!(event = "checkpoint", attempt, superstep, "a checkpoint is complete");
     }
 
-    pub fn tell_state(&mut self, state: JobState, reason: Option<&String>) {
+    pub fn log_state(&mut self, state: JobState, reason: Option<&String>) {
         if std::mem::replace(&mut self.state, state) == state {
             return;
         }

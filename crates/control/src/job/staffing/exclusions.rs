@@ -1,5 +1,5 @@
-//! Keeps evicted workers out of a job, unless they have served their time and the job cannot go on without them,
-//! or has missed them for long enough to try them again.
+//! The exclusion list, with backoff. An evicted worker stays out of its job until its time has expired, and after that
+//! until the job cannot go on without it or has missed it for long enough.
 //!
 //! That time doubles with each eviction of the same worker. Where the fault lies in a machine, its other
 //! workers are kept out too, and so are those that join there later.
@@ -15,7 +15,7 @@ use crate::Tick;
 
 const LONGEST_BAR_TIMEOUTS: u32 = 8;
 
-pub(super) struct Bar {
+pub(super) struct Exclusion {
     pub until: Tick,
     pub reason: String,
     is_for_links: bool,
@@ -31,15 +31,15 @@ pub(crate) struct Crowding {
 }
 
 #[derive(Default)]
-pub(crate) struct Bars {
-    standing: BTreeMap<Incarnation, Bar>,
-    machines: BTreeMap<String, Bar>,
+pub(crate) struct Exclusions {
+    workers: BTreeMap<Incarnation, Exclusion>,
+    machines: BTreeMap<String, Exclusion>,
     evictions: BTreeMap<Incarnation, u32>,
     /// These pairs of members change ranks in the next attempt, because the job cannot do without the suspect in each.
     pub swaps: Vec<[Incarnation; 2]>,
 }
 
-impl Bars {
+impl Exclusions {
     /// Every eviction comes through here. `why` follows the worker's name in a sentence.
     pub fn impose(
         &mut self,
@@ -54,50 +54,51 @@ impl Bars {
         *evictions += 1;
         let reason = format!("worker {} {why}", worker.name);
         tracing::warn!(event = "evicted", worker = worker.name, "evicted: {reason}");
-        self.standing.insert(worker.incarnation, Bar { until, reason, is_for_links, crowding: None });
+        self.workers.insert(worker.incarnation, Exclusion { until, reason, is_for_links, crowding: None });
     }
 
-    /// Adds this to the bar that was just imposed on a worker.
+    /// Adds this to the exclusion that was just imposed on a worker.
     pub fn note_crowding(&mut self, worker: &WorkerInfo, crowding: Option<Crowding>) {
-        self.standing.entry(worker.incarnation).and_modify(|bar| bar.crowding = crowding);
+        self.workers.entry(worker.incarnation).and_modify(|exclusion| exclusion.crowding = crowding);
     }
 
     pub(super) fn crowding_of(&self, worker: &WorkerInfo) -> Option<Crowding> {
         self.on(worker).filter(|_| !self.machines.contains_key(&worker.machine))?.crowding
     }
 
-    /// Moves the bar that was just imposed on a worker to its whole machine.
+    /// Moves the exclusion that was just imposed on a worker to its whole machine.
     pub fn widen_to_machine(&mut self, worker: &WorkerInfo) {
-        self.machines
-            .extend(self.standing.remove(&worker.incarnation).map(|bar| (worker.machine.clone(), bar)));
+        self.machines.extend(
+            self.workers.remove(&worker.incarnation).map(|exclusion| (worker.machine.clone(), exclusion)),
+        );
     }
 
     pub fn lift(&mut self, worker: Incarnation, machine: &str) {
-        self.standing.remove(&worker);
+        self.workers.remove(&worker);
         self.machines.remove(machine);
     }
 
-    pub fn is_barred(&self, worker: &WorkerInfo) -> bool {
+    pub fn is_excluded(&self, worker: &WorkerInfo) -> bool {
         self.on(worker).is_some()
     }
 
     /// Whether the worker is kept out because it cannot reach its peers.
     pub fn is_cut_off(&self, worker: &WorkerInfo) -> bool {
-        let bars = [self.standing.get(&worker.incarnation), self.machines.get(&worker.machine)];
-        bars.into_iter().flatten().any(|bar| bar.is_for_links)
+        let exclusions = [self.workers.get(&worker.incarnation), self.machines.get(&worker.machine)];
+        exclusions.into_iter().flatten().any(|exclusion| exclusion.is_for_links)
     }
 
-    /// Whether the worker is under no bar, or has served its time.
+    /// Whether the worker is not excluded, or its time has expired.
     pub fn is_served(&self, worker: &WorkerInfo, now: Tick) -> bool {
-        self.on(worker).is_none_or(|bar| now >= bar.until)
+        self.on(worker).is_none_or(|exclusion| now >= exclusion.until)
     }
 
-    /// Gives how often the worker has been evicted. A bar on its machine counts as once at least.
+    /// Gives how often the worker has been evicted. An exclusion on its machine counts as once at least.
     pub fn evictions_of(&self, worker: &WorkerInfo) -> u32 {
         self.evictions.get(&worker.incarnation).copied().unwrap_or(self.on(worker).is_some().into())
     }
 
-    pub(super) fn on(&self, worker: &WorkerInfo) -> Option<&Bar> {
-        self.standing.get(&worker.incarnation).or_else(|| self.machines.get(&worker.machine))
+    pub(super) fn on(&self, worker: &WorkerInfo) -> Option<&Exclusion> {
+        self.workers.get(&worker.incarnation).or_else(|| self.machines.get(&worker.machine))
     }
 }

@@ -4,19 +4,10 @@ use lockstep_protocol::{
     Assignment, Attempt, Directive, Duty, FileOrders, FromCoordinator, Incarnation, JobKey, KeptFiles, Orders,
 };
 
-use super::{Contact, Membership};
-use crate::coordinator::{Action, Outbox};
+use super::{Contact, Membership, Told};
+use crate::ConnectionId;
+use crate::action::{Action, Outbox};
 use crate::periods::{heartbeat_interval, stall_time};
-use crate::{ConnectionId, Tick};
-
-pub(super) struct Told {
-    at: Tick,
-    duty: Option<Duty>,
-    in_doubt: bool,
-    files: FileOrders,
-    /// The attempt whose assignment has been sent on this connection.
-    assigned: Option<(JobKey, Attempt)>,
-}
 
 impl Told {
     /// A worker gives its permit up by itself, so the lack of one is no news.

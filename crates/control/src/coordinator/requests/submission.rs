@@ -9,7 +9,7 @@ use lockstep_store::Error;
 
 use super::{Ruling, View};
 use crate::Tick;
-use crate::coordinator::Config;
+use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::check_readable;

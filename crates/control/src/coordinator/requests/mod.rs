@@ -18,14 +18,15 @@ use lockstep_protocol::{
 };
 use lockstep_store::Error;
 
-use super::membership::Membership;
 use super::retention::Retention;
-use super::{Config, Outbox, reply};
+use crate::action::{Outbox, reply};
+use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::job::Job;
 use crate::job::history::{self, Historian};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::{Log, Ticket};
+use crate::membership::Membership;
 use crate::{ConnectionId, Tick, describe, fingerprint};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,7 +49,7 @@ pub(super) struct View<'a> {
     pub peak_store_transfers: u32,
 }
 
-pub(super) struct Desk {
+pub(super) struct Requests {
     io: Io,
     callers: BTreeMap<ConnectionId, Caller>,
 }
@@ -70,9 +71,9 @@ enum Ruling {
     Log(Entry),
 }
 
-impl Desk {
-    pub fn new(io: &Io) -> Desk {
-        Desk { io: io.clone(), callers: BTreeMap::new() }
+impl Requests {
+    pub fn new(io: &Io) -> Requests {
+        Requests { io: io.clone(), callers: BTreeMap::new() }
     }
 
     pub fn receive(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {

@@ -1,0 +1,132 @@
+//! The teams that a job could have in its next attempt.
+
+use std::cmp::Reverse;
+
+use lockstep_protocol::{Attempt, Footprint, Rank, WorkerInfo};
+
+use super::exclusions::Exclusions;
+use super::placement;
+use super::team::{self, Shortage, Team};
+use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
+use crate::ledger::{JobRecord, Roster, Seat, Start};
+
+pub(in crate::job) enum Staffing {
+    Ready(Roster),
+    /// As `Ready`, but the attempt is to have the footprint and the exchange with which the members last computed.
+    FallBack(Roster),
+    /// As `FallBack`, but the attempt is to start from superstep 0.
+    Afresh(Roster),
+    /// With what the job needs.
+    Pause(String),
+    Impossible(String),
+}
+
+pub(in crate::job) fn first_roster(start: &Start, free: &[&WorkerInfo]) -> Roster {
+    let Ok(team) = team::assemble((start, false), None, &[], free.to_vec(), |_| true) else {
+        unreachable!("admission has counted the workers, and nothing is known of the job's memory")
+    };
+    let seat =
+        |worker: &WorkerInfo| Seat { worker: worker.clone(), since: Attempt(1), input_bytes_before: 0 };
+    team::roster(start, &team, seat)
+}
+
+/// All that bears on who could be in the attempt after this one.
+pub(in crate::job) struct Prospects<'a> {
+    pub record: &'a JobRecord,
+    pub attempt: &'a LiveAttempt,
+    pub exclusions: &'a Exclusions,
+    pub footprint: Option<Footprint>,
+    pub context: &'a Context<'a>,
+}
+
+impl<'a> Prospects<'a> {
+    /// Whether a next attempt could begin now without the members at `ranks`.
+    pub fn can_spare(&self, ranks: &[Rank]) -> bool {
+        self.team_without(ranks).is_some()
+    }
+
+    /// Whether those members could also leave by a move, for which some other member must take their partitions.
+    pub fn can_move_without(&self, ranks: &[Rank]) -> bool {
+        ranks.len() < self.attempt.seats().len() && self.can_spare(ranks)
+    }
+
+    /// Gives the roster of a move without those members.
+    pub fn roster_without(&self, ranks: &[Rank]) -> Option<Roster> {
+        Some(self.roster(&self.team_without(ranks)?))
+    }
+
+    /// Gives up to `wanted` of the free workers that could be added to the members.
+    pub fn newcomers(&self, wanted: usize, is_eligible: &dyn Fn(&WorkerInfo) -> bool) -> Vec<WorkerInfo> {
+        let build = self.record.started().build;
+        let fits =
+            |worker: &&WorkerInfo| worker.build == build && self.room_of(worker) > 0 && is_eligible(worker);
+        let mut spares = Vec::from_iter(self.context.free.iter().copied().filter(fits));
+        spares.sort_by_key(|spare| Reverse(spare.memory_bytes));
+        team::take_newcomers(&mut spares.into(), wanted).into_iter().cloned().collect()
+    }
+
+    /// Gives the most partitions that a move may leave a worker with. A move is optional, so it leaves some slack.
+    pub fn room_of(&self, worker: &WorkerInfo) -> u32 {
+        let memory_bytes = placement::usable_bytes(worker) - worker.memory_bytes / 10;
+        placement::capacity_within(self.footprint, memory_bytes, worker.scratch_bytes / 10 * 9)
+    }
+
+    /// Gives a worker's seat in the next attempt.
+    pub fn next_seat(&self, worker: &WorkerInfo) -> Seat {
+        next_seat(self.attempt, self.record.next_attempt(), worker)
+    }
+
+    pub(super) fn roster(&self, team: &Team) -> Roster {
+        team::roster(self.record.started(), team, |worker| self.next_seat(worker))
+    }
+
+    fn team_without(&self, ranks: &[Rank]) -> Option<Team<'a>> {
+        let is_unwanted = |worker: &WorkerInfo| {
+            self.attempt.rank_of(worker.incarnation).is_some_and(|it| ranks.contains(&it))
+        };
+        self.team(|worker| !is_unwanted(worker) && self.exclusions.on(worker).is_none()).ok()
+    }
+
+    /// Whether a next attempt could begin now without these workers, be they members or spares.
+    pub fn can_do_without(&self, is_unwanted: impl Fn(&WorkerInfo) -> bool) -> bool {
+        self.team(|worker| !is_unwanted(worker) && self.exclusions.on(worker).is_none()).is_ok()
+    }
+
+    /// Whether the job has all the workers that it asked for at hand, counting those that it has excluded for a full disk.
+    pub fn could_be_whole(&self) -> bool {
+        let may_do = |it: &WorkerInfo| {
+            !self.exclusions.is_excluded(it)
+                || self.exclusions.crowding_of(it).is_some_and(|it| it.is_certain)
+        };
+        self.attempt.seats().len() + self.newcomers(usize::MAX, &may_do).len()
+            >= self.record.started().workers as usize
+            || self.context.config.ephemeral.is_some()
+    }
+
+    /// A job that has not said how many workers it wants may have all of the cluster's.
+    pub(super) fn may_grow(&self) -> bool {
+        self.record.spec.workers.is_none()
+    }
+
+    pub(super) fn team(&self, is_eligible: impl Fn(&WorkerInfo) -> bool) -> Result<Team<'a>, Shortage> {
+        let (start, old_ranks) =
+            (self.record.started(), team::old_ranks(self.record, self.attempt, self.context));
+        team::assemble(
+            (start, self.may_grow()),
+            self.footprint,
+            &old_ranks,
+            self.context.free.clone(),
+            is_eligible,
+        )
+    }
+}
+
+fn next_seat(attempt: &LiveAttempt, next: Attempt, worker: &WorkerInfo) -> Seat {
+    let Some(rank) = attempt.rank_of(worker.incarnation) else {
+        return Seat { worker: worker.clone(), since: next, input_bytes_before: 0 };
+    };
+    let seat = attempt.seats()[rank.index()].clone();
+    let read = attempt.progress(rank).map_or(0, |progress| progress.own.input_bytes_read);
+    Seat { input_bytes_before: read.max(seat.input_bytes_before), ..seat }
+}
