@@ -105,8 +105,27 @@ ones that wait for the network, so the second was not built.
 **The Rice code** keeps a group's 32 unary quotients in one word, so that it decodes with one instruction for each. It is used only for groups of 12 bits or more, since narrower supersteps are bound by
 the processor. An exponential Golomb code for every group saved 8% in the same simulation.
 
+**A history's first parcel** is coded as offsets, since its changes from zero took every bit of the exponent. Its own gain was not measured, and it is in all rows below but the first.
+
+### Other graphs
+
+These have the same 16 workers, 4 machine names and 50 iterations. The runs were timed and not verified; smaller copies of `cnr-2000` were.
+
+| | `cnr83` | `web24` with hashed ids | `kron24` |
+|---|--:|--:|--:|
+| MB between machines, `8565f6d` | 386 | 4,255 | 1,834 |
+| With 35 bits | 361 | 3,899 | 1,794 |
+| And sinks lumped | 338 | 2,954 | 1,794 |
+| And prediction | 312 | 2,488 | 1,779 |
+| And the Rice code | 297 | 2,364 | 1,769 |
+| Seconds of supersteps, `8565f6d` | 3.10 (2.74-3.41) | 7.56 (7.47-7.94) | 4.54 (4.23-4.71) |
+| With all those and shared memory | 2.76 (2.66-2.81) | 5.25 (4.82-5.29) | 4.03 (3.81-4.15) |
+
+So the generated crawl does flatter these changes: the real one saves 23%, against 44%. `kron24` saves 4%, probably because most of its bytes are hubs' messages.
+
 ## What is left
 
+- In superstep 0 most slots hold `1 / (N * degree)` for one edge, so a small dictionary should save about 6% of a crawl's bytes.
 - Hubs' messages travel with the barrier and are not coded. They are about 15% of the raw bytes of `kron24`, and so most of what remains there.
 - Messages to single ids, and those of quiet or settling supersteps, have no slots and are not coded.
 - Real crawls converge slowly, so a longer job on one does not get cheaper as a generated graph's does.

@@ -27,3 +27,21 @@ Seconds of computing on a quiet machine with 16 one-thread workers, as the media
 | `web26`, 50 iterations, 4 machine names | 14.6 (14.3-16.9) | 13.7 (13.4-15.2) | 779, 829 |
 
 The peak rises because a shared page counts at both ends. Arenas come out of the memory that a plan leaves over, so a worker that is short of memory has none.
+
+## Both targets for one machine are missed
+
+These are seconds of computing for 20 iterations with checkpoints, on 16 workers and 16 cores of a quiet machine. Each is the median and range of six alternating runs, or three for the yardstick.
+
+| | Yardstick | `8565f6d` | With lumping and shared memory | Over the yardstick, before and after | Target |
+|---|--:|--:|--:|--:|--:|
+| `web24` | 1.99 (1.92-2.16) | 1.53 (1.23-1.70) | 1.19 (0.98-1.31) | 0.77, 0.60 | 0.45 |
+| `kron24` | 3.70 (3.66-4.11) | 1.83 (1.51-2.14) | 1.66 (1.28-1.81) | 0.49, 0.45 | 0.35 |
+
+The targets were set on a machine where `8565f6d` had 0.59 and 0.42. On `web24` the per-vertex loop now has 15% of a long job's samples, long rows 10%, folding what arrives 7% and copies 6%.
+On `kron24` long rows have 14%. The next steps are:
+
+1. Total a stripe's slots in the arena itself, which would save both copies in user space.
+2. Make outlets 4 bytes, and combine the lumped message while its partition is still in cache. By a rough count a superstep is bound by memory traffic.
+3. Number the hubs by degree, and code their messages, for `kron24`.
+
+A build of the coder for AVX-512, and packing two numbers at a time, gained less than the noise of a busy machine and were not kept.

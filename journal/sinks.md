@@ -33,8 +33,12 @@ which covers `kron24`. At first that counted only the supersteps that an attempt
 | Before | 4,431 | 1,437 | 6e-12 |
 | Lumped, and with [two more bits rounded](compression.md) | 3,284 | 1,009 | 2e-11 |
 
+By itself, on `web26` with 16 workers, lumping saves 24% of the bytes and 3 of 17.6 s. [Another page](compression.md#halving-the-bytes-again) has those runs, and other graphs.
+Dividing the plan took up to 1.1 s more of loading there, at 67 million edges a worker, and every attempt pays that again.
+
 ## What is left
 
+- A recovery could keep the lanes of the pairs of workers whose partitions have not changed.
 - A tape that is partly on scratch is not divided, because its old pages keep their space until their files go. Such a job would gain most, as it would read a quarter less.
 - Weighted PageRank needs each sender's weight to sinks in place of its count. With seeds, the sinks that are seeds would have to stay in the main lane.
 - `--initial` could lump from its second update on.
