@@ -141,7 +141,7 @@ impl<'a> Census<'a> {
             sources: if self.holders(rank).is_empty() { self.sources(rank) } else { Sources::default() },
             code,
             targets: added.into_iter().map(|(index, domain)| (index, address(domain))).collect(),
-            bytes_per_second: lockstep_protocol::variant::is("paced").then_some(5_000_000),
+            bytes_per_second: None,
         })
     }
 
@@ -219,13 +219,6 @@ impl Spread {
         let position = |domain: usize| (domain - group.domains.start) as u8;
         let (placed, others): (Vec<_>, Vec<_>) =
             group.domains.clone().filter(is_empty).partition(|&domain| free.remove(&position(domain)));
-        if lockstep_protocol::variant::is("copies") {
-            let home = self.whole.first().copied().unwrap_or(group.domains.start);
-            let ring = (home..group.domains.end).chain(group.domains.start..home).filter(is_empty);
-            let added = Vec::from_iter(free.into_iter().chain(placed.into_iter().map(position)).zip(ring));
-            self.index_by_domain.extend(added.iter().map(|&(index, domain)| (domain, index)));
-            return added;
-        }
         let placed = placed.into_iter().map(|domain| (position(domain), domain));
         let added = Vec::from_iter(placed.chain(free.into_iter().zip(others)));
         self.index_by_domain.extend(added.iter().map(|&(index, domain)| (domain, index)));

@@ -106,17 +106,11 @@ impl Group {
     fn new(first: usize, domains: &[Domain]) -> Group {
         let count = domains.len();
         let tolerance = count.div_ceil(4).max(2).min(count - 1);
-        let tolerance = if lockstep_protocol::variant::is("store") { 0 } else { tolerance };
         let zones =
             domains.chunk_by(|one, other| one.zone == other.zone).filter(|zone| zone[0].zone.is_some());
         let largest_zone = zones.map(<[_]>::len).max().filter(|&largest| largest < count);
         let parity = tolerance.max(largest_zone.unwrap_or(0));
         let code = ErasureCode { data: (count - parity) as u8, parity: parity as u8 };
-        let code = if lockstep_protocol::variant::is("copies") {
-            ErasureCode { data: 1, parity: code.parity.saturating_sub(1) }
-        } else {
-            code
-        };
         Group { domains: first..first + count, tolerance, has_zones: largest_zone.is_some(), code }
     }
 }

@@ -30,7 +30,6 @@ mod string_ids;
 mod summary;
 mod tables;
 mod timing;
-pub mod variant;
 
 pub use build::*;
 pub use checkup::*;

@@ -54,10 +54,6 @@ impl<D: Data> Member<D> {
         if orders.attempt >= self.orders.attempt {
             self.orders = orders;
             orders.lost_graph_file.into_iter().for_each(|file| self.kept.lose_graph_file(file));
-            if let Some(course) = self.course.as_ref().filter(|course| course.plan.attempt == orders.attempt)
-            {
-                course.show_writing(&orders, &mut self.kept);
-            }
         }
     }
 

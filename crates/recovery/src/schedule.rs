@@ -16,7 +16,7 @@ const BUDGET: f64 = 0.08;
 const BUDGET_A_FAILURE: f64 = 0.02;
 
 /// The state of more vertices than this on each member is *large*. Sending less takes round trips rather than bandwidth.
-pub(crate) const MOST_SMALL_VERTICES: u64 = 400_000;
+const MOST_SMALL_VERTICES: u64 = 400_000;
 
 /// A checkpoint's transfers delay the supersteps by about one part in this many of the time that its protection takes.
 const PROTECTION_SHARE: u32 = 3;
@@ -44,7 +44,7 @@ impl Schedule {
     /// An attempt that `resumes` from no checkpoint takes one at its first barrier, unless the `vertices` of a member are many.
     pub fn begin_attempt(&mut self, now: Duration, failures: u32, resumes: bool, vertices: u64) {
         let estimate = |seconds| Duration::from_secs_f64(seconds * vertices as f64);
-        let is_large = !lockstep_protocol::variant::is("stop-only") && vertices > MOST_SMALL_VERTICES;
+        let is_large = vertices > MOST_SMALL_VERTICES;
         self.estimates = is_large.then(|| [STOP_SECONDS_A_VERTEX, PROTECTION_SECONDS_A_VERTEX].map(estimate));
         (self.saved_at, self.failures) = ((resumes || is_large).then_some(now), failures);
     }
@@ -58,15 +58,19 @@ impl Schedule {
     ) -> bool {
         let stop = self.costs.into_iter().flatten().min().or(self.estimates.map(|[stop, _]| stop));
         let Some((saved_at, stop)) = self.saved_at.zip(stop) else { return true };
-        let protection = self.estimates.map_or(Duration::ZERO, |[_, expected]| {
-            protection_time.unwrap_or(expected).min(expected * MOST_PROTECTION_FACTOR)
-        });
-        let cost = stop + protection / PROTECTION_SHARE;
+        let cost = stop + self.protection_time(protection_time) / PROTECTION_SHARE;
         let between_failures = now / self.failures.max(ASSUMED_FAILURES);
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
         let interval = young.max(stop.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
         now >= saved_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
+    }
+
+    /// Returns how long the bytes of a protection take, given how long the last one took. It is zero for a small state.
+    pub fn protection_time(&self, measured: Option<Duration>) -> Duration {
+        self.estimates.map_or(Duration::ZERO, |[_, expected]| {
+            measured.unwrap_or(expected).min(expected * MOST_PROTECTION_FACTOR)
+        })
     }
 
     /// `cost` is the longest that the checkpoint took on any member.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, AttemptPlan, CheckpointName, CoordinatorId, Footprint, InputSpec, JobId, JobKey, JobSetup,
-    JobSpec, Orders, PartitionId, Phase, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop, Trouble,
+    JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop, Trouble,
 };
 use lockstep_recovery::inventory::{self, Numbering};
 use lockstep_recovery::{Data, Event, Item, Member, Next, Outcome, Task, Upload};
@@ -447,20 +447,6 @@ fn a_member_that_is_held_begins_no_superstep_until_it_is_released() {
         matches!(team.members[0].poll_task(team.now, team.plan.attempt), Next::Run(Task::Superstep))
     });
     assert_eq!(computes, [false, true]);
-}
-
-#[test]
-fn a_large_state_is_written_out_at_once_and_shown_as_writing_once_it_is_safe() {
-    let mut team = Team::start();
-    let mut position = Position { superstep: 1, finished: true, ..Position::default() };
-    position.totals.vertices = 10_000_000;
-    (0..2).for_each(|rank| team.tell(rank, Event::Stepped { position, is_unanimous: false }));
-    assert!(team.run_until(|task| matches!(task, Task::Write)).is_some());
-    team.order(|_| {});
-    assert_eq!(team.members[0].progress().phase, Phase::Halted);
-    let last = team.written.map(CheckpointName::id);
-    team.order(|orders| orders.safe = last);
-    assert_eq!(team.members[0].progress().phase, Phase::Writing);
 }
 
 #[test]

@@ -38,7 +38,7 @@ impl Rounding {
         };
         let is_large = vertices >= LEAST_VERTICES * mesh.members() as u64;
         self.budget
-            .filter(|_| rounds_messages && is_large && !lockstep_protocol::variant::is("exact"))
+            .filter(|_| rounds_messages && is_large)
             .map_or(0, |budget| dropped_bits(budget, mesh.attempt()))
     }
 }

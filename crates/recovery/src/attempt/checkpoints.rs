@@ -4,13 +4,12 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, CheckpointName, Orders, Phase, SegmentName};
+use lockstep_protocol::{CheckpointId, CheckpointName, Orders, SegmentName};
 
 use super::copies::Purpose;
 use super::{Course, Stage};
 use crate::kept::Kept;
 use crate::outcome::Outcome;
-use crate::schedule::MOST_SMALL_VERTICES;
 use crate::stop::Stopping;
 use crate::task::Data;
 
@@ -62,13 +61,7 @@ impl<D: Data> Course<D> {
         self.checkpoint_at = now;
         kept.schedule.count_checkpoint(now, outcome.cost);
         kept.final_checkpoint = self.position().finished.then_some(id);
-        if self.position().finished
-            && self.mean_vertices() > MOST_SMALL_VERTICES
-            && !lockstep_protocol::variant::is("write-late")
-        {
-            // Protecting a large state takes a while, so the output is staged meanwhile.
-            Stage::Write { unsafe_checkpoint: Some(id) }
-        } else if self.position().finished {
+        if self.position().finished {
             Stage::AwaitLastCheckpoint { id, deadline: now + self.patience_for(id, orders, kept) }
         } else if let Some(stopping) = outcome.stopping {
             self.stop(now, &stopping, kept)
@@ -84,21 +77,14 @@ impl<D: Data> Course<D> {
         }
     }
 
-    /// A job is shown as writing only once a loss would cost it no superstep, or it has stopped waiting for that.
-    pub fn show_writing(&self, orders: &Orders, kept: &mut Kept<D>) {
-        if let Stage::Write { unsafe_checkpoint } = self.stage
-            && unsafe_checkpoint <= orders.complete.max(orders.safe)
-            && kept.progress.phase < Phase::Writing
-        {
-            kept.announce().phase = Phase::Writing;
-        }
-    }
-
-    /// The last checkpoint is worth waiting for only as long as it would save much more.
+    /// The last checkpoint is worth waiting for only as long as it would save much more, or as a protection usually takes.
     fn patience_for(&self, last: CheckpointId, orders: &Orders, kept: &Kept<D>) -> Duration {
         let timing = &kept.progress.own.timing;
         let unsafe_supersteps = last.superstep.saturating_sub(orders.safe.map_or(0, |id| id.superstep));
         let pace_micros = timing.superstep_micros.checked_div(timing.supersteps).unwrap_or(0);
-        Duration::from_micros(pace_micros.saturating_mul(unsafe_supersteps) / 2).max(LEAST_PATIENCE)
+        let usual = 2 * kept.schedule.protection_time(orders.protection_time);
+        Duration::from_micros(pace_micros.saturating_mul(unsafe_supersteps) / 2)
+            .max(usual)
+            .max(LEAST_PATIENCE)
     }
 }

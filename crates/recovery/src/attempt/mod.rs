@@ -83,14 +83,9 @@ enum Stage {
         id: CheckpointId,
         deadline: Duration,
     },
-    Write {
-        /// This is the last checkpoint, if writing has not waited for it to be safe.
-        unsafe_checkpoint: Option<CheckpointId>,
-    },
+    Write,
     Finished,
 }
-
-const WRITE: Stage = Stage::Write { unsafe_checkpoint: None };
 
 impl<D: Data> Course<D> {
     pub fn new(job: Arc<JobSetup>, plan: Arc<AttemptPlan>, rank: Rank) -> Self {
@@ -173,13 +168,9 @@ impl<D: Data> Course<D> {
             {
                 return Next::Wait(Some(deadline));
             }
-            Stage::AwaitLastCheckpoint { .. } => {
-                self.stage = WRITE;
-                self.show_writing(orders, kept);
-                Task::Write
-            }
-            Stage::Write { .. } => {
-                self.show_writing(orders, kept);
+            Stage::AwaitLastCheckpoint { .. } | Stage::Write => {
+                self.stage = Stage::Write;
+                kept.announce().phase = Phase::Writing;
                 Task::Write
             }
             Stage::Finished => return Next::Over,
@@ -189,7 +180,7 @@ impl<D: Data> Course<D> {
     /// Once the store has a checkpoint and the whole graph, spools are only of use
     /// against damage to it, unless the store is slower than a rebuild.
     fn has_no_use_for_spools(&self, orders: &Orders, kept: &Kept<D>) -> bool {
-        matches!(self.stage, Stage::Superstep | Stage::Write { .. })
+        matches!(self.stage, Stage::Superstep | Stage::Write)
             && self.position.is_some()
             && orders.complete.is_some()
             && orders.is_graph_saved
@@ -251,7 +242,7 @@ impl<D: Data> Course<D> {
             }
             Event::Planned => {
                 kept.progress.loaded_fraction = 1.0;
-                self.stage = if self.job.spec.prepare.is_some() { WRITE } else { Stage::Restore };
+                self.stage = if self.job.spec.prepare.is_some() { Stage::Write } else { Stage::Restore };
             }
             Event::Restored(position) => {
                 kept.final_checkpoint = self.resumed_from().filter(|_| position.finished);
@@ -266,7 +257,7 @@ impl<D: Data> Course<D> {
                 );
                 kept.announce();
                 // A computation that is restored at its end has its last checkpoint already.
-                self.stage = if position.finished { WRITE } else { Stage::Superstep };
+                self.stage = if position.finished { Stage::Write } else { Stage::Superstep };
             }
             Event::Stepped { position, is_unanimous } => {
                 self.reach(position, kept);
@@ -278,7 +269,7 @@ impl<D: Data> Course<D> {
                         kept.announce();
                         Stage::Checkpoint
                     }
-                    true => WRITE,
+                    true => Stage::Write,
                 };
             }
             Event::CheckpointWritten => {

@@ -48,9 +48,7 @@ impl<D: Data> Course<D> {
     }
 
     fn is_graph_worth_saving(&self, now: Duration, kept: &Kept<D>) -> bool {
-        if kept.partitions.unsaved_bytes() * u64::from(self.plan.members) <= SMALL_GRAPH_BYTES
-            || lockstep_protocol::variant::is("eager-graph")
-        {
+        if kept.partitions.unsaved_bytes() * u64::from(self.plan.members) <= SMALL_GRAPH_BYTES {
             return true;
         }
         let (loading, Share { busy, blocked, on_links, .. }) =
