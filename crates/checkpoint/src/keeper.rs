@@ -188,7 +188,10 @@ impl Keeper {
 
     fn step_upload(&mut self, now: Duration, actions: &mut Vec<Action>) {
         let ordered = self.orders.upload.as_ref();
-        self.upload_try.take_if(|(segment, _)| ordered.is_none_or(|order| order.segment != *segment));
+        // The leader frees a permit on the report of a failure, which must therefore outlast the withdrawal of the order.
+        self.upload_try.take_if(|(segment, last)| {
+            ordered.map_or(now >= last.repeat_at, |order| order.segment != *segment)
+        });
         let is_replaced = |running: &Upload| ordered.is_some_and(|order| order.segment != running.segment);
         actions.extend(
             self.upload.take_if(|(_, running)| is_replaced(running)).map(|(id, _)| Action::Cancel(id)),

@@ -229,9 +229,9 @@ impl Loader {
         // Building needs their memory.
         drop(replay);
         drop(numbers);
-        // A rebuild keeps the survey, unless it must find the new ids again.
-        let rebuilding = if has_new_ids { begun } else { shuffle_begun }.elapsed();
-        let built = Event::Built { rebuilding, shuffling: shuffle_begun.elapsed() };
+        // A sorted input is hardly shuffled. Unless it needs new ids, a copy of it would take at least as long as a rebuild.
+        let shuffling = if has_new_ids { shuffle_begun } else { begun }.elapsed();
+        let built = Event::Built { rebuilding: begun.elapsed(), shuffling };
 
         assignment.begin(Activity::Build);
         build::run(

@@ -61,6 +61,8 @@ struct Target {
     ended: Tick,
     files: BTreeMap<Rank, SavedFile>,
     uploaders: BTreeMap<Rank, Incarnation>,
+    /// The segment that each worker was last told to upload.
+    ordered: BTreeMap<Incarnation, SegmentName>,
     /// The workers whose uploads have failed, or have not stayed in the store.
     failed: BTreeSet<Incarnation>,
     lost_paths: BTreeSet<String>,
@@ -188,8 +190,18 @@ impl Uploader {
 
 impl Target {
     fn new(name: CheckpointName, now: Tick) -> Target {
-        let (files, uploaders, failed, lost_paths) = Default::default();
-        Target { name, began: now, ended: now, files, uploaders, failed, lost_paths, is_hopeless: false }
+        let (files, uploaders, ordered, failed, lost_paths) = Default::default();
+        Target {
+            name,
+            began: now,
+            ended: now,
+            files,
+            uploaders,
+            ordered,
+            failed,
+            lost_paths,
+            is_hopeless: false,
+        }
     }
 
     fn is_complete(&self, record: &JobRecord) -> bool {
@@ -261,13 +273,15 @@ impl Target {
                 path: path(catalogue.record, segment, worker),
                 permit: Permit::default(),
             };
-            // An order for another segment would replace the upload that is running.
-            if catalogue.sites[site].files.upload.is_some_and(|(running, _)| running == segment) {
+            // An order for another segment would replace the upload that is running. A report may predate the last order.
+            let reported = catalogue.sites[site].files.upload.map(|(running, _)| running);
+            if self.ordered.get(&worker).copied().or(reported) == Some(segment) {
                 orders.insert(worker, order());
             } else {
                 orders.entry(worker).or_insert_with(order);
             }
         }
+        self.ordered = orders.iter().map(|(&worker, order)| (worker, order.segment)).collect();
         orders
     }
 }

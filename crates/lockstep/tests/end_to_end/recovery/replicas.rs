@@ -88,7 +88,8 @@ fn a_renumbered_graph_is_copied_so_that_a_loss_does_not_renumber_it_again() {
         block_saving(&rig);
         let mut job = rig.submit("job", ("sssp --source 0", ""), [2, 3], "");
         // The graph is copied right after the first checkpoint.
-        let before = job.advance_until(|status| status.superstep >= 2);
+        job.advance_until(|status| status.superstep >= 2);
+        let before = job.until(|status| status.superstep >= 2 && status.peer_checkpoint_superstep.is_some());
         assert!(before.phases.regions > 0.0 && before.state == JobState::Running);
         rig.kill(&before.workers[1].name, Target::Both);
         let (report, resumed) = finish(&mut job);
