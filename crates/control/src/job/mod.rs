@@ -489,7 +489,8 @@ impl Job {
         // Members do not wait long for a move, so one that cannot be logged would show the job as paused while it computes on.
         let may_move = may_change && log_obstacle.is_none();
         // Members that have stopped for the end of their attempt stay so. Whatever they computed now would be redone.
-        let stays_stopped = matches!(health, Health::Over(_)) && attempt.has_stopped();
+        let stays_stopped =
+            (matches!(health, Health::Over(_)) || self.monitor.lets_leavers_go()) && attempt.has_stopped();
         let moved = if stays_stopped { None } else { self.step_moves(record, may_move, context) };
         // A job that needs a new team may count on its newcomers itself, so it takes them only once it has looked for one.
         if !matches!(health, Health::Over(_)) {

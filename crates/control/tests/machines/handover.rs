@@ -345,9 +345,11 @@ fn members_that_have_stopped_for_a_pause_stay_stopped_while_that_is_logged() {
     let mut world = indispensable_at(150, seldom_saved());
     world.hanging_prefix = Some("log/");
     world.give_notice(1);
-    world.run(SECOND);
-    let orders = world.executor(0).orders;
-    assert!(orders.stop.is_some() || orders.halt, "{orders:?}");
+    let is_held = Vec::from_iter((0..40).map(|_| {
+        world.run(SECOND / 20);
+        world.executor(0).orders.stop.is_some() || world.executor(0).orders.halt
+    }));
+    assert!(is_held.is_sorted() && is_held[39], "{is_held:?}");
 }
 
 #[test]

@@ -139,6 +139,11 @@ impl Monitor {
         self.handover.wants_snapshot()
     }
 
+    /// Whether the attempt is about to end, because it has nothing more to gain from its leavers.
+    pub fn lets_leavers_go(&self) -> bool {
+        self.handover.lets_leavers_go()
+    }
+
     /// Ends the attempt so that the workers can be assigned anew, unless it is over already.
     pub fn preempt(&mut self, record: &JobRecord, reason: String) {
         if record.paused_for().is_none() && self.diagnosis.is_sound() {
