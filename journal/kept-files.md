@@ -37,17 +37,14 @@ Plain copies would send 2 bytes to survive any two machines, and 25 to survive a
 - A write to a hung mount held its upload for good. Writes now run on a thread of their own, and the upload fails after 15 s and 1 s for each MB.
 - A store that fails the first write of each path never got a checkpoint, since the leader drops one whose uploads have all failed. An upload that fails quickly is now repeated at once.
 - Checkpoints that hold many messages filled a tight disk, and failed a job that fitted without them. When a spill finds no room, the executor now has its worker give up the job's idle files.
-  This is the one deletion that the leader does not order. Spares keep their fragments, nothing is given up during a restore, and a segment that waits for a permit is not spared.
+  At first the worker did that by itself. It now asks the leader, which names one checkpoint at a time, and the spill waits meanwhile.
 
 ## What is left
 
-1. **Measure** coding against plain copies and against the store alone. `bench/losses` has the namespaces and the limited links. A code with one data fragment is plain copies, so `Placement` alone need change.
-2. **Pace protection.** `Protect::bytes_per_second` works, but the leader sets none. The bytes are not yet left out of the evidence on slow links either.
-3. **Write in the background, and by block.** Members wait while a segment is written, and each thread holds one partition's state twice.
-4. **Charge the fallback.** Files in memory count in the worker's peak, but an executor that grows later does not know of them.
-5. **Test a hung state directory** with real processes. Only missing and full ones are tested so.
-6. **Delete** the engine's differences between snapshots, which nothing reads any more.
-7. **Keep partitions as files too.** Copies of the graph are still held by executors, in `executor/src/replicas`.
-8. **Let the leader decide what gives way to messages,** or at least spare the checkpoint that waits for an upload. Disks fill together, so all workers may give up the protected checkpoint. The simulator does not model this.
-9. **Shrink the worker.** A development build grows from 19 MiB to 35-39 MiB once it has repaired a segment (35-46 MiB before its allocator freed eagerly). `CODING_BYTES` sets that aside.
-10. The Slurm launcher passes no `--scratch` or `--zone`, and the Kubernetes volume has not been tried on a cluster.
+[Protection that costs little](cheap-protection.md) has the measurements, and further steps.
+
+1. **Charge the fallback.** Files in memory count in the worker's peak, but an executor that grows later does not know of them.
+2. **Test a hung state directory** with real processes. Only missing and full ones are tested so.
+3. **Keep partitions as files too.** Copies of the graph are still held by executors, in `executor/src/replicas`.
+4. **Shrink the worker.** A development build grows from 19 MiB to 35-39 MiB once it has repaired a segment (35-46 MiB before its allocator freed eagerly). `CODING_BYTES` sets that aside.
+5. The Slurm launcher passes no `--scratch` or `--zone`, and the Kubernetes volume has not been tried on a cluster.
