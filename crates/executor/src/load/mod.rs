@@ -118,7 +118,8 @@ impl Loader {
                 return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
             }
             Task::Build(inventories) => {
-                return self.build_missing(assignment, &inventories);
+                let budget = self.budget;
+                return budget.returning_holes(|| self.build_missing(assignment, &inventories));
             }
             _ => unreachable!("this task is no part of loading"),
         };
