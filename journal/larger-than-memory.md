@@ -72,11 +72,46 @@ The aim was twice the time with ample memory. It is 2.0 to 2.5 for `web24`, and 
 The hashed runs passed their limit, which ends the benchmark. The peak came as the plan made its shards: small pages of slot lists are freed then, and stay
 resident as holes in the heap. Holding a quarter of the plan's spare memory back lowered it only to 320, so near the limit a thread also returns those holes. One run then peaked at 311 MiB.
 
+## Large shares and lost machines
+
+These faults showed only with large shares, or in working out what 1.07B edges a worker take.
+
+| Fault | Remedy |
+|---|---|
+| A worker that joined held all partitions that it was sent in memory | They wait in pages (64e9119a) |
+| Four copies of `web24` on one worker peaked at 2,331 MiB of 2,304. Bins and parcels evicted small pages, whose holes stayed resident | The heap is trimmed as pages are evicted (6a4feaf3). The peak is 2,190 MiB |
+| In the same run, spools kept the scratch space nearly full, and the worker's checkpoints cannot evict them | Spools go after the plan until checkpoints have room (6a4feaf3) |
+| Hashed `web23` on four workers peaked at 324 MiB of 300 while building, after the search for communities had been given up | Holes in the heap are returned throughout loading, and not only in the plan. The peak is 288 MiB |
+| Admission counted bins for four rows a sender and listed parcels, which a job that is short of room never has | It counts what a tight job takes, the plan's peak, and two checkpoints (b2327921) |
+| A refusal's footprint had the advice's 44 MiB of slack, so the coordinator left out workers that fitted | The slack is doubt, which only advice counts (b63c8640) |
+| With at most 256 partitions a worker, a builder's memory grew with the share | Few workers may have 16,384 in all (3854a343) |
+
+Hashed `web24` on four workers of 320 MiB peaks at 264 MiB, and its answer was verified.
+At that limit `examples/pagerank.py` took 15.0, 32.7 and 49.6 s on `web24`, and the built-in program 19.7, 36.2 and 52.7 s. The runs alternated on a
+heavily overloaded machine, so they show no more than that Python is not far behind.
+
+This is an estimate for one of 64 workers with 69B hashed links, at 0.93 rows and 0.57 incoming slots an edge. Only the parcels were measured, at 2.9 bytes an edge, on 64 workers with 1/256 of the graph.
+
+| | GB |
+|---|--:|
+| Partitions, with 46 bits a target | 8.7 |
+| Tape, places and outlets | 6.2 |
+| Parcels | 3.1 |
+| Three checkpoints with their fragments | 3.3 |
+| All pages and files, of which about 2 are in memory | 21.3 |
+| Memory that is no page: ids, values and messages | 1.7 |
+
+So ids and names can stay in memory. With 24 GB of scratch, 56 workers are at the edge and 48 cannot hold the graph, so that job pauses until machines join.
+
+**Waiting for lost machines.** A job cannot know when machines will come, so pausing in hope would cost up to a whole move whenever none does. Survivors that have room
+therefore begin at once. If the machines come while they still load, the attempt is restarted (08882494), which costs no more than having waited. The rule compares the joiners' share of the remaining
+work with the loading that is thrown away. It has been tested only on the state machines.
+
 ## Not done
 
-- **Refusal at submission.** The coordinator knows only an estimate of the edges and nothing of the vertices, so a job is refused after reading, unless its graph is prepared.
-- **Dense graphs.** A worker has at most 256 partitions, so beyond about 100 edges a vertex the builder exceeds 32 bytes a vertex. More partitions for few workers would lift that.
-- **Scratch for 1.07B hashed edges a worker** is estimated at 25 GB: 9 of partitions, 5 of tape, 6 of parcels and 5 of checkpoints. The partitions' own pages could go
-  once the graph is saved, or keep their targets narrower.
+- **Refusal at submission** was decided against. The coordinator knows nothing of the vertices, so it could not name a memory that is enough. Its count of edges comes from the files' sizes, and is
+  many times too high for long string ids, so it would refuse jobs that fit. A job is refused after reading, unless its graph is prepared.
+- **The base of 32 MiB** is less than the 40 MiB of the binary that a worker and its executor have resident. Stages that are admitted leave slack for that, but those that ask as they go do not.
+- **A worker's checkpoints do not count** against what its executor may write, so together they can pass `--scratch-limit` while a recovery plans.
 - **Free disk space** is checked only by the executor, so a disk that is merely full evicts its worker where a `--scratch-limit` would pause the job.
 - **Pages never return to memory** within an attempt, and the guard of a user's program does not evict them before it asks for more memory.

@@ -60,13 +60,42 @@ Each output had the same bytes as that with ample memory.
   version (6afb177b) tried only `f32`, which missed `road24`, whose weights are tenths. Decimals are now held as scaled integers.
   `road24` on four workers is still refused at 80 bytes a vertex, which is 320 MiB. By the formula its share takes 61 bytes a vertex, and the rest is what any worker needs to save partitions and checkpoints. The least limit was not measured.
 
+## Direct reads and compressed ids
+
+Handling the page cache took 23% of a job's processor time at 320 MiB. Since c3cab551, pages that are read more than once use `O_DIRECT`. Two threads read ahead into 16 buffers
+of 512 KiB, and the reader copies from those. Handing whole buffers over would save the copy, but pages have from 20 KB to 16 MB and some are held, so no small pool bounds that.
+Parcels and other pages that are read once still go through the cache, where they often still are. Direct writes were not tried: a full disk would be reported too late.
+
+The same commit stores the targets of a partition's blocks, and the plan's lists of them, in Elias-Fano coding while they are on scratch. On hashed `web24` a worker's pages fell from 798 to 707 MiB, and on
+`web24` from 404 to 379.
+
+These are three alternating runs on a quiet machine, from Parquet, with 10 iterations on four workers that share one disk. The last columns are all processes together, at 320 MiB.
+
+| | Commit | 320 MiB, s | Ample, s | User, s | System, s |
+|---|---|---|---|---|---|
+| `web24` | 3854a343 | 10.6, 9.5, 8.5 | 5.4, 4.9, 4.0 | 17.0, 17.0, 15.3 | 18.7, 16.2, 14.6 |
+| | b2327921 | 10.3, 10.2, 9.3 | 4.2, 4.1, 4.1 | 20.5, 20.8, 18.5 | 12.2, 12.3, 10.3 |
+| `kron24` | 3854a343 | 14.1, 14.8, 13.2 | 8.0, 8.1, 7.1 | 28.3, 29.3, 25.5 | 22.9, 23.3, 21.9 |
+| | b2327921 | 14.9, 15.0, 14.9 | 7.5, 6.9, 7.1 | 35.2, 36.2, 35.0 | 18.2, 18.0, 18.0 |
+
+**The guess that this would reach twice the ample time was wrong.** The ratios are 2.3 to 2.5 and 2.0 to 2.2, and the jobs are about 6% slower than before. System time fell by a quarter, and user time rose by as much or more.
+The two changes were not timed apart. A superstep of `web24` takes 0.53 to 0.63 s for up to 0.9 GB of pages, which is near the 1.5 GB/s of such a disk. So the next gain must come from fewer bytes.
+Both changes stay for the sake of one-core workers with slow, small disks, where that is still to be measured.
+
+## A bounded queue for settling
+
+The queue was counted at 15 bytes a vertex, although a road graph leaves it nearly empty. Without room for that, it now has an entry for every fourth vertex. When it overflows it keeps the most urgent
+half, and a scan finds the others when those run out. `sssp` on `road24` was refused at 320 MiB on four workers, which is 80 bytes a vertex. It now peaks at 261 to 278 MiB, and its answer was verified.
+With room the queue is as before, since on a graph with a wide frontier the scans visit up to eight vertices for each one that they queue.
+
 ## Next steps
 
-1. **Time the table above again on a quiet disk,** with checkpoints as segments, and add 4 copies of `web24` on one worker.
-2. **Direct reads.** At 320 MiB, asking for, copying and dropping cached pages took 23% of a whole job's processor time. `O_DIRECT` with a reader thread would save most of that, and needs a bounded pool of aligned buffers.
+1. **Time direct reads and compressed ids apart,** on one core with a disk of 250 MiB/s.
+2. **Hold the edges once.** The tape repeats the partitions' senders. With ample memory `web24` thus peaks at 696 to 722 MiB, against 683 for `8565f6d`, and `kron24` at about 990.
+   `8565f6d` ran `kron24` in 612 MiB, where it is now refused unless it has more than 400 MiB of scratch. A block could be put together again from its tiles.
 3. **The plan reads the partitions twice.** Counting each partition's rows by target when it is built would save the first pass, and the pass of `settling_pays`.
 4. **A wave's sparse tiles are scattered on disk,** in pages of about 60 KB at full size, because they are written block by block. A file for each wave would suit disks that limit their operations.
 5. **Outlets take 8 bytes a vertex** and could take about 3. **Ids and names are always in memory,** which is 8 to 11 bytes a vertex with hashes.
-6. **The settling queue** is nearly empty on a road graph, but is counted at its bound. Keeping only its lowest entries, and scanning for the rest when those run out, would bound it at 3 bytes a vertex.
+6. **About 50 MiB stay unused** at a tight limit, for decoding fragments after a loss. Pages could have them until then.
 7. **An index by sender is outside the pager** and lasts from one attempt to the next. If it drew on the allowance, it could be built only for the blocks that need it.
 8. **A read that fails within a compiled Python program's call for an edge** unwinds through the compiled code. That path has no test.
