@@ -185,3 +185,24 @@ pub fn median(mut values: Vec<f64>) -> f64 {
     let Some(index) = values.len().div_ceil(2).checked_sub(1) else { return 0.0 };
     *values.select_nth_unstable_by(index, f64::total_cmp).1
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_is_excused_only_as_far_as_its_saved_bytes_explain_its_delay() {
+        // Machine 0 takes four times as long as the others for the 300 bytes that each sends.
+        let accusations = |saved_bytes| {
+            let pairs = (0..4).flat_map(|witness| (0..4).map(move |subject| (witness, subject)));
+            let flows = pairs.filter(|(witness, subject)| witness != subject).map(|(witness, subject)| {
+                let seconds = if subject == 0 { 0.4 } else { 0.1 };
+                (Path { witness, is_outbound: false, subject }, Flow { bytes: 100.0, seconds })
+            });
+            let testimony =
+                Testimony { seconds: 1.0, flows: flows.collect(), saved_bytes: [(0, saved_bytes)].into() };
+            testimony.excesses(&testimony).len()
+        };
+        assert_eq!([0.0, 100.0, 900.0].map(accusations), [3, 3, 0]);
+    }
+}
