@@ -12,10 +12,10 @@ The designs took turns on a busy machine, so differences under a second mean lit
 
 | Seconds | No faults | Two machines lost | Supersteps redone |
 |---|--:|--:|--:|
-| `--checkpoint-every 0` | 16.2, 16.5 | | |
-| **Reed-Solomon** (`write-late`) | 19.0, 19.6 | 22.8, 22.2 | 3, 9 |
-| Two plain copies (`copies+write-late`) | 20.0, 20.4 | 25.4, 25.7 | 16, 2 |
-| The store alone (`store+write-late`) | 21.6, 21.3 | 25.4, 24.6 | 4, 2 |
+| `--checkpoint-every 0` | 16.2, 16.5, 18.9 | | |
+| **Reed-Solomon** (`write-late`) | 19.0, 19.6, 21.2 | 22.8, 22.2, 23.6 | 3, 9, 2 |
+| Two plain copies (`copies+write-late`) | 20.0, 20.4, 19.8 | 25.4, 25.7, 25.1 | 16, 2, 8 |
+| The store alone (`store+write-late`) | 21.6, 21.3, 18.1 | 25.4, 24.6, 26.0 | 4, 2, 12 |
 
 The code sends 1.17 bytes for each byte of state here, and copies send 2. To survive a quarter of 100 machines those become 1.3 and 25. The store alone took more checkpoints, since the interval
 ignores uploads, so its times are no fair ceiling. But it protects nothing while the store is slow or down, which the guarantees rule out. So the code stays.
