@@ -11,10 +11,15 @@ use lockstep_engine::{
 use lockstep_graph::{Alone, Chunk, Cuts, Partition};
 use lockstep_net::{Mesh, MeshOptions, Routes};
 use lockstep_program::{Edges, Parameters, Program, Weights};
-use lockstep_programs::{Clustering, Components, PageRank, ShortestPaths};
+use lockstep_programs::{Clustering, PageRank, ShortestPaths};
 use lockstep_protocol::{Attempt, Compress, Credentials, Exchange, JobKey, PartitionId, Rank, Tls};
 use lockstep_security::{Identity, Stream};
 use socket2::SockRef;
+
+use self::components::Components;
+
+#[path = "../../crates/lockstep/examples/components/program.rs"]
+mod components;
 
 pub const PARTITIONS: u32 = 4;
 const SUPERSTEPS: usize = 5;
@@ -93,6 +98,7 @@ impl Job {
             index: Ok(()),
             spill,
             initial: InitialValues::default(),
+            links: Default::default(),
         };
         self.program.clone().start(Arc::new(plan), settings)
     }

@@ -108,9 +108,12 @@ class Client:
         with self.sssp(edges, source, stop_at=target, predecessors=True, **options) as result:
             return result.path(target)
 
-    def wcc(self, edges: Data, **options: Unpack[Options]) -> Result:
-        """Gives the smallest id in each vertex's component, with the direction of edges ignored."""
-        return self._run(["wcc"], edges, options)
+    def wcc(self, edges: Data, *, sizes: bool = False, **options: Unpack[Options]) -> Result:
+        """Gives the smallest id in each vertex's component, with the direction of edges ignored.
+
+        `sizes` adds the column `size`, which is the number of vertices in the component.
+        """
+        return self._run(["wcc", *flag_words(sizes=sizes)], edges, options)
 
     def bfs(
         self, edges: Data, source: Id | Iterable[Id] | None = None, **options: Unpack[SearchOptions]

@@ -14,7 +14,7 @@ use crate::settle::Settling;
 use crate::snapshot::Rounding;
 use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
-use crate::{Chore, Compression, InitialValues, Plan, ReadPieces, Result, Spent, Spill, WritePieces};
+use crate::{Chore, Compression, InitialValues, Links, Plan, ReadPieces, Result, Spent, Spill, WritePieces};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -34,6 +34,8 @@ pub struct Traits {
     /// Messages or requests.
     pub sends_by_id: bool,
     pub requests: bool,
+    /// Whether it only folds over components, so that its graph is contracted rather than laid out.
+    pub contracts: bool,
     /// The output's columns after `id`, without any rows.
     pub columns: Vec<NamedColumn>,
     pub id_columns: Vec<&'static str>,
@@ -62,6 +64,7 @@ impl Traits {
             any_order: delivery == Delivery::AnyOrder,
             sends_by_id: sends_by_id || requests,
             requests,
+            contracts: false,
             columns: P::Value::columns(&[]),
             id_columns: Vec::new(),
             properties: Properties::default(),
@@ -123,6 +126,8 @@ pub struct Settings {
     pub spill: Arc<Spill>,
     /// Freed after superstep 0.
     pub initial: InitialValues,
+    /// A program that contracts its graph starts from these, unless it is restored.
+    pub links: Links,
 }
 
 /// One member's part in running a program. All members make the same calls with a mesh, in the same

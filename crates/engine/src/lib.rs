@@ -6,13 +6,16 @@
 //! In *strict* supersteps (`strict/`) a message is read in the one after it was sent, and most go by slot
 //! (`slots/`), compressed if that pays (`coding/`). A program that takes its messages in any order may *settle*
 //! instead (`settle/`). Both count messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot/`).
+//! So do the supersteps that *contract* a graph to its connected components (`contract/`), which call no vertex.
 
 mod barrier;
+mod batching;
 mod bits;
 mod cache;
 mod calls;
 mod coding;
 mod computation;
+mod contract;
 mod error;
 mod frames;
 mod in_edges;
@@ -32,9 +35,11 @@ mod supersteps;
 mod weights;
 
 pub use barrier::Spent;
+pub use batching::Frames;
 pub use calls::{CallId, Caller, Chore, Watched};
 pub use coding::{Compression, history_bytes};
 pub use computation::{AnyProgram, Computation, Settings, Step, Traits, erase};
+pub use contract::{CONTRACTION_VERTEX_BYTES, Exchange, Links, erase_component_program};
 pub use error::{Error, Result};
 pub use initial::InitialValues;
 pub use lockstep_protocol::Position;

@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Error, InitialValues, KnownVertices, Plan, Result, Settings, Spill,
-    Traits, Watched, settling_pays,
+    AnyProgram, Compression, Computation, Error, InitialValues, KnownVertices, Links, Plan, Result, Settings,
+    Spill, Traits, Watched, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
-    Activity, Engine, Ids, JobSetup, MissingIds, ProgramSpec, Rank, Resources, Staged, Summary, Trouble,
+    Activity, Engine, Ids, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Staged, Summary,
+    Trouble,
 };
 use lockstep_recovery::Outcome;
 use lockstep_store::{Store, outputs};
@@ -67,7 +68,7 @@ impl Executor {
         let combine = job.spec.combine && traits.has_combiner;
         let uploads = !store.is_local() || !staging.is_local();
         let budget = Budget::new(&resources, &job.spec, &traits, combine, uploads);
-        let layout = traits.layout(&job.spec);
+        let layout = if traits.contracts { Layout::default() } else { traits.layout(&job.spec) };
         let supersteps = traits.supersteps.unwrap_or(0);
         let mut loader =
             Loader::new(job.clone(), store.clone(), &resources, layout, supersteps, traits.weights, budget);
@@ -163,6 +164,7 @@ impl Executor {
         if let Some(footprint) = assignment.footprint() {
             self.holdings.allow_memory(self.budget.room_for_replicas_after(assignment, footprint).copy_bytes);
         }
+        self.loader.links = Links::default();
         self.budget.begin_attempt();
         assignment.link()?;
         if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
@@ -188,6 +190,10 @@ impl Executor {
         // Either engine can hold the results, and the strict one takes less to set up.
         self.budget.settles = settles && !only_writes;
         let purpose = match only_writes {
+            _ if self.traits.contracts => {
+                self.vertices = KnownVertices::default();
+                Purpose::Contracting
+            }
             true => Purpose::Writing(&self.vertices),
             false => {
                 // The budget has room for the ids of one plan.
@@ -213,9 +219,13 @@ impl Executor {
                 "{program} was given {id}, which is not a vertex; choose an id that occurs in an edge or in --vertices"
             )));
         }
+        let own_edges = match self.traits.contracts {
+            true => assignment.partitions().map(|id| plan.cuts.edges()[id.index()]).sum(),
+            false => plan.own_edges(),
+        };
         assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) =
-                (plan.own_vertices(), plan.own_edges() / self.loader.copies_of_edge());
+                (plan.own_vertices(), own_edges / self.loader.copies_of_edge());
             progress.last_superstep = self.traits.supersteps.map(|count| count.saturating_sub(1));
         });
         let compression = Compression {
@@ -223,6 +233,10 @@ impl Executor {
             may_round: !self.job.spec.repeatable,
             with_history: true,
         };
+        if self.traits.contracts {
+            let room = self.budget.admit_contracted(assignment, self.loader.survey(), &plan)?;
+            return Ok((Arc::new(plan), room));
+        }
         let mut room = self.budget.admit_planned(assignment, self.loader.survey(), &plan, compression)?;
         room.message_bytes -=
             plan.share_memory(&assignment.mesh, self.traits.message_bytes as usize, room.message_bytes / 4)?;
@@ -302,6 +316,7 @@ impl Executor {
             index: room.for_index,
             spill: self.spill.clone(),
             initial,
+            links: std::mem::take(&mut self.loader.links),
         };
         let mut computation =
             memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings))?;

@@ -32,8 +32,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use lockstep_engine::{AnyProgram, Traits};
-use lockstep_engine::{Chore, Error, SCRATCH_USAGE, Watched, erase};
-use lockstep_program::{Parameters, Program};
+use lockstep_engine::{Chore, Error, SCRATCH_USAGE, Watched, erase, erase_component_program};
+use lockstep_program::{ComponentProgram, Parameters, Program};
 use lockstep_protocol::{CodeKind, Ids, JobSetup, ProgramSpec, Resources, Trouble};
 pub use member::whereabouts::Whereabouts;
 pub use memory::never_keep_freed_memory;
@@ -52,6 +52,14 @@ pub fn with_stand_ins(ids: Ids, parameters: &BTreeMap<String, String>) -> BTreeM
 /// Builds program `P` from a job's options.
 pub fn build<P: Program>(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
     Parameters::build::<P>(spec.parameters.clone()).map(erase).map_err(|why| format!("{}: {why}", spec.name))
+}
+
+/// Builds the component program `C` from a job's options.
+pub fn build_component_program<C: ComponentProgram>(
+    spec: &ProgramSpec,
+) -> Result<Arc<dyn AnyProgram>, String> {
+    let program = Parameters::take_all(spec.parameters.clone(), C::new);
+    program.map(erase_component_program).map_err(|why| format!("{}: {why}", spec.name))
 }
 
 /// Serves the worker at the other end of standard input, and exits the process when that closes.

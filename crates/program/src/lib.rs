@@ -37,6 +37,7 @@
 //! ```
 
 mod array;
+mod component;
 mod datum;
 mod declarations;
 mod failure;
@@ -53,6 +54,7 @@ mod signedness;
 mod vertex;
 
 pub use array::Array;
+pub use component::ComponentProgram;
 pub use datum::Datum;
 pub use declarations::Declarations;
 pub use failure::fail;
@@ -114,7 +116,7 @@ pub trait Program: Sized + Send + Sync + 'static {
     // 0.4 s with the ids in order (16 one-thread workers, one run). See journal/regions.md.
     const SENDS_BY_ID: bool = false;
     /// Whether it calls [`Vertex::request`], which takes memory for each vertex and also rules out renumbering.
-    // Requests let `wcc` finish a shuffled chain of ten million in 45 to 49 supersteps, where passing labels
+    // Requests let components finish a shuffled chain of ten million in 45 to 49 supersteps, where passing labels
     // along edges took one for each vertex. They are off because they take about 80 bytes a vertex and a
     // second round on the network. Declare them if vertices must read others that are not their neighbours.
     // See journal/components.md.

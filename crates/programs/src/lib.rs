@@ -29,4 +29,4 @@ pub use scc::StrongComponents;
 pub use search::{DistanceSearch, EachSource, RouteSearch};
 pub use sssp::ShortestPaths;
 pub use triangles::{Clustering, TriangleSearch, Triangles};
-pub use wcc::Components;
+pub use wcc::{Components, SizedComponents};

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// What a load is asked for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// Each edge has a reversed copy.
     pub both_ways: bool,

@@ -49,7 +49,7 @@ impl Answer {
             Program::Triangles => neighbourhoods::triangles(&graph)?,
             Program::Kcore => neighbourhoods::kcore(&graph)?,
             Program::Scc => strong_components::scc(&graph)?,
-            Program::Wcc => algorithms::wcc(&graph)?,
+            Program::Wcc { .. } => algorithms::wcc(&graph)?,
             Program::Checksum { iterations } if is_generated => {
                 algorithms::streamed_checksum(&graph, iterations)?
             }

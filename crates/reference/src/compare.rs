@@ -51,11 +51,31 @@ pub(crate) fn output(parts: &Parts, expected: &Expected) -> Result<Verified, Err
     if expected.has_ranks() {
         check_rank_sum(findings.rank_sum)?;
     }
+    if expected.program.has_sizes() {
+        check_sizes(parts, &expected.truth)?;
+    }
     Ok(Verified {
         vertices: expected.truth.vertices(),
         edges: expected.truth.edges(),
         worst_relative_error: findings.worst_relative_error,
     })
+}
+
+/// Checks the third column of an output whose ids and labels are right.
+fn check_sizes(parts: &Parts, truth: &Truth) -> Result<(), Error> {
+    let place_of_label = |id: u64| Some(truth.find(truth.find(id)?.1)?.0 as usize);
+    let mut sizes = vec![0u64; truth.vertices() as usize];
+    for place in 0..truth.vertices() {
+        sizes[place_of_label(truth.id_at(place) as u64).expect("a label is a vertex")] += 1;
+    }
+    let check_row = |(&id, &found): (&u64, &u64)| match place_of_label(id).map_or(0, |place| sizes[place]) {
+        size if size == found => Ok(()),
+        size => {
+            let id = truth.signedness().number(id);
+            Err(Error::Wrong(format!("vertex {id} has the size {found} instead of {size}")))
+        }
+    };
+    parts.map(|part| part.ids.iter().zip(&part.predecessors).try_for_each(check_row)).map(drop)
 }
 
 pub(crate) fn check_rank_sum(sum: f64) -> Result<(), Error> {

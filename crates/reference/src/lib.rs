@@ -188,7 +188,7 @@ fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Resu
 fn labels_of(recipe: &Recipe, program: &Program, input: &InputSpec) -> Option<Labels> {
     let plain =
         InputSpec { edges: input.edges.clone(), undirected: input.undirected, ..InputSpec::default() };
-    let is_plain = matches!(program, Program::Wcc) && recipe.lift().is_none() && *input == plain;
+    let is_plain = matches!(program, Program::Wcc { .. }) && recipe.lift().is_none() && *input == plain;
     recipe.graph().filter(|_| is_plain).and_then(Labels::of)
 }
 

@@ -16,7 +16,7 @@ const LEAST_READERS: usize = 4;
 pub struct Output {
     pub ids: Vec<u64>,
     pub values: Values,
-    /// One for each id, or none.
+    /// This is the third column, or empty if there is none. With `wcc --sizes` it has the sizes.
     pub predecessors: Vec<u64>,
     /// Integers are held modulo 2^64. This tells how to read those of `ids`, `values` and `predecessors`.
     pub signedness: [Signedness; 3],
@@ -35,10 +35,13 @@ impl Output {
                 )));
             }
         }
-        match (program.has_predecessors(), self.predecessors.is_empty()) {
+        match (program.has_predecessors() || program.has_sizes(), self.predecessors.is_empty()) {
+            (true, true) if !self.ids.is_empty() && program.has_sizes() => {
+                Err(Error::Wrong("a part has no sizes".into()))
+            }
             (true, true) if !self.ids.is_empty() => Err(Error::Wrong("a part has no predecessors".into())),
             (false, false) => Err(Error::Wrong(
-                "a part has a third column; if the job had --predecessors, pass that".into(),
+                "a part has a third column; if the job had --sizes or --predecessors, pass that".into(),
             )),
             _ => Ok(()),
         }

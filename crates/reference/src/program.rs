@@ -15,7 +15,7 @@ pub(crate) const UNTIL_CONVERGED: u64 = u64::MAX;
 pub(crate) enum Program {
     PageRank { iterations: u64, damping: f64, tolerance: Option<f64>, bias: Bias },
     Sssp { sources: BTreeSet<i128>, predecessors: bool },
-    Wcc,
+    Wcc { sizes: bool },
     Scc,
     Checksum { iterations: u64 },
     Bfs { sources: BTreeSet<i128> },
@@ -103,7 +103,7 @@ impl Program {
                 registers: parameter(spec, "registers")?.unwrap_or(64),
                 seed: parameter(spec, "seed")?.unwrap_or(0),
             },
-            "wcc" => Program::Wcc,
+            "wcc" => Program::Wcc { sizes: spec.flag("sizes").map_err(Error::BadProgram)? },
             "scc" => Program::Scc,
             "checksum" => Program::Checksum { iterations: parameter(spec, "iterations")?.unwrap_or(20) },
             other => return Err(Error::BadProgram(format!("there is no reference for {other:?}"))),
@@ -114,10 +114,14 @@ impl Program {
         matches!(self, Program::Sssp { predecessors: true, .. })
     }
 
+    pub fn has_sizes(&self) -> bool {
+        matches!(self, Program::Wcc { sizes: true })
+    }
+
     /// Among those after `id`.
     pub fn id_columns(&self) -> &'static [usize] {
         match self {
-            Program::Wcc | Program::Scc | Program::Cdlp { .. } => &[0],
+            Program::Wcc { .. } | Program::Scc | Program::Cdlp { .. } => &[0],
             Program::Sssp { .. } | Program::Search(_) => &[1, 2],
             _ => &[],
         }

@@ -99,6 +99,10 @@ pub fn verify_share(
         let why = "predecessors can be checked only against the whole output; verify without --share";
         return Err(Error::BadProgram(why.into()));
     }
+    if program.has_sizes() {
+        let why = "sizes can be checked only against the whole output; verify without --share";
+        return Err(Error::BadProgram(why.into()));
+    }
     let question = (format!("{program:?}"), input, contents::hash(input)?, output_url, parts.files());
     let fingerprint = format!("{:032x}", xxh3_128(&postcard::to_stdvec(&question).expect("plain data")));
 

@@ -56,12 +56,13 @@ impl Note {
     /// Gives the aggregate both in the note and decoded.
     pub fn merge<P: Program>(notes: Vec<Note>) -> Result<(Note, Watched<Aggregate<P>>)> {
         Chore::Aggregating
-            .run(|| Note::fold::<P>(notes))
+            .run(|| Note::fold::<P::Aggregator>(notes))
             .map(|(all, aggregate)| (all, Watched::new(aggregate)))
     }
 
-    fn fold<P: Program>(notes: Vec<Note>) -> Result<(Note, Aggregate<P>)> {
-        let (mut all, mut aggregate) = (Note::default(), P::Aggregator::identity());
+    /// Does what [`Self::merge`] does, without timing the aggregator's code.
+    pub fn fold<F: Fold>(notes: Vec<Note>) -> Result<(Note, F::Item)> {
+        let (mut all, mut aggregate) = (Note::default(), F::identity());
         for note in notes {
             all.any_awake |= note.any_awake;
             all.any_held |= note.any_held;
@@ -76,8 +77,8 @@ impl Note {
                 true => all.from_hubs = note.from_hubs,
                 false => all.from_hubs.extend(note.from_hubs),
             }
-            let more = Aggregate::<P>::decode(&mut &note.aggregate[..]).ok_or_else(Error::malformed_frame)?;
-            P::Aggregator::fold(&mut aggregate, more);
+            let more = F::Item::decode(&mut &note.aggregate[..]).ok_or_else(Error::malformed_frame)?;
+            F::fold(&mut aggregate, more);
         }
         aggregate.encode(&mut all.aggregate);
         Ok((all, aggregate))

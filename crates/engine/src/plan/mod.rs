@@ -124,7 +124,7 @@ impl Plan {
             slots,
             junctions,
             arrivals,
-            ..Plan::of_shards(mesh, cuts, owners, shards, room)?
+            ..Plan::of_shards(mesh, cuts, owners, shards, &room.pager)?
         })
     }
 
@@ -134,14 +134,14 @@ impl Plan {
         cuts: Arc<Cuts>,
         owners: Vec<Rank>,
         shards: Vec<Shard>,
-        room: &PlanRoom,
+        pager: &Arc<Pager>,
     ) -> Result<Plan> {
         let (vertices, edges, first_occupied) = count_and_check(mesh, &shards)?;
         Ok(Plan {
             cuts,
             owners,
             shards,
-            pager: room.pager.clone(),
+            pager: pager.clone(),
             waves: Vec::new(),
             main_waves: 0,
             slots: 0,

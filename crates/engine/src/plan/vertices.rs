@@ -13,7 +13,7 @@ use lockstep_protocol::{PartitionId, Rank};
 use super::outline::Placement;
 use super::shard::{Finding, Use};
 use super::{Slots, exchange_slots};
-use crate::{PagedPartition, Plan, PlanRoom, Result, Shard, parallel_map_on};
+use crate::{PagedPartition, Pager, Plan, PlanRoom, Result, Shard, parallel_map, parallel_map_on};
 
 /// The vertices of some partitions, as an earlier plan of the same job found them.
 #[derive(Default)]
@@ -29,6 +29,22 @@ impl Plan {
     pub fn known_vertices(&self) -> KnownVertices {
         let entry = |shard: &Shard| ((shard.id, shard.partition.renumbering()), shard.ids.clone());
         KnownVertices(self.shards.iter().map(entry).collect())
+    }
+
+    /// As [`Self::agree`], for a contracted graph. Its partitions list all their vertices, and its `cuts` count its edges.
+    pub fn agree_on_listed(
+        mesh: &Mesh,
+        cuts: Arc<Cuts>,
+        owners: Vec<Rank>,
+        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
+        pager: &Arc<Pager>,
+    ) -> Result<Plan> {
+        let shards = parallel_map(partitions, |buffer, (id, partition)| {
+            let ids = partition.read_table(buffer)?.listed.with_own_bytes();
+            Shard::of_vertices(id, partition, Arc::new(ids), pager)
+        })?;
+        let edges = cuts.edges().iter().sum();
+        Ok(Plan { edges, ..Plan::of_shards(mesh, cuts, owners, shards, pager)? })
     }
 
     /// As [`Self::agree`], for a computation that will be restored at its end and run no superstep.
@@ -62,6 +78,6 @@ impl Plan {
             };
             Shard::of_vertices(id, partition, ids, &room.pager)
         })?;
-        Plan::of_shards(mesh, cuts, owners, shards, room)
+        Plan::of_shards(mesh, cuts, owners, shards, &room.pager)
     }
 }

@@ -22,7 +22,7 @@ use self::block::BLOCK_BYTES;
 pub(crate) use self::block::Chain;
 pub(crate) use self::rounding::Rounding;
 use crate::spill::sorter::Run;
-use crate::{Caller, Chore, Error, Plan, Result, Shard, parallel_chores};
+use crate::{Caller, Chore, Error, Page, PageBuffer, Plan, Result, Shard, parallel_chores};
 
 /// Pieces are written in batches of about this size, so that a reader finds a partition in long runs although threads take turns.
 const BATCH_BYTES: usize = 2 << 20;
@@ -55,6 +55,7 @@ impl Snapshotter<'_> {
                 partition: shard.id,
                 chain: chain_for(shard),
                 buffers,
+                pages: Vec::new(),
                 outcome: Ok(()),
             };
             let runs = put(index, &mut writer);
@@ -70,6 +71,7 @@ pub(crate) struct Writer<'a> {
     partition: PartitionId,
     chain: Chain,
     buffers: &'a mut Buffers,
+    pages: Vec<Page>,
     /// Nothing more is written after an error.
     outcome: Result<()>,
 }
@@ -118,6 +120,11 @@ impl Writer<'_> {
         self.buffers.plain = plain;
     }
 
+    /// Each of the `pages` becomes a piece after the vertices, as a page of uncombined messages does.
+    pub fn put_pages(&mut self, pages: &[Page]) {
+        self.pages.extend_from_slice(pages);
+    }
+
     fn put_piece(&mut self, append: impl FnOnce(&mut Chain, &mut Vec<u8>)) {
         let Buffers { batch, pieces, .. } = self.buffers;
         let start = batch.len();
@@ -139,7 +146,11 @@ impl Writer<'_> {
 
     fn finish(mut self, runs: &[Arc<Run>]) -> Result<()> {
         self.put_piece(|chain, out| chain.put(&[], out));
-        let mut bytes = Vec::new();
+        let (mut bytes, mut buffer) = (Vec::new(), PageBuffer::default());
+        for page in std::mem::take(&mut self.pages) {
+            let page = page.read(&mut buffer)?;
+            self.put_piece(|_, out| out.extend_from_slice(page));
+        }
         for run in runs {
             let mut page = 0;
             while self.outcome.is_ok() && run.read_page(page, &mut bytes)? {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::snapshot::Snapshot;
 use crate::{
-    AnyProgram, Compression, InitialValues, KnownVertices, PagedPartition, Pager, Plan, PlanRoom,
+    AnyProgram, Compression, InitialValues, KnownVertices, Links, PagedPartition, Pager, Plan, PlanRoom,
     PropertyTable, Result, Settings, Shard, Spill, Traits, erase,
 };
 
@@ -37,6 +37,8 @@ pub struct Cluster<'a> {
     /// This is the allowance of each member's pager.
     pub page_bytes: u64,
     pub allowance_bytes: usize,
+    /// The column of the output that the outcome has.
+    pub column: usize,
     pub stop_at: Option<u64>,
     pub initial: fn(u64) -> Option<Number>,
     /// Each is a source, a target and one property.
@@ -61,6 +63,7 @@ pub const THREE: Cluster = Cluster {
     wave_rows: u64::MAX,
     page_bytes: u64::MAX,
     allowance_bytes: 1 << 30,
+    column: 0,
     stop_at: None,
     initial: |_| None,
     edge_rows: &[],
@@ -96,7 +99,7 @@ impl Cluster<'_> {
     }
 
     /// Not generic, or it would be compiled again for each of the tests' programs.
-    fn run_erased(self, program: Arc<dyn AnyProgram>, edges: &[Edge]) -> Result<Outcome> {
+    pub fn run_erased(self, program: Arc<dyn AnyProgram>, edges: &[Edge]) -> Result<Outcome> {
         let (cuts, partitions) = partition_for(&program.traits(), edges, self.renumbering);
         let combine = self.combine && program.traits().has_combiner;
         let settle = combine && !self.strict && program.traits().any_order;
@@ -111,7 +114,16 @@ impl Cluster<'_> {
             let own = paged(std::mem::take(&mut *by_rank[mesh.rank().index()].lock()), &pager);
             let room = PlanRoom { pager, working_bytes: 1 << 30, wave_rows: self.wave_rows };
             let (cuts, owners) = (cuts.clone(), owners.clone());
+            let (contracts, mut links) = (program.traits().contracts, Links::default());
             let mut plan = match self.known_vertices {
+                _ if contracts => {
+                    let listed;
+                    (listed, links) = contract(
+                        crate::Exchange { mesh, cuts: &cuts, owners: &owners, pager: &room.pager },
+                        edges,
+                    )?;
+                    Plan::agree_on_listed(mesh, cuts, owners, paged(listed, &room.pager), &room.pager)?
+                }
                 None => Plan::agree(mesh, cuts, owners, own, combine && !settle, &room)?,
                 Some(known) => {
                     Plan::agree_on_vertices(mesh, cuts, owners, own, &known[mesh.rank().index()], &room)?
@@ -154,6 +166,7 @@ impl Cluster<'_> {
                     index: self.index,
                     spill: spill.clone(),
                     initial,
+                    links,
                 },
             )?;
             if let Some(any) = self.resume_from.first() {
@@ -167,12 +180,13 @@ impl Cluster<'_> {
                 work.push(computation.step(mesh, &|| false)?.work);
             }
             let snapshot = Snapshot::of(&mut *computation, mesh)?;
-            let shards = plan.shards.iter().enumerate();
+            let shards =
+                plan.shards.iter().enumerate().filter(|_| !contracts || computation.position().finished);
             let values = shards.flat_map(|(index, shard)| {
                 shard
                     .names()
                     .iter()
-                    .zip(bits(computation.results(index, 0..shard.ids.len()).columns.remove(0).1))
+                    .zip(bits(computation.results(index, 0..shard.ids.len()).columns.remove(self.column).1))
             });
             Ok(Outcome {
                 values: values.collect(),
@@ -213,6 +227,23 @@ impl Cluster<'_> {
         }
         Ok(all)
     }
+}
+
+/// Each member reads one run of the `edges`.
+fn contract(exchange: crate::Exchange, edges: &[Edge]) -> Result<(Vec<(PartitionId, Partition)>, Links)> {
+    let (rank, members) = (exchange.mesh.rank(), exchange.mesh.members());
+    let own = edges.chunks(edges.len().div_ceil(members)).nth(rank.index()).unwrap_or_default();
+    let queue = Mutex::new(own.chunks(100));
+    let links = Links::from_input(exchange, &[true; PARTITIONS as usize], 0, &|take| {
+        std::iter::from_fn(|| queue.lock().next()).try_for_each(|edges| {
+            let (sources, targets, weights) = edges.iter().copied().collect();
+            take(&Chunk { sources, targets, weights, vertices: Vec::new() })
+        })
+    })?;
+    let own = (0..PARTITIONS).map(PartitionId).filter(|id| exchange.owners[id.index()] == rank);
+    let listed =
+        |(nth, id)| Ok((id, Partition::without_edges(links.vertices(nth, &mut Default::default())?)));
+    Ok((own.enumerate().map(listed).collect::<Result<_>>()?, links))
 }
 
 pub fn bits(column: Column) -> Vec<u64> {

@@ -1,13 +1,12 @@
-//! `wcc` on graphs whose answers are known by construction.
+//! Components as a plain vertex program, on graphs whose answers are known by construction.
 
 use std::collections::BTreeMap;
 
-use lockstep_programs::Components;
-
 use super::cluster::{Cluster, Edge, THREE};
+use super::plain_components::Components;
 use super::{scramble, serial};
 
-const BITS: u32 = 13;
+pub const BITS: u32 = 13;
 const PLACES: u64 = 1 << BITS;
 
 /// A forest, by the place that each place is joined to, which is no later than itself.
@@ -15,8 +14,8 @@ type Shape = fn(u64) -> u64;
 /// The id of each place.
 type Naming = fn(u64) -> u64;
 
-const CHAIN: Shape = |place| place.saturating_sub(1);
-const SHAPES: [(&str, Shape); 6] = [
+pub const CHAIN: Shape = |place| place.saturating_sub(1);
+pub const SHAPES: [(&str, Shape); 6] = [
     ("chain", CHAIN),
     ("star", |_| 0),
     ("binary tree", |place| place / 2),
@@ -27,7 +26,7 @@ const SHAPES: [(&str, Shape); 6] = [
         if place < 100 { 0 } else { place - u64::from(!place.is_power_of_two() && place > 100) }
     }),
 ];
-const NAMINGS: [(&str, Naming); 4] = [
+pub const NAMINGS: [(&str, Naming); 4] = [
     ("from 0 up", |place| place),
     ("from the largest id down", |place| !place),
     ("with their bits reversed", u64::reverse_bits),
@@ -35,7 +34,7 @@ const NAMINGS: [(&str, Naming); 4] = [
 ];
 
 /// The edges, which point either way, and each vertex's answer.
-fn forest(shape: Shape, id: Naming) -> (Vec<Edge>, BTreeMap<u64, u64>) {
+pub fn forest(shape: Shape, id: Naming) -> (Vec<Edge>, BTreeMap<u64, u64>) {
     let (mut roots, mut least) = (Vec::new(), BTreeMap::new());
     for place in 0..PLACES {
         let root = roots.get(shape(place) as usize).copied().unwrap_or(place);
@@ -76,7 +75,7 @@ fn components_can_move_to_other_members_after_every_superstep() {
 }
 
 /// A dense core with a sparse fringe, in which some vertices hang from the core and others form islands.
-fn small_world(seed: u64, core: u64, fringe: u64) -> Vec<Edge> {
+pub fn small_world(seed: u64, core: u64, fringe: u64) -> Vec<Edge> {
     let pick = |edge: u64, among: u64| scramble(scramble(edge) ^ seed) % among;
     let core_edges = (0..30 * core).map(|edge| (pick(edge, core), pick(!edge, 1 + pick(edge << 32, core))));
     let fringe_edges =
@@ -85,7 +84,7 @@ fn small_world(seed: u64, core: u64, fringe: u64) -> Vec<Edge> {
 }
 
 /// By relaxing all edges until none is left to relax.
-fn smallest_ids(edges: &[Edge]) -> BTreeMap<u64, u64> {
+pub fn smallest_ids(edges: &[Edge]) -> BTreeMap<u64, u64> {
     let mut smallest = BTreeMap::from_iter(edges.iter().flat_map(|&(a, b, _)| [(a, a), (b, b)]));
     while edges.iter().any(|(a, b, _)| smallest[a] != smallest[b]) {
         for &(a, b, _) in edges {

@@ -36,6 +36,7 @@ fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
         index: Ok(()),
         spill,
         initial,
+        links: Default::default(),
     };
     erase(program::<PageRank>(&[])).start(plan(mesh)?, settings)
 }

@@ -2,6 +2,7 @@ mod bins;
 mod cluster;
 mod coding;
 mod components;
+mod contraction;
 mod finished;
 mod in_edges;
 mod initial;
@@ -10,6 +11,8 @@ mod malformed;
 mod master;
 mod names;
 mod paging;
+#[path = "../../../lockstep/examples/components/program.rs"]
+mod plain_components;
 mod properties;
 mod quiet;
 mod requests;
@@ -23,11 +26,12 @@ mod unknown_ids;
 use lockstep_program::{
     Column, Edges, Max, Messages, NamedColumn, NoCombiner, Output, Parameters, Program, Sum, Vertex, Weights,
 };
-use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
+use lockstep_programs::{Checksum, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::{Footprint, Trouble};
 
 use self::cluster::{Cluster, Edge, THREE};
+use self::plain_components::Components;
 use crate::{Compression, Error};
 
 const VERTICES: u64 = 3000;

@@ -1,11 +1,12 @@
 //! Where pages lie must change no bit of an answer.
 
 use lockstep_program::Program;
-use lockstep_programs::{Components, PageRank, ShortestPaths, WeightedPageRank};
+use lockstep_programs::{PageRank, ShortestPaths, WeightedPageRank};
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::Footprint;
 
 use super::cluster::{Cluster, THREE};
+use super::plain_components::Components;
 use super::{Erratic, Trails, VERTICES, graph, program};
 
 /// Runs with all, some and none of the pages in memory, from the start and from a snapshot.

@@ -1,12 +1,13 @@
 //! What snapshots leave out, and that a job which resumes from them cannot tell.
 
 use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, Weights};
-use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
+use lockstep_programs::{Checksum, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::Trouble;
 
 use super::cluster::{Cluster, Edge, Outcome, THREE};
 use super::coding::ROUNDING;
+use super::plain_components::Components;
 use super::{VERTICES, graph, program, scramble, serial};
 use crate::Error;
 

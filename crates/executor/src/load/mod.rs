@@ -3,12 +3,13 @@
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
-//! `shuffle.rs` and `build.rs`.
+//! `shuffle.rs` and `build.rs`. In a job that only folds over components, `contract.rs` replaces the last two.
 //!
 //! Invariant: once the partitions are loaded, all members have the same survey. The state machine is told whenever
 //! a member's survey changes, and drops the partitions of another numbering.
 
 mod build;
+mod contract;
 mod prepared;
 mod progress;
 mod read;
@@ -22,7 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lockstep_engine::{Error, KnownVertices, PagedPartition, Plan, Result};
+use lockstep_engine::{Error, KnownVertices, Links, PagedPartition, Plan, Result};
 use lockstep_graph::{Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Resources};
@@ -59,6 +60,8 @@ pub struct Loader {
     uses_prepared: bool,
     spools: Spools,
     survey: Option<Arc<Survey>>,
+    /// If this attempt has contracted the input, these wait for its superstep 0.
+    pub links: Links,
 }
 
 impl Loader {
@@ -86,6 +89,7 @@ impl Loader {
             uses_prepared: false,
             spools,
             survey: None,
+            links: Links::default(),
         }
     }
 
@@ -114,7 +118,11 @@ impl Loader {
             }
             Task::ReadPrepared { missing } => self.read_prepared(assignment, &missing)?,
             Task::Exchange(inventory) => {
-                let inventory = Inventory { spooled: self.spools.splits(), ..inventory };
+                let mut inventory = Inventory { spooled: self.spools.splits(), ..inventory };
+                // Without a checkpoint, the partitions of a contracted graph lack their links.
+                if self.budget.contracts && !assignment.resumes_midway() {
+                    (inventory.missing, inventory.missing_but_saved) = (assignment.partitions().collect(), 0);
+                }
                 return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
             }
             Task::Build(inventories) => {
@@ -211,6 +219,12 @@ impl Loader {
         let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories)?;
         assignment.tell(Event::Surveyed(numbering_of(&survey)));
         let survey = self.survey.insert(Arc::new(survey)).clone();
+        let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
+        if budget.contracts {
+            let links = contract::run(&surveyor, &survey, &wanted, strings)?;
+            self.links = if assignment.resumes_midway() { Links::default() } else { links };
+            return Ok(Event::Built { rebuilding: begun.elapsed(), shuffling: begun.elapsed() });
+        }
         let room = budget.admit_surveyed(
             assignment,
             &survey,
@@ -219,7 +233,6 @@ impl Loader {
 
         assignment.begin(Activity::Shuffle);
         let shuffle_begun = Instant::now();
-        let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
         let has_new_ids = renumbered.is_some() || spools.input().has_string_ids;
         let replay = move |split, take: TakeChunk| match &renumbered {
             Some(renumbered) => renumbered.replay(split, take),
@@ -310,6 +323,8 @@ pub enum Purpose<'a> {
     Supersteps { by_slot: bool, lumps_sinks_for: u64 },
     /// See [`Plan::agree_on_vertices`].
     Writing(&'a KnownVertices),
+    /// See [`Plan::agree_on_listed`].
+    Contracting,
 }
 
 /// What loading leads to. All members call this together, with what they have acquired.
@@ -320,7 +335,7 @@ pub fn agree_on_plan(
     partitions: Partitions,
     purpose: Purpose,
 ) -> Result<Plan> {
-    let room = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
+    let admit = || budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it));
     let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
     let mesh = &assignment.mesh;
     // A member that has missed an attempt may have its graph from an earlier reading of the input than the others.
@@ -328,10 +343,13 @@ pub fn agree_on_plan(
         .ok_or_else(Error::input_changed)?;
     let mut plan = budget.returning_holes(|| match purpose {
         Purpose::Supersteps { by_slot, lumps_sinks_for } => {
-            let mut plan = Plan::agree(mesh, cuts, owners, partitions, by_slot, &room)?;
+            let mut plan = Plan::agree(mesh, cuts, owners, partitions.clone(), by_slot, &admit()?)?;
             plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| plan)
         }
-        Purpose::Writing(known) => Plan::agree_on_vertices(mesh, cuts, owners, partitions, known, &room),
+        Purpose::Writing(known) => {
+            Plan::agree_on_vertices(mesh, cuts, owners, partitions.clone(), known, &admit()?)
+        }
+        Purpose::Contracting => Plan::agree_on_listed(mesh, cuts, owners, partitions.clone(), budget.pager),
     })?;
     plan.signedness = survey.ids.signedness();
     plan.input_digest = survey.input_digest;

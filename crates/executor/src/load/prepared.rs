@@ -18,9 +18,10 @@ use crate::member::{Assignment, Need};
 use crate::storage::{failure, overlap};
 
 impl Loader {
-    /// If the input is prepared, but its partitions will not do, gives a note for the user.
+    /// If the input is prepared, but its partitions will not do, gives a note for the user. A job that contracts its graph
+    /// always reads the plain edges, and loses nothing by that.
     pub fn consider_prepared(&mut self, traits: &Traits) -> Option<String> {
-        let misfit = self.misfit(self.job.prepared?, traits);
+        let misfit = self.misfit(self.job.prepared.filter(|_| !traits.contracts)?, traits);
         self.uses_prepared = misfit.is_none();
         let (program, input) = (&self.job.spec.program.name, &self.job.spec.input.edges);
         misfit.map(|why| format!("{program} loads {input} anew from its edges, because {why}"))

@@ -152,7 +152,10 @@ impl Surveyor<'_> {
             sample_each(share, |split| self.replay(share, split, Sampler::of_edges(stride, split)))
         };
         let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));
-        let cuts = Cuts::choose(&team, sample, stride, self.job.partitions, resample)?;
+        let cuts = match self.budget.contracts {
+            true => Cuts::by_vertices(&team, sample, stride, self.job.partitions, all.edges)?,
+            false => Cuts::choose(&team, sample, stride, self.job.partitions, resample)?,
+        };
         let cuts = if self.layout.regions { cuts.woven() } else { cuts };
         let leaving =
             sample.edges.iter().filter(|&&(source, target)| cuts.range_of(source) != cuts.range_of(target));

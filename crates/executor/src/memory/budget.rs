@@ -70,6 +70,8 @@ pub struct Budget {
     pub(super) may_settle: bool,
     /// Known once the graph is built.
     pub settles: bool,
+    /// Whether the graph is contracted rather than laid out.
+    pub contracts: bool,
     pub(super) reads_edges: bool,
     pub(super) in_edges: InEdges,
     pub(super) property_bytes: [u64; 2],
@@ -101,6 +103,7 @@ impl Budget {
             in_edges: traits.in_edges,
             property_bytes: traits.property_bytes(),
             requests: traits.requests,
+            contracts: traits.contracts,
             snapshots: spec.checkpoint_every != Some(0),
             initial_bytes: if spec.input.initial.is_some() { InitialValues::VERTEX_BYTES } else { 0 },
             value_bytes: traits.value_bytes,
@@ -136,6 +139,7 @@ impl Budget {
             sends_singly: false,
             may_settle: false,
             settles: false,
+            contracts: false,
             reads_edges: false,
             in_edges: InEdges::Ignored,
             property_bytes: [0; 2],

@@ -1,10 +1,11 @@
 //! A worker's memory: its limit (`budget.rs`), what each stage needs (`estimate.rs`, `need.rs`), whether that fits
-//! (`admission.rs`), how the rest is used (`loading.rs`, `computing.rs`), and what the process has (`system.rs`).
+//! (`admission.rs`), how the rest is used (`loading.rs`, `computing.rs`, `contracting.rs`), and what the process has (`system.rs`).
 
 mod admission;
 mod asker;
 mod budget;
 mod computing;
+mod contracting;
 mod decoders;
 mod estimate;
 mod loading;

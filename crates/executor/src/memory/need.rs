@@ -105,7 +105,8 @@ impl Budget {
             with_all_pages(self),
             with_all_pages(&settling),
         ];
-        let all = stages.into_iter().fold(Footprint::default(), Footprint::max);
+        let stages = if self.contracts { &self.contraction(counts)[..] } else { &stages };
+        let all = stages.iter().copied().fold(Footprint::default(), Footprint::max);
         let kept_bytes = self.kept_file_bytes(counts) / counts.partitions;
         Footprint {
             fixed_bytes: all.fixed_bytes + self.slack_bytes() + LEAST_PINNED_BYTES,
@@ -157,7 +158,7 @@ impl Budget {
     }
 
     /// Returns the memory for decoding fragments. It grows with the share, so it is no part of a footprint's fixed bytes.
-    fn decoding_bytes(&self, counts: Counts) -> u64 {
+    pub(super) fn decoding_bytes(&self, counts: Counts) -> u64 {
         DECODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes) * u64::from(self.snapshots)
     }
 

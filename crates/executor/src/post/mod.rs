@@ -4,19 +4,18 @@
 //! Work goes in steps, each one round of the mesh. Memory is asked for before it is used, and if any
 //! member is refused, the step ends in [`Stop::NoRoom`] for all, with the mesh still in good order.
 
-mod frames;
 mod hash;
 mod parcels;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+pub use lockstep_engine::Frames;
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_graph::bytes::{take_bytes, take_count};
 use lockstep_net::{Mesh, Round};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
-pub use self::frames::Frames;
 pub use self::hash::{draw, hash};
 pub use self::parcels::Parcels;
 

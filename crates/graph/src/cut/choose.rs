@@ -104,6 +104,22 @@ impl Cuts {
         Ok(if largest(&finer) <= largest(&cuts) * 3 / 2 { finer } else { cuts })
     }
 
+    /// Cuts so that all partitions have about as many vertices, for a job that keeps no edges. The graph's `edges` are shared
+    /// out evenly, so that they add up exactly.
+    pub fn by_vertices<T: Team>(
+        team: &T,
+        own: &Sample,
+        stride: u64,
+        partitions: u32,
+        edges: u64,
+    ) -> Result<Cuts, T::Error> {
+        let sample = Sample { edges: Vec::new(), vertices: own.vertices.clone() };
+        let cuts = cut(team, &sample, stride, partitions, Hubs::new(Vec::new()))?;
+        let shares = (0..partitions.into()).map(|nth: u64| (edges + nth) / u64::from(partitions)).collect();
+        let vertices = cuts.by_range(cuts.vertices());
+        Ok(Cuts::new(cuts.bounds.starts, Hubs::new(Vec::new()), shares, vertices, false))
+    }
+
     /// Returns the most hubs that a finer sample could give this graph.
     pub fn most_lesser_hubs(&self) -> u64 {
         let (edges, partitions) = (self.edges().iter().sum::<u64>(), self.partitions() as u64);

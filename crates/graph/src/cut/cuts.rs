@@ -50,7 +50,7 @@ impl Cuts {
         Cuts::new(self.bounds.starts, self.hubs, edges, vertices, true)
     }
 
-    fn by_range(&self, by_partition: &[u64]) -> Vec<u64> {
+    pub(super) fn by_range(&self, by_partition: &[u64]) -> Vec<u64> {
         self.in_id_order.iter().map(|partition| by_partition[partition.index()]).collect()
     }
 

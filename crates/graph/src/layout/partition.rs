@@ -8,7 +8,7 @@ use crate::bytes::{put_array, put_count, take_array, take_count};
 use crate::compact::weights;
 use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, Strings};
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Partition {
     /// The vertices with out-edges, hubs aside. A sender's number is its index here.
     pub senders: Packed,
@@ -30,6 +30,11 @@ pub struct Partition {
 }
 
 impl Partition {
+    /// Returns a partition that has only the `listed` vertices, which must ascend.
+    pub fn without_edges(listed: Packed) -> Partition {
+        Partition { listed, ..Partition::default() }
+    }
+
     pub fn renumbering(&self) -> Option<Renumbering> {
         self.names.as_ref().map(|names| names.renumbering)
     }

@@ -7,7 +7,7 @@ use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
 /// Each has its name, the name of its value unless it is a flag, and its help. All of them change the question that a
 /// job answers, so they are off by default. journal/searches.md and journal/seeds.md have what they cost.
-const OPTIONS: [(&str, Option<&str>, &str); 10] = [
+const OPTIONS: [(&str, Option<&str>, &str); 11] = [
     (
         "seeds",
         Some("URL"),
@@ -35,6 +35,7 @@ const OPTIONS: [(&str, Option<&str>, &str); 10] = [
         None,
         "sssp, bfs: also write each vertex's nearest source; a vertex that is not reached is its own",
     ),
+    ("sizes", None, "wcc: also write the number of vertices in each vertex's component"),
     ("each-source", None, "sssp, bfs: write a row for each source and vertex"),
     (
         "registers",

@@ -153,7 +153,7 @@ const PREPARE_EXAMPLES: &str = "\
 Examples:
   lockstep prepare --input roads/ --output roads-prepared/
   lockstep run sssp --input roads-prepared/ --source 42 --output distances/
-  lockstep prepare --store s3://crawl/cluster --input s3://crawl/links --for wcc --output s3://crawl/prepared";
+  lockstep prepare --store s3://crawl/cluster --input s3://crawl/links --for cdlp --output s3://crawl/prepared";
 
 const CLUSTER_EXAMPLES: &str = "\
 Examples:

@@ -16,7 +16,7 @@ pub struct PrepareArgs {
     /// Lay the graph out for this program. The layout for sssp suits pagerank and checksum too. Any program
     /// can take any prepared graph, but one that needs another layout loads it anew
     // Another layout spares its program a second load; the gain of one layout over another was not measured.
-    // The default suits three programs, so give `wcc` only if that is what will run. See
+    // The default suits three programs, so give another only if that is what will run. See
     // journal/prepared-graphs.md, and docs/prepare.md for which layout suits which program.
     #[arg(long = "for", value_name = "PROGRAM", default_value = "sssp")]
     program: String,

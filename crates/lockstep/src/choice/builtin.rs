@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use lockstep_executor::{AnyProgram, Traits, build};
+use lockstep_executor::{AnyProgram, Traits, build, build_component_program};
 use lockstep_native::Library;
-use lockstep_program::{Parameters, Program, Usage};
+use lockstep_program::{ComponentProgram, Parameters, Program, Usage};
 use lockstep_programs::{
     BreadthFirst, Checksum, Clustering, Communities, Components, CoreNumbers, DistanceSearch, EachSource,
-    Harmonic, PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, StrongComponents,
-    Triangles, WeightedPageRank,
+    Harmonic, PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, SizedComponents,
+    StrongComponents, Triangles, WeightedPageRank,
 };
 use lockstep_protocol::ProgramSpec;
 
@@ -34,6 +34,14 @@ impl Builtin {
         }
     }
 
+    fn of_component_program<C: ComponentProgram>() -> Builtin {
+        Builtin {
+            build: build_component_program::<C>,
+            check: |options| Parameters::check(options, C::new),
+            traits: Traits::of_component_program::<C>(),
+        }
+    }
+
     /// Some names stand for several programs. This takes out of `spec` the options that only choose between those.
     fn choose(spec: &mut ProgramSpec) -> Result<Builtin, String> {
         match spec.name.as_str() {
@@ -44,7 +52,7 @@ impl Builtin {
             "triangles" => Ok(Builtin::of::<Triangles>()),
             "kcore" => Ok(Builtin::of::<CoreNumbers>()),
             "harmonic" => Ok(harmonic(spec)),
-            "wcc" => Ok(Builtin::of::<Components>()),
+            "wcc" => components(spec),
             "scc" => Ok(Builtin::of::<StrongComponents>()),
             "checksum" => Ok(Builtin::of::<Checksum>()),
             other => Err(format!("there is no program {other:?}; try one of {}", NAMES.join(", "))),
@@ -57,6 +65,13 @@ fn pagerank(spec: &mut ProgramSpec) -> Result<Builtin, String> {
         true => Builtin::of::<WeightedPageRank>(),
         false if has_any(spec, &["personalise", "seeds"]) => Builtin::of::<PersonalisedPageRank>(),
         false => Builtin::of::<PageRank>(),
+    })
+}
+
+fn components(spec: &mut ProgramSpec) -> Result<Builtin, String> {
+    Ok(match take_flag(spec, "sizes")? {
+        true => Builtin::of_component_program::<SizedComponents>(),
+        false => Builtin::of_component_program::<Components>(),
     })
 }
 

@@ -134,7 +134,8 @@ fn a_prepared_graph_keeps_its_strings_whether_or_not_its_layout_suits_the_job() 
         ("pagerank --iterations 5 --seeds seeds.tsv", "first", 2, true),
         ("wcc", "first", 2, false),
         ("checksum --iterations 2", "first", 17, false),
-        ("wcc", "second", 3, true),
+        ("wcc", "second", 3, false),
+        ("cdlp", "second", 3, true),
     ];
     for (case, (program, input, workers, is_taken)) in cases.into_iter().enumerate() {
         let (output, prepared) = (format!("--output out-{case}"), format!("--ids string --input {input}"));

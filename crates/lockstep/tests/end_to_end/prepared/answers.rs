@@ -26,7 +26,7 @@ fn check(cluster: &Cluster, program: &str, original: &str, how: &str) -> JobStat
 
 #[test]
 fn every_program_is_right_on_every_layout_and_loads_anew_only_if_it_must() {
-    // For pagerank, sssp, wcc and checksum: whether the partitions will do.
+    // For pagerank, sssp, cdlp and checksum: whether the partitions will do.
     let cases = [
         ("", "", [true, true, false, true]),
         ("--for wcc", "", [false, false, true, false]),
@@ -39,7 +39,9 @@ fn every_program_is_right_on_every_layout_and_loads_anew_only_if_it_must() {
         site.write("more.txt", "7\n123456789012\n");
         let (cluster, original) = (Cluster::start(&site, 3), format!("--input edges.tsv {options}"));
         cluster.lockstep(&format!("prepare {original} {layout} --workers 2 --output prepared")).succeeded();
-        for (program, fits) in programs(SOURCE).iter().zip(fits) {
+        // `wcc` reads the plain edges whatever the layout is, so it has no advice to log.
+        check(&cluster, "wcc", &original, "--workers 3");
+        for (program, fits) in programs(SOURCE).map(|it| it.replace("wcc", "cdlp")).iter().zip(fits) {
             let report = check(&cluster, program, &original, "--workers 3");
             assert_eq!(built_nothing(&report), fits, "{program}");
         }
@@ -58,11 +60,20 @@ fn a_renumbered_graph_serves_every_program_that_uses_no_id_as_an_address() {
         .succeeded();
     assert!(site.report("report.json").phases.regions > 0.0);
     let sssp = format!("sssp --source {}", scramble(77));
-    let cases =
-        [(&*sssp, ""), (&*sssp, "--strict"), ("pagerank", ""), ("checksum", "--no-combiner"), ("wcc", "")];
+    let cases = [
+        (&*sssp, ""),
+        (&*sssp, "--strict"),
+        ("pagerank", ""),
+        ("checksum", "--no-combiner"),
+        ("wcc", ""),
+        ("lcc", ""),
+    ];
     for (program, how) in cases {
         let report = check(&cluster, program, original, &format!("--workers 3 {how}"));
-        assert_eq!((built_nothing(&report), report.phases.regions), (program != "wcc", 0.0));
+        assert_eq!(
+            (built_nothing(&report), report.phases.regions),
+            (!["wcc", "lcc"].contains(&program), 0.0)
+        );
     }
     // The new ids are no vertices of the user's.
     let job = cluster.submit("sssp --source 1 --input prepared --output out");

@@ -46,6 +46,7 @@ fn the_first_advice_is_enough_for_every_kind_of_program() {
         ("checksum --iterations 3 --input generated:power-law?scale=18", ""),
         ("checksum --iterations 2 --input generated:web?scale=16", "--no-combiner"),
         ("wcc --input generated:web?scale=16&ids=scrambled", ""),
+        ("wcc --sizes --input generated:duplicates?scale=21&ids=random", ""),
         ("sssp --source 0 --input generated:road?scale=19", ""),
         ("sssp --source 0 --input generated:road?scale=17&ids=scrambled", ""),
     ] {

@@ -9,8 +9,8 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::eventually;
 use crate::support::network_rig::{
-    CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, NetworkRig, OFTEN, PAGERANK, SSSP, SUPERSTEPS, Target,
-    WCC,
+    CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, NetworkRig, OFTEN, PAGERANK, PLAIN_WCC, SSSP, SUPERSTEPS,
+    Target,
 };
 use crate::support::{Signal, graphs, names, side_by_side};
 
@@ -38,14 +38,14 @@ fn a_killed_workers_part_is_spread_over_the_survivors() {
         (Bucket, Target::Parent, CHECKSUM_UNCOMBINED),
         (Folder, Target::Parent, PAGERANK),
         (Folder, Target::Both, SSSP),
-        (Bucket, Target::Both, WCC),
+        (Bucket, Target::Both, PLAIN_WCC),
     ];
     side_by_side(cases, |(storage, target, program)| {
         let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         let before = match program {
             // It has so few supersteps that each must take many ticks.
-            WCC => {
+            PLAIN_WCC => {
                 job.advance_by(256, |status| status.checkpoint_superstep >= Some(10) && status.superstep > 12)
             }
             _ => job.advance_past_checkpoint(10),
@@ -263,7 +263,7 @@ fn responses_to_requests_are_part_of_a_checkpoint() {
     let mut rig = NetworkRig::start(Folder, 3);
     let edges = graphs::chain(3000).renamed(|place| place * 337 % 3001).tsv();
     rig.put_edges(edges);
-    let mut job = rig.submit("job", WCC, [2, 3], "--checkpoint-every 2");
+    let mut job = rig.submit("job", PLAIN_WCC, [2, 3], "--checkpoint-every 2");
     let before = job.advance_by(1024, |status| status.checkpoint_superstep >= Some(8));
     rig.kill("w1", Target::Both);
     let report = job.finish_with_the_same_rows();

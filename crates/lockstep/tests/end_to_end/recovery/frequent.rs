@@ -8,7 +8,9 @@ use lockstep_protocol::{JobState, JobStatus};
 
 use super::replicas::{advance_past_copy, block_saving, finish, oldest, outrun_the_store};
 use crate::support::Storage::Bucket;
-use crate::support::network_rig::{CHECKSUM, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, SSSP, Target, WCC};
+use crate::support::network_rig::{
+    CHECKSUM, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, PLAIN_WCC, SSSP, Target,
+};
 use crate::support::{graphs, side_by_side};
 
 const DEFAULT_SCHEDULE: &str = "";
@@ -74,7 +76,7 @@ fn on_the_default_schedule_paths_and_components_resume_from_a_later_checkpoint()
 }
 
 fn lose_a_worker_of_a_short_job(schedule: &str, path_edges: u64) {
-    side_by_side([("sssp --source 0", ""), WCC], |program| {
+    side_by_side([("sssp --source 0", ""), PLAIN_WCC], |program| {
         let mut rig = NetworkRig::with_timeout(Bucket, 3, FAILURE_TIMEOUT);
         // Most edges stay within their partitions, and one path crosses between them at almost every step.
         let path = graphs::chain(path_edges).renamed(|place| place * 3371 % 9001);

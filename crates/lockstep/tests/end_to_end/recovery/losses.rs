@@ -7,12 +7,12 @@ use lockstep_protocol::{JobState, JobStatus, Reached};
 
 use crate::support::Storage::Bucket;
 use crate::support::graphs;
-use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, PAGERANK, SSSP, Target, WCC};
+use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, PAGERANK, PLAIN_WCC, SSSP, Target, WCC};
 use crate::support::own_programs::compile_example;
 use crate::support::{Signal, eventually, side_by_side};
 
 const IN_PYTHON: (&str, &str) = ("pagerank.so --iterations 300 --damping 0.99", "");
-const PROGRAMS: [(&str, &str); 4] = [PAGERANK, SSSP, WCC, IN_PYTHON];
+const PROGRAMS: [(&str, &str); 4] = [PAGERANK, SSSP, PLAIN_WCC, IN_PYTHON];
 
 /// One worker on each machine, and three zones if `has_zones`.
 struct Fleet {
@@ -38,11 +38,14 @@ impl Fleet {
     fn run(&self, program: (&str, &str), workers: [u32; 2], how: &str) -> (Job, JobStatus) {
         if program == IN_PYTHON {
             compile_example(&self.rig.place.site, "pagerank");
-        } else if program == WCC {
+        } else if program == PLAIN_WCC {
             self.rig.put_edges(graphs::chain(3000).renamed(|place| place * 337 % 3001).tsv());
+        } else if program == WCC {
+            self.rig.put_edges(graphs::shuffled_chains().tsv());
         }
         let job = self.rig.submit("job", program, workers, how);
-        let (tick_bytes, superstep) = if program == WCC { (512, 1) } else { (usize::MAX, 20) };
+        let (tick_bytes, superstep) =
+            if [PLAIN_WCC, WCC].contains(&program) { (512, 1) } else { (usize::MAX, 20) };
         job.advance_by(tick_bytes, |status| status.superstep >= superstep);
         let status = job.creep_until(|_| 64, |status| status.peer_checkpoint_superstep > Some(0));
         assert_eq!((status.state, status.checkpoint_superstep), (JobState::Running, None));
@@ -71,7 +74,7 @@ fn finish_from(job: &mut Job, superstep: Option<u64>) -> JobStatus {
 
 #[test]
 fn the_loss_of_all_executors_or_of_every_process_costs_the_work_since_the_last_local_checkpoint() {
-    let cases = PROGRAMS.into_iter().flat_map(|it| [(it, Target::Executor), (it, Target::Both)]);
+    let cases = PROGRAMS.into_iter().chain([WCC]).flat_map(|it| [(it, Target::Executor), (it, Target::Both)]);
     side_by_side(cases, |(program, target)| {
         let mut fleet = Fleet::start(3, false);
         let (mut job, before) = fleet.run(program, [3, 3], "--checkpoint-every 1");
@@ -112,12 +115,15 @@ fn a_restart_of_every_process_counts_what_is_redone_from_the_workers_disks() {
 #[test]
 fn any_two_machines_of_four_are_lost_with_their_disks() {
     let pairs = [[0, 1], [0, 2], [0, 3], [1, 2], [1, 3], [2, 3]];
-    side_by_side(pairs.into_iter().zip(PROGRAMS.into_iter().cycle()), |(victims, program)| {
-        let mut fleet = Fleet::start(4, false);
-        let (mut job, before) = fleet.run(program, [2, 4], "");
-        fleet.lose_with_disks(&victims);
-        assert_eq!(finish_from(&mut job, before.peer_checkpoint_superstep).workers.len(), 2);
-    });
+    side_by_side(
+        pairs.into_iter().zip(PROGRAMS.into_iter().cycle()).chain([([0, 2], WCC)]),
+        |(victims, program)| {
+            let mut fleet = Fleet::start(4, false);
+            let (mut job, before) = fleet.run(program, [2, 4], "");
+            fleet.lose_with_disks(&victims);
+            assert_eq!(finish_from(&mut job, before.peer_checkpoint_superstep).workers.len(), 2);
+        },
+    );
 }
 
 #[test]

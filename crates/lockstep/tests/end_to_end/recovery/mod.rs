@@ -3,6 +3,7 @@
 mod communities;
 mod compression;
 mod connections;
+mod contraction;
 mod control_connections;
 mod coordinator_faults;
 mod crashes;

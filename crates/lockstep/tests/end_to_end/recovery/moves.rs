@@ -6,12 +6,12 @@ use lockstep_protocol::{Attempt, EventKind, JobState, JobStatus, STOP_PATIENCE};
 
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{
-    CHECKSUM, CHECKSUM_UNCOMBINED, Job, NetworkRig, OFTEN, PAGERANK, SSSP, Target, WCC,
+    CHECKSUM, CHECKSUM_UNCOMBINED, Job, NetworkRig, OFTEN, PAGERANK, PLAIN_WCC, SSSP, Target,
 };
 use crate::support::{Cluster, ENDLESS, Signal, Site, graphs, names, side_by_side};
 
 /// Nothing is saved, so the partitions and their state can only come from the worker that had them.
-const NEVER_SAVED: &str = "--checkpoint-every 0";
+pub(super) const NEVER_SAVED: &str = "--checkpoint-every 0";
 
 /// On [`heavy_graph`], these compute for much longer than a move takes.
 const HEAVY_CHECKSUM: (&str, &str) = ("checksum --iterations 400", "--no-combiner");
@@ -24,7 +24,7 @@ fn heavy_graph() -> String {
 }
 
 #[track_caller]
-fn assert_only_moved(report: &JobStatus) {
+pub(super) fn assert_only_moved(report: &JobStatus) {
     assert!(report.moves > 0, "{report:?}");
     assert_eq!((report.attempt, report.supersteps_redone, report.seconds.recovery), (Attempt(1), 0, 0.0));
 }
@@ -35,7 +35,7 @@ fn share_of(status: &JobStatus, name: &str) -> f64 {
 }
 
 /// Gives the workers notice while the job stands still, and waits until its members have been ordered to stop.
-fn give_notice(rig: &NetworkRig, job: &Job, leavers: &[&str]) {
+pub(super) fn give_notice(rig: &NetworkRig, job: &Job, leavers: &[&str]) {
     leavers.iter().for_each(|name| assert!(rig.signal(name, Target::Both, Signal::TERM)));
     let ending =
         if leavers.len() == 1 { "is leaving" } else { &format!("{} more are leaving", leavers.len() - 1) };
@@ -57,8 +57,8 @@ fn a_worker_that_gets_sigterm_hands_its_partitions_over_and_no_superstep_is_redo
         (PAGERANK, 3, ""),
         (SSSP, 3, OFTEN),
         (SSSP, 4, NEVER_SAVED),
-        (WCC, 3, NEVER_SAVED),
-        (WCC, 4, ""),
+        (PLAIN_WCC, 3, NEVER_SAVED),
+        (PLAIN_WCC, 4, ""),
     ];
     side_by_side(cases, |(program, workers, saving)| {
         let mut rig = NetworkRig::start(Folder, workers);

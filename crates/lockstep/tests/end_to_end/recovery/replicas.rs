@@ -7,7 +7,7 @@ use lockstep_protocol::{Attempt, JobState, JobStatus};
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::graphs::{self, long_road};
 use crate::support::network_rig::{
-    CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, SUPERSTEPS, Target, WCC,
+    CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, PLAIN_WCC, SUPERSTEPS, Target,
 };
 use crate::support::{Signal, eventually, names, side_by_side};
 
@@ -106,7 +106,7 @@ fn components_resume_from_the_copies() {
     let mut rig = NetworkRig::start(Bucket, 3);
     rig.put_edges(graphs::chain(3000).renamed(|place| place * 337 % 3001).tsv());
     block_saving(&rig);
-    let mut job = rig.submit("job", WCC, [2, 3], "");
+    let mut job = rig.submit("job", PLAIN_WCC, [2, 3], "");
     let before =
         job.advance_by(1024, |status| status.superstep >= 4 && status.peer_checkpoint_superstep.is_some());
     rig.kill("w1", Target::Both);

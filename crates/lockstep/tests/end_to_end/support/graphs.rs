@@ -89,6 +89,14 @@ pub fn long_road() -> Graph {
     grid(2, 30_000).renamed(scramble)
 }
 
+/// Ten chains of 3,000 vertices, with random ids and their rows in random order, so that no reader can contract much.
+pub fn shuffled_chains() -> Graph {
+    let mut edges = chain(30_000).0;
+    edges.retain(|&(source, _)| source % 3000 != 2999);
+    edges.sort_by_key(|&(source, _)| lockstep::split_mix(!source));
+    Graph(edges).renamed(scramble)
+}
+
 pub fn gzip(text: &str) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     encoder.write_all(text.as_bytes()).unwrap();

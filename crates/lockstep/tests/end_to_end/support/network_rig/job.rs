@@ -12,7 +12,7 @@ use super::{Place, rows};
 use crate::support::graphs::{self, Graph};
 use crate::support::{OutputWatcher, Process, Site, StatusRecorder, eventually, own_programs};
 
-/// Every program but `wcc` takes about this many on the rig's graph.
+/// Every program but those for components takes about this many on the rig's graph.
 pub const SUPERSTEPS: u64 = 300;
 
 /// Programs for that graph, each with its choice of combiner. With this damping PageRank does not settle.
@@ -21,6 +21,8 @@ pub const CHECKSUM: (&str, &str) = ("checksum --iterations 300", "");
 pub const CHECKSUM_UNCOMBINED: (&str, &str) = (CHECKSUM.0, "--no-combiner");
 pub const SSSP: (&str, &str) = ("sssp --source 0", "--strict");
 pub const WCC: (&str, &str) = ("wcc", "");
+/// The example that finds components as a plain vertex program, with requests and messages to ids.
+pub const PLAIN_WCC: (&str, &str) = ("components", "");
 
 /// As [`Job::advance_past_checkpoint`] needs.
 pub const OFTEN: &str = "--checkpoint-every 10";
@@ -73,11 +75,11 @@ impl Order {
     }
 
     fn is_a_binary(&self) -> bool {
-        ["katz", "routes"].contains(&self.program())
+        ["katz", "routes", PLAIN_WCC.0].contains(&self.program())
     }
 
     fn has_a_reference(&self) -> bool {
-        !self.is_a_binary() && !["kcore.so", "stirred.so", "tolled.so"].contains(&self.program())
+        !["katz", "routes", "kcore.so", "stirred.so", "tolled.so"].contains(&self.program())
     }
 
     /// Whether its rows are more than numbers that the reference can read. It must then write TSV.
@@ -283,6 +285,8 @@ impl Job {
         let answer = (!self.order.prepares()).then(|| self.place.url(output));
         // A compiled program is held to the reference of the built-in one whose name it has.
         let question = question.replacen(".so ", " ", 1);
+        let question =
+            question.strip_prefix(PLAIN_WCC.0).map_or(question.clone(), |rest| format!("wcc{rest}"));
         let verified = answer
             .as_ref()
             .filter(|_| self.order.has_a_reference())
@@ -302,6 +306,7 @@ impl Job {
             verify_complaint: verified.filter(|it| it.code != Some(0)).map(|it| it.stderr),
             rows: answer.and_then(|url| self.order.digest(site, &url)),
             has_settled: self.has_settled(),
+            has_contracted: self.order.program() == WCC.0,
             clean: None,
             must_keep_bits: false,
         }

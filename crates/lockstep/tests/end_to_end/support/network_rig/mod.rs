@@ -24,7 +24,9 @@ use lockstep_store::Store;
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use rustix::process::{self, Pid};
 
-pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, OFTEN, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
+pub use self::job::{
+    CHECKSUM, CHECKSUM_UNCOMBINED, Job, OFTEN, Order, PAGERANK, PLAIN_WCC, SSSP, SUPERSTEPS, WCC,
+};
 pub use self::network::{CLIENT, Mishap, Network, Stall};
 use crate::support::{Outcome, Process, Signal, Site, Storage, eventually, kept_files, private_address};
 

@@ -32,6 +32,8 @@ pub struct Record {
     pub rows: Option<u64>,
     /// If so, the count of its messages depends on its members and its rollbacks.
     pub has_settled: bool,
+    /// The count of a contraction's links depends on which worker has read which edges.
+    pub has_contracted: bool,
     pub clean: Option<CleanRun>,
     /// Whether lost workers could only be replaced one for one.
     pub must_keep_bits: bool,
@@ -118,7 +120,11 @@ fn has_strict_rows(record: &Record) -> Verdict {
 fn messages_add_up(record: &Record) -> Verdict {
     let Some(report) = record.report.as_ref().filter(|it| it.state == JobState::Done) else { return Ok(()) };
     let (sent, received) = (report.messages_sent, report.messages_received);
-    let clean = record.clean.as_ref().filter(|_| !record.has_settled).map_or(sent, |it| it.strict_messages);
+    let clean = record
+        .clean
+        .as_ref()
+        .filter(|_| !record.has_settled && !record.has_contracted)
+        .map_or(sent, |it| it.strict_messages);
     require(sent == received && sent == clean, || {
         format!("{sent} sent, {received} received, {clean} without faults")
     })

@@ -1,9 +1,10 @@
 //! Gathers small items into frames, one for each member, in memory that does not grow with their number.
 
-use lockstep_engine::{Error, Result};
 use lockstep_graph::bytes::put_count;
 use lockstep_net::Round;
 use lockstep_protocol::Rank;
+
+use crate::{Error, Result};
 
 /// Of all the frames that one thread is filling.
 const FILLING_BYTES: usize = 1 << 20;

@@ -1,0 +1,58 @@
+//! Takes the place of the shuffle and the build in a job that contracts its graph.
+//!
+//! A partition of such a job has only its vertices, which depend on the input alone. The links depend on who has read which
+//! split, so they are state: an attempt gets all of them either here or from a checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lockstep_engine::{Exchange, Links, PagedPartition, Result, parallel_map_on};
+use lockstep_graph::{Partition, Strings};
+use lockstep_protocol::{Activity, PartitionId};
+use parking_lot::Mutex;
+
+use super::Survey;
+use super::progress::{BUILDING, SHUFFLING, Stretch};
+use super::survey::Surveyor;
+use crate::member::Event;
+use crate::memory;
+
+/// Builds this member's `wanted` partitions, and returns their links. All members call this together.
+pub fn run(
+    &Surveyor { assignment, budget, spools, share, .. }: &Surveyor,
+    survey: &Survey,
+    wanted: &[bool],
+    mut strings: BTreeMap<PartitionId, Strings>,
+) -> Result<Links> {
+    let string_bytes = strings.values().map(|run| run.heap_bytes() as u64).sum();
+    let room = budget.admit_contracting(assignment, survey, string_bytes)?;
+
+    assignment.begin(Activity::Shuffle);
+    let (mesh, owners, pager) = (&assignment.mesh, &assignment.plan.owners[..], budget.pager);
+    let exchange = Exchange { mesh, cuts: &survey.cuts, owners, pager };
+    let (queue, stretch) =
+        (Mutex::new(share.splits.iter()), Stretch::new(assignment, SHUFFLING, share.splits.len()));
+    let next_split = || queue.lock().next().copied();
+    let links = memory::allowing_huge_pages(|| {
+        Links::from_input(exchange, wanted, room.table_bytes, &|contract| {
+            while let Some(split) = next_split() {
+                (share.replay)(split, &mut |chunk| assignment.check().and_then(|()| contract(chunk)))?;
+                spools.mark_shuffled(split);
+                stretch.step();
+            }
+            Ok(())
+        })
+    })?;
+
+    assignment.begin(Activity::Build);
+    let missing = assignment.partitions().enumerate().filter(|(_, id)| wanted[id.index()]);
+    let missing = Vec::from_iter(missing.map(|(nth, id)| (nth, id, strings.remove(&id).unwrap_or_default())));
+    let stretch = Stretch::new(assignment, BUILDING, missing.len());
+    parallel_map_on(room.numberers, missing, |memory, (nth, id, strings)| {
+        let partition = Partition { strings, ..Partition::without_edges(links.vertices(nth, memory)?) };
+        assignment.tell(Event::PartitionBuilt(id, Arc::new(PagedPartition::new(partition, pager)?)));
+        stretch.step();
+        Ok(())
+    })?;
+    Ok(links)
+}
