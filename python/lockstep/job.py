@@ -30,7 +30,7 @@ class LoadOptions(TypedDict, total=False):
     """The names of the source, the target and perhaps the weight. Unnamed columns go by number, from 0."""
     vertex_column: str | int
     """The column of `vertices` that holds the ids."""
-    ids: Literal["number", "string"]
+    ids: Literal["number", "string", "binary"]
     """What the ids are. By default, numbers, unless the edges are a table of strings."""
     delimiter: str
     """What separates the cells of text. By default, that is judged by the first rows."""
@@ -153,8 +153,8 @@ def staged(
                         cast(inputs.Table, data), role, columns[role], url, properties.get(role, ())
                     )
                 urls[name], table_names[url] = url, f"the table `{name}`"
-                if role is inputs.EDGES and tables.has_string_ids(schema, columns[role]):
-                    ids = ids or "string"
+                if role is inputs.EDGES:
+                    ids = ids or tables.kind_of_ids(schema, columns[role])
                 # The engine would take a bare number for a position too.
                 if names := columns[role]:
                     columns[role] = [f"name:{it}" if it.isascii() and it.isdigit() else it for it in names]

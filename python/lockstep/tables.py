@@ -71,16 +71,30 @@ def _with_properties(columns: Columns, properties: Sequence[str]) -> Columns:
     return columns and [*columns, *(name for name in properties if name not in columns)]
 
 
-def has_string_ids(edges: pa.Schema, columns: Columns) -> bool:
-    """Goes by the columns that could be the ends. A wrong guess fails the job; it changes no answer."""
+def kind_of_ids(edges: pa.Schema, columns: Columns) -> str | None:
+    """Returns "string" or "binary" if the columns that could be the ends hold such ids.
+
+    A wrong guess fails the job; it changes no answer.
+    """
     kinds = [it.value_type if pa.types.is_dictionary(it) else it for it in edges.types]
     is_string = [kind in (pa.string(), pa.large_string(), pa.string_view()) for kind in kinds]
+    if _ends_are_among(is_string, kinds, edges, columns):
+        return "string"
+    stored = [getattr(kind, "storage_type", kind) for kind in kinds]
+    binary = pa.binary(), pa.large_binary(), pa.binary_view()
+    is_binary = [kind in binary or pa.types.is_fixed_size_binary(kind) for kind in stored]
+    return "binary" if _ends_are_among(is_binary, kinds, edges, columns) else None
+
+
+def _ends_are_among(
+    is_marked: list[bool], kinds: list[pa.DataType], edges: pa.Schema, columns: Columns
+) -> bool:
     if columns:
-        return is_string[0]
-    if sum(is_string) < 2 or sum(pa.types.is_integer(it) or pa.types.is_decimal(it) for it in kinds) < 2:
-        return sum(is_string) >= 2
+        return is_marked[0]
+    if sum(is_marked) < 2 or sum(pa.types.is_integer(it) or pa.types.is_decimal(it) for it in kinds) < 2:
+        return sum(is_marked) >= 2
     sources = (nth for nth, name in enumerate(edges.names) if name.lower() in ("src", "source", "from"))
-    return is_string[next(sources, 0)]
+    return is_marked[next(sources, 0)]
 
 
 @contextmanager

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import networkx
 import pyarrow.parquet
+import pyarrow as pa
 import pytest
 
 import lockstep
@@ -90,3 +91,11 @@ def test_ranks_of_strings_start_from_an_earlier_result_and_jump_to_seeds():
 def test_a_prepared_graph_remembers_that_its_ids_are_strings(temporary):
     graph = lockstep.prepare(pyarrow.table({"src": ["b", "a"], "dst": ["a", "é"]}), output="graph", workers=1)
     assert lockstep.bfs(graph, source="b", workers=2).to_dict() == {"b": 0, "a": 1, "é": 2}
+
+
+@pytest.mark.parametrize("kind", [pa.binary(), pa.binary(16), pa.uuid()], ids=str)
+def test_binary_ids_come_back_as_their_bytes_and_serve_as_earlier_labels(kind: pa.DataType) -> None:
+    low, middle, high = (bytes([first]) + bytes(15) for first in (0, 0x7F, 0xFF))
+    earlier = lockstep.wcc(pa.table({"src": pa.array([high], kind), "dst": pa.array([middle], kind)}))
+    assert earlier.to_dict() == {middle: middle, high: middle}
+    assert lockstep.wcc([(high, low)], initial=earlier).to_dict() == dict.fromkeys([low, middle, high], low)

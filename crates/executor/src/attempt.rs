@@ -9,8 +9,7 @@ use lockstep_engine::{
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
-    Activity, Engine, Ids, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Staged, Summary,
-    Trouble,
+    Activity, Engine, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Staged, Summary, Trouble,
 };
 use lockstep_recovery::Outcome;
 use lockstep_store::{Store, outputs};
@@ -296,7 +295,7 @@ impl Executor {
     }
 
     fn has_string_ids(&self) -> bool {
-        self.job.spec.input.ids == Ids::String
+        self.job.spec.input.ids.are_strings()
     }
 
     fn restore(
@@ -370,9 +369,10 @@ impl Executor {
         let ids = self.loader.survey().ids;
         let id_columns = &self.traits.id_columns;
         let ids = match self.has_string_ids() {
-            true => {
-                IdWriter::Strings(Spellings::fetch(assignment, &self.budget, plan, computation, id_columns)?)
-            }
+            true => IdWriter::Strings(
+                Spellings::fetch(assignment, &self.budget, plan, computation, id_columns)?,
+                id_writer::binary_columns(&self.traits, self.job.spec.input.ids),
+            ),
             false => IdWriter::agree_on_integers(&assignment.mesh, plan, computation, ids, id_columns)?,
         };
         let staged = output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)?;

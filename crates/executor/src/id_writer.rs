@@ -7,13 +7,15 @@ use lockstep_engine::{Computation, Plan, Result, Traits, parallel_map};
 use lockstep_formats::{self as formats, IdType, Integer};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, NamedColumn, Signedness};
+use lockstep_protocol::Ids;
 
 use crate::strings::Spellings;
 
 const BATCH_VERTICES: usize = 1 << 10;
 
 pub enum IdWriter<'a> {
-    Strings(Spellings<'a>),
+    /// The columns that are named here are written as raw bytes.
+    Strings(Spellings<'a>, Vec<&'a str>),
     Integers {
         ids: IdType,
         id_columns: &'a [&'a str],
@@ -53,7 +55,7 @@ impl<'a> IdWriter<'a> {
     /// The length of the longest id in a shard's results.
     pub fn longest_id_bytes(&self, shard: usize) -> usize {
         match self {
-            IdWriter::Strings(spellings) => spellings.longest_bytes(shard),
+            IdWriter::Strings(spellings, _) => spellings.longest_bytes(shard),
             IdWriter::Integers { .. } => size_of::<u64>(),
         }
     }
@@ -66,7 +68,7 @@ impl<'a> IdWriter<'a> {
         vertices: Range<usize>,
     ) -> Option<Vec<usize>> {
         match self {
-            IdWriter::Strings(spellings) => spellings.count_listed(computation, shard, vertices),
+            IdWriter::Strings(spellings, _) => spellings.count_listed(computation, shard, vertices),
             IdWriter::Integers { .. } => None,
         }
     }
@@ -74,7 +76,7 @@ impl<'a> IdWriter<'a> {
     /// Rewrites those ids of a shard's column that are written as text: strings, and the items of a list.
     pub fn spell(&self, shard: usize, (name, column): &mut NamedColumn) {
         match (self, column) {
-            (IdWriter::Strings(spellings), column) => spellings.spell(shard, name, column),
+            (IdWriter::Strings(spellings, _), column) => spellings.spell(shard, name, column),
             (IdWriter::Integers { ids, id_columns, .. }, Column::Text(lists))
                 if ids.signedness() == Signedness::Signed && id_columns.contains(name) =>
             {
@@ -98,6 +100,9 @@ impl<'a> IdWriter<'a> {
             (IdWriter::Integers { id_columns, values, .. }, Some(words), _) if id_columns.contains(name) => {
                 formats::Column::Ids(*values, words)
             }
+            (IdWriter::Strings(_, binary), _, Column::Text(ids)) if binary.contains(name) => {
+                formats::Column::Bytes(ids)
+            }
             (.., Column::F64(values)) => formats::Column::F64(values),
             (.., Column::U64(values)) => formats::Column::U64(values),
             (.., Column::I64(values)) => formats::Column::I64(values),
@@ -105,6 +110,14 @@ impl<'a> IdWriter<'a> {
             (.., Column::Lists { .. }) => panic!("the column {name} has lists of lists"),
         }
     }
+}
+
+/// Returns the columns that hold binary ids, if the job has such. A list of ids that the program writes as text stays text.
+pub fn binary_columns(program: &Traits, ids: Ids) -> Vec<&'static str> {
+    let holds_ids =
+        |(name, column): &&NamedColumn| program.id_columns.contains(name) && words(column).is_some();
+    let names = program.columns.iter().filter(holds_ids).map(|column| column.0).chain(["id"]);
+    names.filter(|_| ids == Ids::Binary).collect()
 }
 
 /// Refuses a program whose output could not be read, or would show the engine's numbers in place of string ids.

@@ -9,7 +9,7 @@ use lockstep_engine::{Compression, Plan, Result, parallel_map_on};
 use lockstep_formats::prepared::{Draft, File};
 use lockstep_program::Weights;
 use lockstep_protocol::{
-    Activity, Ids, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Totals,
+    Activity, InputWeights, JobSetup, Layout, Part, PreparedGraph, Rank, Resources, Staged, Totals,
 };
 use lockstep_store::{Store, outputs};
 
@@ -94,7 +94,7 @@ impl Preparer {
         let threads = rayon::current_num_threads();
         let writers = if self.staging.is_local() { threads } else { threads.min(room.uploads) };
         let mut staged = self.stage_partitions(assignment, plan, writers)?;
-        if self.job.spec.input.ids == Ids::String {
+        if self.job.spec.input.ids.are_strings() {
             staged.extend(self.stage_strings(assignment, plan, writers)?);
         }
         staged.extend(self.stage_edges(assignment, splits, writers)?);

@@ -39,7 +39,9 @@ fn main() -> Result<(), Box<dyn Error>> {
             };
             match ids {
                 Ids::Number => reader.read(&split, sink)?,
-                Ids::String => reader.read_strings(&split, &|id| xxh3_64(id.as_bytes()), sink)?,
+                Ids::String | Ids::Binary => {
+                    reader.read_strings(&split, &|id| xxh3_64(id.as_bytes()), sink)?
+                }
             }
         }
         let nanoseconds = start.elapsed().as_nanos() as f64 / edges as f64;

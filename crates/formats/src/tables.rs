@@ -6,7 +6,7 @@
 use std::ops::{ControlFlow, Range};
 
 use lockstep_program::Number;
-use lockstep_protocol::{ChosenColumn, ColumnRole, Ids, InputSpec, VertexTable};
+use lockstep_protocol::{ChosenColumn, ColumnRole, InputSpec, VertexTable};
 use lockstep_store::{Object, Store};
 use serde::{Deserialize, Serialize};
 
@@ -231,7 +231,7 @@ impl TableReader {
                     Footer::read(&file, first_bytes)?.table_columns(
                         &file.url,
                         &self.request,
-                        (self.request.ids == Ids::String).then_some(&|_| 0),
+                        self.request.ids.are_strings().then_some(&|_| 0),
                     )?;
                 }
             }

@@ -35,6 +35,8 @@ pub struct Usage {
     pub seed_weights: bool,
     /// Whether it has taken `--targets` for a table.
     pub targets: bool,
+    /// Whether it has taken `--initial` for a table of labels.
+    pub labels: bool,
 }
 
 impl Parameters {
@@ -91,6 +93,12 @@ impl Parameters {
     /// ask refuses that option.
     pub fn has_initial_values(&mut self) -> bool {
         self.left.remove("initial").is_some()
+    }
+
+    /// Takes `--initial`, if the job has it, for a table of earlier labels. Each of its rows is then read as an edge from an id
+    /// to its label.
+    pub fn accept_initial_labels(&mut self) {
+        self.usage.labels |= self.has_initial_values();
     }
 
     /// Whether the job has a table of `--seeds`, for [`Vertex::seed_weight`](crate::Vertex::seed_weight). They all

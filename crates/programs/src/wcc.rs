@@ -20,6 +20,7 @@ impl ComponentProgram for Components {
     type Fold = Min<u64>;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
+        parameters.accept_initial_labels();
         Ok(Components { ids: parameters.signedness() })
     }
 

@@ -173,6 +173,9 @@ pub struct InputSpec {
     pub vertices: Option<String>,
     /// A file, folder or glob of ids with their initial values. It repeats the program's parameter `initial`.
     pub initial: Option<String>,
+    /// The same for a program that starts from earlier labels. Each row counts as an edge from its id to its label.
+    #[serde(default)]
+    pub labels: Option<String>,
     pub seeds: Option<IdTable>,
     /// Whether a seed that is no vertex is passed over. If not, it fails the job.
     pub skips_missing_seeds: bool,
@@ -184,7 +187,7 @@ pub struct InputSpec {
     pub columns: Vec<String>,
     /// The column of `vertices` that holds the ids.
     pub vertex_column: Option<String>,
-    /// The columns of `initial` that hold the ids and the values.
+    /// The columns of `initial` or `labels` that hold the ids and the values.
     pub initial_columns: Vec<String>,
     /// Edges that weigh less are left out, and their ends stay vertices. It is finite.
     pub min_weight: Option<f64>,

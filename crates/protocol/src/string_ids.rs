@@ -11,14 +11,22 @@ pub enum Ids {
     Number,
     /// Programs see each string's place among them all, in byte order.
     String,
+    /// Raw bytes in Parquet. In text, in options and within a job, each is the string of its bytes in lower-case hexadecimal, which
+    /// sorts as they do.
+    Binary,
 }
 
 impl Ids {
+    /// Returns whether a job must number the ids, as it must binary ones too.
+    pub fn are_strings(self) -> bool {
+        self != Ids::Number
+    }
+
     /// What comes between the ids in a parameter. Strings often hold commas, but no argument holds a NUL.
     pub fn separator(self) -> &'static str {
         match self {
             Ids::Number => ",",
-            Ids::String => "\0",
+            Ids::String | Ids::Binary => "\0",
         }
     }
 }

@@ -46,6 +46,9 @@ impl InputSpec {
 
     /// Returns the URLs of all that the job reads besides its edges.
     pub fn urls_beside_edges(&self) -> impl Iterator<Item = &String> {
-        self.vertices.iter().chain(VertexTable::ALL.into_iter().filter_map(|table| self.url_of(table)))
+        self.vertices
+            .iter()
+            .chain(&self.labels)
+            .chain(VertexTable::ALL.into_iter().filter_map(|table| self.url_of(table)))
     }
 }

@@ -32,6 +32,8 @@ impl Loader {
         let for_program = format!("prepare it with --for {}", self.job.spec.program.name);
         let (why, remedy) = if input.vertices.is_some() {
             ("the job has --vertices", "give that to `lockstep prepare` instead")
+        } else if input.labels.is_some() {
+            ("the job adds the labels in --initial", "give those to `lockstep prepare` as edges instead")
         } else if input.min_weight.is_some() {
             ("the job has --min-weight", "give that to `lockstep prepare` instead")
         } else if input.undirected && !graph.layout.both_ways {

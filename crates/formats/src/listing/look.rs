@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use lockstep_protocol::{FirstEdge, Ids, InputSpec, Reading, VertexTable};
+use lockstep_protocol::{FirstEdge, InputSpec, Reading, VertexTable};
 use serde::{Deserialize, Serialize};
 
 use super::{Edges, Listing};
@@ -27,6 +27,7 @@ const MOST_DECODER_BYTES: u64 = 32 << 20;
 pub(crate) struct Look {
     pub(crate) edges: Option<Choice>,
     pub(crate) vertices: Option<Choice>,
+    pub(crate) labels: Option<Choice>,
     pub(crate) tables: BTreeMap<VertexTable, TableLook>,
     first_edge: Option<FirstEdge>,
     /// This estimates the rows of edge files that are Parquet, whose sizes say little of that.
@@ -49,6 +50,9 @@ impl Look {
         if listing.vertices.is_some() {
             look.vertices = first_rows(listing, input, Content::Vertices, Weights::Ignored)?.0;
         }
+        if listing.labels.is_some() {
+            look.labels = first_rows(listing, input, Content::Labels, Weights::Ignored)?.0;
+        }
         for table in VertexTable::ALL {
             look.tables.extend(TableLook::at(listing, input, table)?.map(|found| (table, found)));
         }
@@ -56,7 +60,8 @@ impl Look {
     }
 
     pub(super) fn reading(&self) -> Reading {
-        let choices = [(&self.edges, Table::Edges), (&self.vertices, Table::Vertices)];
+        let choices =
+            [(&self.edges, Table::Edges), (&self.vertices, Table::Vertices), (&self.labels, Table::Labels)];
         let columns =
             choices.into_iter().filter_map(|(choice, table)| Some(choice.as_ref()?.describe(table)));
         let mut columns: Vec<_> =
@@ -84,7 +89,7 @@ fn first_rows(
         strings.push(String::from_iter(id.chars().take(MOST_SHOWN_CHARACTERS)));
         strings.len() as u64 - 1
     };
-    let has_strings = input.ids == Ids::String;
+    let has_strings = input.ids.are_strings();
     let (mut has_rows, mut first_edge) = (false, None);
     for (file, _) in listing.wholes().iter().filter(|(file, _)| file.content == content) {
         let read =

@@ -13,7 +13,7 @@ mod stamp;
 use std::collections::BTreeMap;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading, VertexTable};
+use lockstep_protocol::{InputSpec, PreparedGraph, Reading, VertexTable};
 use lockstep_store::Object;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,7 @@ const TYPICAL_LINE_BYTES: u64 = 16;
 pub struct Listing {
     pub(crate) edges: Edges,
     pub(crate) vertices: Option<FileSet>,
+    pub(crate) labels: Option<FileSet>,
     pub(crate) tables: BTreeMap<VertexTable, FileSet>,
     /// If there is one, the edges and vertices are those of its base.
     pub(crate) lift: Option<Lift>,
@@ -77,7 +78,7 @@ impl Listing {
                      out --undirected, or give it to `lockstep prepare` with the matrix"
                 )));
             }
-            if folder.has_strings() && input.ids != Ids::String {
+            if folder.has_strings() && !input.ids.are_strings() {
                 return Err(Error::BadInput(format!("the ids of {url} are strings; pass --ids string")));
             }
             if folder.has_strings() && input.vertices.is_some() {
@@ -97,13 +98,23 @@ impl Listing {
             Edges::Prepared(folder) => folder.has_strings(),
             edges => recipe.is_none() && matches!(edges, Edges::Files(_)),
         };
-        if input.ids == Ids::String && !may_hold_strings {
+        if input.ids.are_strings() && !may_hold_strings {
             let url = &input.edges;
             return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));
         }
         let beside_edges =
             |url: Option<&String>, role| url.map(|url| find_beside(&edges, url, role, input)).transpose();
         let vertices = beside_edges(input.vertices.as_ref(), Role::Vertices)?;
+        let labels = beside_edges(input.labels.as_ref(), Role::Table(VertexTable::Initial))?;
+        if let Some(set) = &labels {
+            if recipe.is_some() || !matches!(edges, Edges::Files(_)) {
+                return Err(Error::BadInput(format!(
+                    "{} is a whole graph, so the labels in --initial cannot be added to it; give the new edges as files",
+                    input.edges
+                )));
+            }
+            tables::check_complete(set, VertexTable::Initial)?;
+        }
         let mut tables = BTreeMap::new();
         for table in VertexTable::ALL {
             if let Some(set) = beside_edges(input.url_of(table), Role::Table(table))? {
@@ -112,7 +123,7 @@ impl Listing {
             }
         }
         let lift = recipe.and_then(|recipe| recipe.lift());
-        let listing = Listing { edges, vertices, tables, lift, look: Look::default() };
+        let listing = Listing { edges, vertices, labels, tables, lift, look: Look::default() };
         Ok(Listing { look: Look::at(&listing, input)?, ..listing })
     }
 
@@ -161,7 +172,7 @@ impl Listing {
 
     /// Returns a rough guess from the files' sizes, or from a Parquet footer if that gives more.
     pub fn estimated_edges(&self) -> u64 {
-        let edges = self.wholes().into_iter().filter(|(whole, _)| whole.content == Content::Edges);
+        let edges = self.wholes().into_iter().filter(|(whole, _)| whole.content != Content::Vertices);
         let by_size = edges.map(|(whole, _)| whole.file_cost).sum::<u64>().div_ceil(TYPICAL_LINE_BYTES);
         by_size.max(self.look.parquet_rows.unwrap_or(0)) * self.copies()
     }
@@ -285,7 +296,8 @@ impl Listing {
             Edges::Files(set) => Some((Content::Edges, set)),
             Edges::Generated(_) | Edges::Prepared(_) | Edges::BvGraph(_) => None,
         };
-        edges.into_iter().chain(self.vertices.iter().map(|set| (Content::Vertices, set)))
+        let vertices = self.vertices.iter().map(|set| (Content::Vertices, set));
+        edges.into_iter().chain(vertices).chain(self.labels.iter().map(|set| (Content::Labels, set)))
     }
 }
 
@@ -305,7 +317,7 @@ fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {
     if prepared::Folder::is_among(&set) {
         return prepared::Folder::of(set).map(Edges::Prepared);
     }
-    if set.files.iter().all(|file| file.bytes == 0) {
+    if input.vertices.is_none() && input.labels.is_none() && set.files.iter().all(|file| file.bytes == 0) {
         return Err(Error::BadInput(format!("{url} is empty; a graph needs at least one edge")));
     }
     checks::check(&set, &all, Role::Edges, input)?;

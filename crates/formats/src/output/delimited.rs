@@ -53,13 +53,13 @@ impl<W: Write> DelimitedWriter<W> {
             Column::U64(values) | Column::Ids(_, values) => integer.format(values[nth]),
             Column::I64(values) => integer.format(values[nth]),
             Column::F64(values) => float.format(values[nth]),
-            Column::Text(values) => return self.push_text(&values[nth]),
+            Column::Text(values) | Column::Bytes(values) => return self.push_text(&values[nth]),
         };
         self.buffer.extend_from_slice(number.as_bytes());
     }
 
     fn push_list(&mut self, column: Column<'_>, entries: Range<usize>) {
-        if let Column::Text(values) = column {
+        if let Column::Text(values) | Column::Bytes(values) = column {
             return self
                 .push_text(&Vec::from_iter(values[entries].iter().map(|it| as_list_item(it))).join(" "));
         }

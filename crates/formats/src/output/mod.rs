@@ -28,6 +28,8 @@ pub enum Column<'a> {
     U64(&'a [u64]),
     I64(&'a [i64]),
     Text(&'a [String]),
+    /// Each is given in hexadecimal, and is written so in text.
+    Bytes(&'a [String]),
     /// Each is given modulo 2^64, and must fit the type.
     Ids(Integer, &'a [u64]),
 }
@@ -38,6 +40,7 @@ pub enum ColumnKind {
     U64,
     I64,
     Text,
+    Bytes,
     Ids(Integer),
 }
 
@@ -52,6 +55,7 @@ impl<'a> Column<'a> {
             Column::U64(values) => (ColumnKind::U64, values.len()),
             Column::I64(values) => (ColumnKind::I64, values.len()),
             Column::Text(values) => (ColumnKind::Text, values.len()),
+            Column::Bytes(values) => (ColumnKind::Bytes, values.len()),
             Column::Ids(integer, ids) => (ColumnKind::Ids(integer), ids.len()),
         }
     }
@@ -62,6 +66,7 @@ impl<'a> Column<'a> {
             Column::U64(values) => Column::U64(&values[rows]),
             Column::I64(values) => Column::I64(&values[rows]),
             Column::Text(values) => Column::Text(&values[rows]),
+            Column::Bytes(values) => Column::Bytes(&values[rows]),
             Column::Ids(integer, ids) => Column::Ids(integer, &ids[rows]),
         }
     }

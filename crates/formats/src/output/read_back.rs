@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use lockstep_program::{Signedness, parse_id};
-use parquet::basic::Type;
+use parquet::basic::{ConvertedType, Type};
 use parquet::column::reader::{get_column_reader, get_typed_column_reader};
 use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
 use parquet::errors::ParquetError;
@@ -101,6 +101,9 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
             .map(|all| Values::I64(all.into_iter().map(i64::from).collect())),
         (Type::BYTE_ARRAY, _) => {
             let texts = read_column::<ByteArrayType>(&bytes, file.metadata(), index)?;
+            if heads[index].converted_type() == ConvertedType::NONE {
+                return Ok(Values::Text(texts.iter().map(hex::encode).collect()));
+            }
             let texts = texts.iter().map(|text| text.as_utf8().map(str::to_owned));
             texts.collect::<Result<_, _>>().map(Values::Text)
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parquet::basic::{Encoding, LogicalType, Repetition, Type as PhysicalType};
 use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int32Type, Int64Type};
-use parquet::errors::Result;
+use parquet::errors::{ParquetError, Result};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::Type;
@@ -50,6 +50,7 @@ impl Field {
                 Some(LogicalType::integer(integer.bits() as i8, integer.is_signed())),
             ),
             ColumnKind::Text => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+            ColumnKind::Bytes => (PhysicalType::BYTE_ARRAY, None),
         };
         let leaf = |name| {
             let builder = Type::primitive_type_builder(name, physical).with_logical_type(logical.clone());
@@ -90,7 +91,7 @@ impl<W: Write + Send> ParquetWriter<W> {
             .set_dictionary_enabled(false)
             .set_statistics_enabled(EnabledStatistics::None);
         for field in fields.iter().filter(|field| field.as_deltas) {
-            let is_text = field.kind == ColumnKind::Text;
+            let is_text = matches!(field.kind, ColumnKind::Text | ColumnKind::Bytes);
             let encoding = if is_text { Encoding::DELTA_BYTE_ARRAY } else { Encoding::DELTA_BINARY_PACKED };
             properties = properties
                 .set_column_encoding(field.name.into(), encoding)
@@ -107,7 +108,7 @@ impl<W: Write + Send> ParquetWriter<W> {
     }
 
     pub(super) fn write(&mut self, columns: &[Column<'_>], rows: usize) -> Result<()> {
-        let has_text = columns.iter().any(|column| matches!(column, Column::Text(_)));
+        let has_text = columns.iter().any(|column| matches!(column, Column::Text(_) | Column::Bytes(_)));
         let mut start = 0;
         while start < rows {
             let count = if has_text { 1 } else { (rows - start).min(self.group_rows - self.pending_rows) };
@@ -118,6 +119,13 @@ impl<W: Write + Send> ParquetWriter<W> {
                         pending.integers.extend_from_slice(bytemuck::cast_slice(values))
                     }
                     Column::I64(values) => pending.integers.extend_from_slice(values),
+                    Column::Bytes(values) => {
+                        for text in values {
+                            let refusal = |_| ParquetError::General(format!("the id {text:?} is not binary"));
+                            pending.texts.push(hex::decode(text).map_err(refusal)?.into());
+                            self.pending_text_bytes += text.len();
+                        }
+                    }
                     Column::Text(values) => {
                         pending.texts.extend(values.iter().map(|text| ByteArray::from(text.as_str())));
                         self.pending_text_bytes += values.iter().map(String::len).sum::<usize>();
@@ -159,7 +167,9 @@ impl<W: Write + Send> ParquetWriter<W> {
                 ColumnKind::U64 | ColumnKind::I64 | ColumnKind::Ids(_) => {
                     column.typed::<Int64Type>().write_batch(integers, defined, repeated)?
                 }
-                ColumnKind::Text => column.typed::<ByteArrayType>().write_batch(texts, defined, repeated)?,
+                ColumnKind::Text | ColumnKind::Bytes => {
+                    column.typed::<ByteArrayType>().write_batch(texts, defined, repeated)?
+                }
             };
             column.close()?;
             integers.clear();

@@ -1,5 +1,6 @@
 //! A chosen column of any type that a job reads, as a 64-bit word for each row.
 
+use lockstep_protocol::Ids;
 use parquet::basic::Type;
 use parquet::errors::Result;
 use parquet::file::metadata::RowGroupMetaData;
@@ -8,7 +9,7 @@ use parquet::schema::types::ColumnDescriptor;
 use super::column::{Column, Fault, Nulls};
 use super::decimals::{Decimals, holds_decimals};
 use super::numbers::{Number, Numbers, integer_of};
-use super::strings::{Strings, holds_strings};
+use super::strings::{Strings, holds_bytes, holds_strings};
 use super::window::Window;
 use crate::reader::batch::NumberOf;
 
@@ -21,14 +22,26 @@ pub(crate) enum Kind<'a> {
     Floats,
     /// Each word is the number of a string id.
     Strings(NumberOf<'a>),
+    /// Each word is the number of a binary id.
+    Bytes(NumberOf<'a>),
 }
 
-impl Kind<'_> {
+impl<'a> Kind<'a> {
+    /// Returns the kind for a column of such `ids`, and what the column must hold in words.
+    pub(super) fn of_ids(ids: Ids, strings: Option<NumberOf<'a>>) -> (Self, &'static str) {
+        match strings {
+            None => (Kind::Integers, "integers"),
+            Some(number_of) if ids == Ids::Binary => (Kind::Bytes(number_of), "raw bytes"),
+            Some(number_of) => (Kind::Strings(number_of), "strings"),
+        }
+    }
+
     pub(super) fn suits(self, column: &ColumnDescriptor) -> bool {
         match self {
             Kind::Integers => integer_of(column).is_some() || holds_decimals(column),
             Kind::Floats => Number::of(column).is_some() || holds_decimals(column),
             Kind::Strings(_) => holds_strings(column),
+            Kind::Bytes(_) => holds_bytes(column),
         }
     }
 
@@ -51,8 +64,9 @@ impl<'a> Cells<'a> {
     pub(super) fn open(file: Window, group: &RowGroupMetaData, index: usize, kind: Kind<'a>) -> Result<Self> {
         let (column, as_floats) = (group.column(index).column_descr(), matches!(kind, Kind::Floats));
         match (kind, Number::of(column)) {
-            (Kind::Strings(number_of), _) => {
-                Column::open(file, group, index, Strings::new(column, number_of)).map(Cells::Strings)
+            (Kind::Strings(number_of) | Kind::Bytes(number_of), _) => {
+                let strings = Strings::new(column, number_of, matches!(kind, Kind::Bytes(_)));
+                Column::open(file, group, index, strings).map(Cells::Strings)
             }
             (_, Some(number)) => {
                 Column::open(file, group, index, Numbers::new(column, number, as_floats)).map(Cells::Numbers)

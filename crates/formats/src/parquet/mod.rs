@@ -134,7 +134,7 @@ impl Footer {
                 request.table.option()
             ))
         };
-        let (kind, what) = strings.map_or((Kind::Integers, "integers"), |it| (Kind::Strings(it), "strings"));
+        let (kind, what) = Kind::of_ids(request.ids, strings);
         let ids = leaf(schema, columns.source, |it| kind.suits(it).then_some(kind));
         let values = |field| match request.values_are_weights {
             true => leaf(schema, field, |it| Kind::Floats.suits(it).then_some(Kind::Floats))

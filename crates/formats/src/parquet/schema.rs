@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use lockstep_protocol::Ids;
 use parquet::file::metadata::{FileMetaData, RowGroupMetaData};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::cells::Kind;
-use super::strings::holds_strings;
+use super::strings::{holds_bytes, holds_strings};
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Columns, Request, Table};
 use crate::reader::names;
@@ -60,9 +61,17 @@ pub(super) fn choose_columns<'a>(
         |is_wanted| [columns.source].iter().chain(&columns.target).all(|&it| holds(it, is_wanted));
     let id = |field| match strings {
         None => of_kind(field, Kind::Integers).ok_or_else(|| {
-            let remedy = if ids_all_hold(holds_strings) { "pass --ids string" } else { "cast it" };
+            let remedy = if ids_all_hold(holds_strings) {
+                "pass --ids string"
+            } else if ids_all_hold(holds_bytes) {
+                "pass --ids binary"
+            } else {
+                "cast it"
+            };
             refusal(field, "integers, as vertex ids must", remedy)
         }),
+        Some(number_of) if request.ids == Ids::Binary => of_kind(field, Kind::Bytes(number_of))
+            .ok_or_else(|| refusal(field, "raw bytes, as it must with --ids binary", "cast it")),
         Some(number_of) => of_kind(field, Kind::Strings(number_of)).ok_or_else(|| {
             let remedy =
                 if ids_all_hold(|it| Kind::Integers.suits(it)) { "leave that out" } else { "cast it" };

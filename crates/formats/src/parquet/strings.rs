@@ -16,15 +16,24 @@ pub(super) fn holds_strings(column: &ColumnDescriptor) -> bool {
         && matches!(column.logical_type_ref(), None | Some(LogicalType::String | LogicalType::Enum))
 }
 
+/// Such a column has hashes or UUIDs, for example.
+pub(super) fn holds_bytes(column: &ColumnDescriptor) -> bool {
+    is_flat(column)
+        && matches!(column.physical_type(), Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY)
+        && column.converted_type() == ConvertedType::NONE
+        && matches!(column.logical_type_ref(), None | Some(LogicalType::Uuid))
+}
+
 /// Gives each string's number.
 pub(super) struct Strings<'a> {
     stored: ByteArrays,
     number_of: NumberOf<'a>,
+    is_binary: bool,
 }
 
 impl<'a> Strings<'a> {
-    pub(super) fn new(column: &ColumnDescriptor, number_of: NumberOf<'a>) -> Strings<'a> {
-        Strings { stored: ByteArrays::new(column), number_of }
+    pub(super) fn new(column: &ColumnDescriptor, number_of: NumberOf<'a>, is_binary: bool) -> Strings<'a> {
+        Strings { stored: ByteArrays::new(column), number_of, is_binary }
     }
 }
 
@@ -40,8 +49,9 @@ impl Values for Strings<'_> {
     fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
         self.stored.read(into, |string| match str::from_utf8(string) {
             Ok("") => Err("the id is empty; correct or remove the row".to_owned()),
+            _ if self.is_binary => Ok((self.number_of)(&hex::encode(string))),
             Ok(string) => Ok((self.number_of)(string)),
-            Err(_) => Err("the id is not UTF-8; re-encode it".to_owned()),
+            Err(_) => Err("the id is not UTF-8; re-encode it, or pass --ids binary".to_owned()),
         })
     }
 

@@ -40,6 +40,7 @@ pub type NumberOf<'a> = &'a dyn Fn(&str) -> u64;
 pub(crate) enum Content {
     Edges,
     Vertices,
+    Labels,
 }
 
 /// A batch that is filled row by row. A vertex is kept as a source.
@@ -99,7 +100,7 @@ impl Rows {
         }
         let (sources, targets) = (&self.sources[..count], &self.targets[..count]);
         let flow = sink(match content {
-            Content::Edges => Batch::Edges { sources, targets, weights: &self.weights },
+            Content::Edges | Content::Labels => Batch::Edges { sources, targets, weights: &self.weights },
             Content::Vertices => Batch::Vertices(sources),
         });
         self.weights.clear();

@@ -22,6 +22,8 @@ pub(crate) enum Table {
     Edges,
     Vertices,
     InitialValues,
+    /// Its columns are chosen as those of initial values are, and its rows are read as edges.
+    Labels,
 }
 
 impl Table {
@@ -29,7 +31,7 @@ impl Table {
         match self {
             Table::Edges => &[ColumnRole::Source, ColumnRole::Target, ColumnRole::Weight],
             Table::Vertices => &[ColumnRole::Vertex],
-            Table::InitialValues => &[ColumnRole::InitialId, ColumnRole::InitialValue],
+            Table::InitialValues | Table::Labels => &[ColumnRole::InitialId, ColumnRole::InitialValue],
         }
     }
 
@@ -40,14 +42,14 @@ impl Table {
 
     /// How many of its first roles are ids.
     pub(crate) fn id_columns(self) -> usize {
-        if self == Table::Edges { 2 } else { 1 }
+        if matches!(self, Table::Edges | Table::Labels) { 2 } else { 1 }
     }
 
     pub(crate) fn option(self) -> &'static str {
         match self {
             Table::Edges => "--columns SOURCE,TARGET[,WEIGHT]",
             Table::Vertices => "--vertex-column ID",
-            Table::InitialValues => "--initial-columns ID,VALUE",
+            Table::InitialValues | Table::Labels => "--initial-columns ID,VALUE",
         }
     }
 
@@ -58,7 +60,7 @@ impl Table {
             Table::Vertices => {
                 "pass --vertex-column position:1 if it is a row, or else the column's name, such as id or name:0"
             }
-            Table::InitialValues => {
+            Table::InitialValues | Table::Labels => {
                 "pass --initial-columns position:1,position:2 if it is a row, or else the columns' names, such as \
                  name:0,name:1"
             }
@@ -69,7 +71,7 @@ impl Table {
         match self {
             Table::Edges => "a source and a target",
             Table::Vertices => "an id",
-            Table::InitialValues => "an id and a value",
+            Table::InitialValues | Table::Labels => "an id and a value",
         }
     }
 }
@@ -127,7 +129,7 @@ impl Request {
             Table::Edges => (input.columns.clone(), input.header),
             // What the user says about the edges' header must not cost the other inputs their first row.
             Table::Vertices => (Vec::from_iter(input.vertex_column.clone()), None),
-            Table::InitialValues => (input.initial_columns.clone(), None),
+            Table::InitialValues | Table::Labels => (input.initial_columns.clone(), None),
         };
         let first_choice = first.cloned().map_or_else(OnceLock::new, OnceLock::from);
         Request {
@@ -337,7 +339,7 @@ impl Request {
                 (&[id], _) | (_, &[id]) => Ok(vec![id]),
                 _ => Err(unsettled()),
             },
-            Table::InitialValues => match (data, &best(names::IDS)[..], &best(values)[..]) {
+            Table::InitialValues | Table::Labels => match (data, &best(names::IDS)[..], &best(values)[..]) {
                 (_, &[id], &[value]) => Ok(vec![id, value]),
                 (&[one, other], &[id], []) => Ok(vec![id, one + other - id]),
                 (&[one, other], [], &[value]) => Ok(vec![one + other - value, value]),

@@ -38,6 +38,7 @@ const MOST_ROWS_A_BYTE: f64 = 2.0;
 pub struct Reader {
     edges: EdgeSource,
     vertices: Option<Source>,
+    labels: Option<Source>,
     lift: Option<Lift>,
     min_weight: Option<MinWeight>,
     /// It is applied to the ids of the lift.
@@ -97,6 +98,8 @@ impl Reader {
         let id_notes = edges.id_notes.clone();
         let vertices = Request::new(Table::Vertices, input, weights, listing.look.vertices.as_ref());
         let vertices = Request { id_notes: id_notes.clone(), ..vertices };
+        let labels = Request::new(Table::Labels, input, Weights::Ignored, listing.look.labels.as_ref());
+        let labels = Request { id_notes: id_notes.clone(), ..labels };
         Ok(Reader {
             edges: match &listing.edges {
                 Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
@@ -107,6 +110,7 @@ impl Reader {
                 Edges::BvGraph(graph) => EdgeSource::BvGraph(graph.clone(), graph.open_graph_file()?),
             },
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
+            labels: listing.labels.as_ref().map(|set| source(set, labels)).transpose()?,
             lift: listing.lift,
             min_weight,
             hashing: Recipe::from_url(&input.edges)?.and_then(|recipe| recipe.hashing()),
@@ -172,14 +176,20 @@ impl Reader {
         strings: Option<NumberOf<'_>>,
         sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.filtered(sink, |sink| match strings {
+        self.filtered(split, sink, |sink| match strings {
             Some(_) => self.read_base(split, ahead, strings, sink),
             None => self.read_copy(split, ahead, sink),
         })
     }
 
-    fn filtered(&self, sink: &mut Sink<'_>, read: impl FnOnce(&mut Sink<'_>) -> Result<()>) -> Result<()> {
-        match self.min_weight {
+    /// Earlier labels have no weights, and all count.
+    fn filtered(
+        &self,
+        split: &Split,
+        sink: &mut Sink<'_>,
+        read: impl FnOnce(&mut Sink<'_>) -> Result<()>,
+    ) -> Result<()> {
+        match self.min_weight.filter(|_| split.content != Content::Labels) {
             Some(min_weight) => read(&mut min_weight.filter(sink)),
             None => read(sink),
         }
@@ -237,6 +247,7 @@ impl Reader {
             (Content::Edges, EdgeSource::Files(source)) => source,
             (Content::Edges, _) => return None,
             (Content::Vertices, _) => self.vertices.as_ref()?,
+            (Content::Labels, _) => self.labels.as_ref()?,
         };
         source.request.first_choice.get().cloned()
     }
@@ -259,6 +270,7 @@ impl Reader {
                 }
                 (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
                 (Content::Edges, EdgeSource::Files(source)) => source,
+                (Content::Labels, _) => self.labels.as_ref().expect("the split is of this reader's listing"),
                 (Content::Vertices, _) => {
                     self.vertices.as_ref().expect("the split is of this reader's listing")
                 }

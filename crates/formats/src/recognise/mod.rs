@@ -10,7 +10,7 @@ mod metis;
 use std::io::Read;
 
 use flate2::bufread::MultiGzDecoder;
-use lockstep_protocol::{Ids, InputSpec};
+use lockstep_protocol::InputSpec;
 
 use crate::file::encoding::Encoding;
 use crate::file::room::UNASKED_BYTES;
@@ -63,11 +63,11 @@ impl Format {
                 "KONECT",
                 "whose `% sym` says that each line is an edge in both directions; pass --undirected",
             ),
-            Format::Declared(declared) if content == Content::Vertices => (
+            Format::Declared(declared) if content != Content::Edges => (
                 declared.name(),
                 "not a list of vertices; give it as --input, which keeps all of its vertices",
             ),
-            Format::Declared(declared) if input.ids == Ids::String => {
+            Format::Declared(declared) if input.ids.are_strings() => {
                 (declared.name(), "whose ids are numbers; leave out --ids string")
             }
             Format::Declared(declared) if !input.columns.is_empty() => {

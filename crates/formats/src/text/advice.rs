@@ -90,7 +90,7 @@ fn first_ids(top: &[u8], url: &str, request: &Request, first_line: FirstLine) ->
         match request.ids {
             _ if rows.is_full() => break,
             Ids::Number => grammar.parse_line(line, &mut rows).ok()?,
-            Ids::String => grammar.parse_string_line(line, &|_| 0, &mut rows).ok()?,
+            Ids::String | Ids::Binary => grammar.parse_string_line(line, &|_| 0, &mut rows).ok()?,
         }
         if rows.count > count {
             let ids = grammar.ids_in(line).ok().filter(|ids| !ids.iter().any(|id| is_list(id)))?;

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use lockstep_protocol::{Delimiter, Ids};
+use lockstep_protocol::Delimiter;
 
 use super::comments::{check_no_mark, reorders_columns};
 use super::fields::{Dialect, Field, as_text, is_list, is_null};
@@ -18,6 +18,8 @@ pub(super) enum Problem {
         "{0:?} is not a vertex id, which is a whole number; if this line is a header or a comment, start it with #"
     )]
     NotAnId(String),
+    #[error("{0:?} is not bytes in hexadecimal, as an id in text must be with --ids binary")]
+    NotHexadecimal(String),
     #[error("{0:?} is not a vertex id, but stands for a missing one; correct or remove the line")]
     NullId(String),
     #[error(
@@ -144,6 +146,7 @@ pub(super) struct Grammar {
     /// How many fields a row has if it lacks none. The first may lack one itself.
     pub(super) full_width: usize,
     has_strings: bool,
+    pub(super) has_binary_ids: bool,
     has_given_positions: bool,
     /// Whether a row of string ids that has only well-known names is an error.
     pub(super) refuses_late_headers: bool,
@@ -167,7 +170,7 @@ impl Grammar {
     ) -> Grammar {
         let Request { table, weights, .. } = *request;
         let (needed, is_named, has_strings) =
-            (table.needed_columns(), header.is_some(), request.ids == Ids::String);
+            (table.needed_columns(), header.is_some(), request.ids.are_strings());
         let has_no_weights = request.names.len() == 2;
         let widths = match table {
             _ if !columns.are_leading() => first_width..=first_width,
@@ -196,6 +199,7 @@ impl Grammar {
             first_width,
             full_width: first_width,
             has_strings,
+            has_binary_ids: request.ids == lockstep_protocol::Ids::Binary,
             has_given_positions: request.positions().is_some(),
             refuses_late_headers: request.positions().is_none() && request.header != Some(false),
             refuses_tabs: !is_named && first_width == 1,

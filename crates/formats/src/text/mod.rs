@@ -27,7 +27,7 @@ use self::stream::Stream;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::{Content, NumberOf, Rows, Sink};
-use crate::reader::columns::{Request, Table};
+use crate::reader::columns::Request;
 use crate::tables::TakeRow;
 use crate::{Error, Result};
 
@@ -101,7 +101,7 @@ fn parser<'a>(
 }
 
 fn content_of(request: &Request) -> Content {
-    if request.table == Table::Edges { Content::Edges } else { Content::Vertices }
+    if request.table.id_columns() == 2 { Content::Edges } else { Content::Vertices }
 }
 
 /// Reads only as far as it takes for `request` to choose the file's columns.

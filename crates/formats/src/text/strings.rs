@@ -68,6 +68,11 @@ impl Grammar {
             "" => Err(Problem::EmptyId(excerpt(line))),
             // MySQL, PostgreSQL and Hive write a null in this way.
             "\\N" if !is_quoted => Err(Problem::EmptyId(excerpt(line))),
+            // A UUID is usually written with hyphens.
+            id if self.has_binary_ids => match hex::decode(id.replace('-', "")) {
+                Ok(bytes) if !bytes.is_empty() => Ok(number_of(&hex::encode(bytes))),
+                _ => Err(Problem::NotHexadecimal(excerpt(text))),
+            },
             "#" | "%" if !is_quoted && self.dialect.delimiter == b' ' => {
                 Err(Problem::LateComment(excerpt(line)))
             }

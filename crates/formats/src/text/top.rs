@@ -1,6 +1,6 @@
 //! What the top of a text file says about its rows: their delimiter, whether there is a header, and the columns.
 
-use lockstep_protocol::{Delimiter, Ids};
+use lockstep_protocol::Delimiter;
 
 use super::BYTE_ORDER_MARK;
 use super::comments::{Comments, check_no_mark};
@@ -30,7 +30,7 @@ pub(super) fn read(
     }
     // If the first column may hold text, then `#rust` may be the start of a row.
     let starts_with_number =
-        request.ids != Ids::String && request.positions().is_none_or(|positions| positions.contains(&0));
+        !request.ids.are_strings() && request.positions().is_none_or(|positions| positions.contains(&0));
     let mut comments = Comments::default();
     loop {
         let offset = lines.offset();
@@ -83,7 +83,7 @@ impl FirstLine<'_> {
 
     fn choose_grammar(&self, comments: &Comments) -> Result<(Grammar, bool), Problem> {
         let FirstLine { line, url, request, .. } = *self;
-        let has_strings = request.ids == Ids::String;
+        let has_strings = request.ids.are_strings();
         let mut dialect = self.dialect_of(line);
         // A quoted header shows that the file's writer quotes, and a padded one that it pads.
         let mut as_header = Dialect { quotes: dialect.quotes.or(Some(true)), ..dialect };
@@ -144,7 +144,7 @@ impl FirstLine<'_> {
     fn is_blank(&self) -> bool {
         let Dialect { delimiter, .. } = self.dialect_of(self.line);
         // Punctuation can be a string id, so it is a delimiter here only if nothing else could be.
-        let may_be_ids = self.request.ids == Ids::String
+        let may_be_ids = self.request.ids.are_strings()
             && !self.is_named_csv()
             && (self.request.table == Table::Vertices || self.line.contains(&b' '));
         self.line.trim_ascii().is_empty()
@@ -155,7 +155,7 @@ impl FirstLine<'_> {
     fn first_rows(&self) -> impl Iterator<Item = &[u8]> {
         let rows =
             self.below.split_inclusive(|&byte| byte == b'\n').filter_map(|row| row.strip_suffix(b"\n"));
-        let has_strings = self.request.ids == Ids::String;
+        let has_strings = self.request.ids.are_strings();
         rows.filter(move |row| !row.trim_ascii().is_empty() && (has_strings || !is_comment(row)))
             .take(MOST_ROWS_BELOW)
     }
@@ -193,7 +193,7 @@ impl FirstLine<'_> {
     /// Whether the line could be a row of string ids, whatever its file's other lines are.
     fn has_string_ids(&self) -> bool {
         let dialect = self.dialect_of(self.line);
-        self.request.ids == Ids::String
+        self.request.ids.are_strings()
             && dialect.delimiter != b' '
             && dialect.names(self.line).is_ok_and(|it| it.len() >= self.request.table.needed_columns())
     }
@@ -209,7 +209,7 @@ impl FirstLine<'_> {
     }
 
     fn dialect_of(&self, line: &[u8]) -> Dialect {
-        let trims = self.request.ids != Ids::String || self.request.delimiter.is_some_and(|it| it.is_padded);
+        let trims = !self.request.ids.are_strings() || self.request.delimiter.is_some_and(|it| it.is_padded);
         if let Some(Delimiter { byte, .. }) = self.given_delimiter(line) {
             return Dialect { delimiter: byte, quotes: self.quotes(byte), trims };
         }
@@ -221,7 +221,7 @@ impl FirstLine<'_> {
             _ if found.contains(&b'\t') => b'\t',
             Some(delimiter) => delimiter,
             None if found.is_empty() && self.is_named_csv() => b',',
-            None if self.request.table == Table::Vertices && self.request.ids == Ids::String => b'\t',
+            None if self.request.table == Table::Vertices && self.request.ids.are_strings() => b'\t',
             None => b' ',
         };
         Dialect { delimiter, quotes: self.quotes(delimiter), trims }
@@ -229,7 +229,7 @@ impl FirstLine<'_> {
 
     /// Some writers of tabs and spaces quote as in CSV, and others write every string as it is.
     fn quotes(&self, delimiter: u8) -> Option<bool> {
-        let is_clear = self.request.ids != Ids::String || b",;".contains(&delimiter);
+        let is_clear = !self.request.ids.are_strings() || b",;".contains(&delimiter);
         self.request.quotes.or(is_clear.then_some(true))
     }
 
@@ -247,7 +247,7 @@ impl FirstLine<'_> {
             Table::Edges if first_row::may_start_with_an_index(fields, below, self.has_commas()) => {
                 "the first column counts the rows, so it could be the source or pandas' index"
             }
-            Table::Vertices | Table::InitialValues
+            Table::Vertices | Table::InitialValues | Table::Labels
                 if !names::is_named_as_a_part(self.url)
                     && first_row::may_have_ids_in_the_second_column(
                         fields,
@@ -286,7 +286,7 @@ impl FirstLine<'_> {
         comments: &Comments,
     ) -> Result<bool, Problem> {
         let request = self.request;
-        let has_strings = request.ids == Ids::String;
+        let has_strings = request.ids.are_strings();
         let could_be_a_row = has_strings
             || self.id_columns().iter().all(|&at| fields.get(at).is_some_and(|it| is_integer(it)));
         let (is_named, is_named_in_comment) =
@@ -309,6 +309,15 @@ impl FirstLine<'_> {
             }
             // The other inputs have no option for their headers.
             None if request.table != Table::Edges && request.insists_on_positions() && could_be_a_row => {
+                return Ok(false);
+            }
+            // A job writes no header, and two string ids could be one.
+            None if request.table == Table::Labels
+                && could_be_a_row
+                && request.names.is_empty()
+                && names::is_named_as_a_part(self.url)
+                && !is_named =>
+            {
                 return Ok(false);
             }
             None => {}
@@ -360,6 +369,7 @@ impl FirstLine<'_> {
             Table::Edges => {
                 "pass --no-header if it is an edge, or else name its columns in --columns SOURCE,TARGET[,WEIGHT]"
             }
+            Table::Labels => request.table.header_advice(),
             _ => "pass --vertex-column 1 if it is a row, or else --vertex-column NAME",
         })
     }
@@ -370,7 +380,7 @@ impl FirstLine<'_> {
         if request.gives_names() {
             return Some(true);
         }
-        if request.ids != Ids::String {
+        if !request.ids.are_strings() {
             // In `17,node` the word is a label, unless there are ids below it.
             let is_above_an_id =
                 |(name, cell): (&&str, &String)| names::is_well_known(name) && is_integer(cell);

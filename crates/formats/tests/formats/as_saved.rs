@@ -13,7 +13,7 @@ fn with_delimiter(input: InputSpec, delimiter: &str) -> InputSpec {
 
 fn as_text(input: &InputSpec) -> lockstep_formats::Result<Vec<String>> {
     match input.ids {
-        Ids::String => string_edges(input.clone()),
+        Ids::String | Ids::Binary => string_edges(input.clone()),
         Ids::Number => read(input, Weights::Any, 3).map(|graph| {
             graph.edges.iter().map(|(from, to, weight)| format!("{from}|{to}|{weight}")).collect()
         }),

@@ -15,8 +15,8 @@ pub struct InputArgs {
     /// line. Repeat this option for edge files in several places
     #[arg(long = "input", value_name = "URL", value_parser = values::input_url, required = true)]
     edges: Vec<String>,
-    /// What the ids are, in the input and the output: whole numbers, or strings such as URLs. Strings are not
-    /// split at commas, so repeat an option such as --source for each
+    /// What the ids are, in the input and the output: whole numbers, strings such as URLs, or raw bytes such as
+    /// UUIDs. Strings are not split at commas, so repeat an option such as --source for each
     // `string` reads ids such as URLs, so give it if they are no whole numbers. That gain was not measured.
     // Strings load 8 to 10 times slower than the default's numbers (67 million edges, URLs of 63 bytes, 4
     // workers of 4 threads). See journal/string-ids.md.
@@ -105,7 +105,8 @@ impl InputArgs {
             Ok(IdTable { url: url.clone(), columns, may_have_weights })
         };
         Ok(InputSpec {
-            initial,
+            labels: initial.clone().filter(|_| usage.labels),
+            initial: initial.filter(|_| !usage.labels),
             seeds: usage.seeds.then(|| table("seeds", "seed-columns", usage.seed_weights)).transpose()?,
             skips_missing_seeds: self.missing_seeds == Some(MissingSeeds::Skip),
             targets: usage.targets.then(|| table("targets", "target-column", false)).transpose()?,
@@ -119,6 +120,7 @@ impl InputArgs {
             more_edges: self.edges[1..].to_vec(),
             vertices: self.vertices.clone(),
             initial: None,
+            labels: None,
             seeds: None,
             skips_missing_seeds: false,
             targets: None,

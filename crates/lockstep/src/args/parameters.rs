@@ -13,8 +13,8 @@ use crate::display;
 #[derive(Args)]
 #[command(next_help_heading = "Program")]
 pub struct ParameterArgs {
-    /// Start from these values, such as an earlier job's output, if the program takes any, as pagerank does: a
-    /// file, folder or glob of ids and numbers, in Parquet or text
+    /// Start from these values, such as an earlier job's output, if the program takes any, as pagerank and wcc do: a
+    /// file, folder or glob of ids and values, in Parquet or text
     // Give this, with `--tolerance`, to start PageRank from an earlier result. The updates that this saves
     // were not measured. It is off because it needs such a result. Reading 16.8 million values from Parquet
     // took 0.27 and 0.29 s (4 workers on a busy machine, two runs). See journal/program-trait.md.

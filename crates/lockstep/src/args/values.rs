@@ -109,7 +109,7 @@ pub fn file_format() -> impl TypedValueParser<Value = OutputFormat> {
 }
 
 pub fn ids() -> impl TypedValueParser<Value = Ids> {
-    one_of([("number", Ids::Number), ("string", Ids::String)])
+    one_of([("number", Ids::Number), ("string", Ids::String), ("binary", Ids::Binary)])
 }
 
 pub fn exchange() -> impl TypedValueParser<Value = Exchange> {

@@ -32,6 +32,7 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
                 more_edges: _,
                 vertices,
                 initial: _,
+                labels: _,
                 seeds: _,
                 skips_missing_seeds,
                 targets: _,

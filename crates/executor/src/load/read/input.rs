@@ -10,7 +10,7 @@ use lockstep_formats::prepared::StringReader;
 use lockstep_formats::{Batch, IdsSeen, Listing, NumberOf, ReadAhead, Reader, Split, Stamp};
 use lockstep_graph::{Chunk, Sample, Strings};
 use lockstep_program::Weights;
-use lockstep_protocol::{Ids, JobSetup, PartitionId, Trouble};
+use lockstep_protocol::{JobSetup, PartitionId, Trouble};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
@@ -63,7 +63,7 @@ impl Input {
             splits: listing.splits(job.partitions as usize),
             both_ways,
             first_reads: Mutex::default(),
-            has_string_ids: job.spec.input.ids == Ids::String && job.prepared.is_none(),
+            has_string_ids: job.spec.input.ids.are_strings() && job.prepared.is_none(),
             guessed_stride: Sample::stride(listing.estimated_edges() << u32::from(both_ways), job.partitions),
             listing,
         })

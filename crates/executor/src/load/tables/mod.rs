@@ -9,7 +9,7 @@ mod rows;
 
 use lockstep_engine::{Error, InitialValues, Plan, Result};
 use lockstep_formats::IdType;
-use lockstep_protocol::{Ids, JobSetup, MissingIds, VertexTable};
+use lockstep_protocol::{JobSetup, MissingIds, VertexTable};
 use lockstep_store::Store;
 
 use self::join::{Joined, Matches, join};
@@ -84,7 +84,7 @@ impl Tables<'_> {
         let asker = Asker::new(budget, assignment);
         let has_room = |bytes| asker.has_room(bytes);
         let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
-        let homed = if self.job.spec.input.ids == Ids::String {
+        let homed = if self.job.spec.input.ids.are_strings() {
             let read = |split| rows.read_strings(split);
             let numbered = strings::look_up(assignment, budget, plan, rows.own_splits(), read, &rows.rules)?;
             post.step(numbered, |(records, missing), outbox: &mut Outbox<3>| {

@@ -90,7 +90,7 @@ impl<'a> PropertyRows<'a> {
         let Tables { assignment, job, plan, .. } = *self.tables;
         let splits = own_splits(assignment, &self.splits);
         let numbers =
-            (job.spec.input.ids == Ids::String).then(|| self.number_strings(splits.clone())).transpose()?;
+            job.spec.input.ids.are_strings().then(|| self.number_strings(splits.clone())).transpose()?;
         PropertyTable::gather(&assignment.mesh, (plan, spill), row_words, splits, |split, sender| {
             let numbers = numbers.as_ref().map(|by_split| &by_split[&split]);
             let strings = self.read(split, &mut |row| {
@@ -154,8 +154,7 @@ impl<'a> PropertyRows<'a> {
     fn read(&self, split: usize, take: &mut dyn FnMut(&mut [u64]) -> Result<()>) -> Result<Table> {
         let (Tables { assignment, job, budget, .. }, table) = (*self.tables, RefCell::new(Table::default()));
         let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
-        let (strings, mut taken_rows) =
-            ((job.spec.input.ids == Ids::String).then_some(&number_of as _), 0u64);
+        let (strings, mut taken_rows) = (job.spec.input.ids.are_strings().then_some(&number_of as _), 0u64);
         let mut read = || {
             let (mut rows, mut taken) = (0, assignment.check());
             self.reader.read(&self.splits[split], strings, &mut |row| {

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use lockstep_engine::{Error, Result};
 use lockstep_formats::{Stamp, TableReader, TableSplit};
 use lockstep_program::Number;
-use lockstep_protocol::{Ids, MissingIds, VertexTable};
+use lockstep_protocol::{MissingIds, VertexTable};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -89,7 +89,7 @@ impl<'a> Rows<'a> {
         let Tables { assignment, job, ids, .. } = *self.tables;
         let stamp = self.reader.stamp(&self.splits[split]);
         let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
-        let strings = (job.spec.input.ids == Ids::String).then_some(&number_of as _);
+        let strings = job.spec.input.ids.are_strings().then_some(&number_of as _);
         let (mut taken_rows, mut digest, mut impossible) = (0u64, 0u64, MissingIds::default());
         let mut read = || {
             let (mut rows, mut taken) = (0, Ok(()));

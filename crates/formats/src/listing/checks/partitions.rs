@@ -3,7 +3,7 @@
 //! Spark and Arrow leave a partition's column out of its files, and Lockstep does not read values from paths.
 //! The remaining columns could then pass for the source and the target, or the weights could be lost.
 
-use lockstep_protocol::{Ids, InputSpec};
+use lockstep_protocol::InputSpec;
 
 use super::{Role, split_path};
 use crate::file::{GLANCE_BYTES, InputFile};
@@ -39,7 +39,7 @@ pub(in crate::listing) fn check(set: &FileSet, role: Role, input: &InputSpec) ->
             }
             let column = key.to_ascii_lowercase();
             // Beside numeric ids, `source=web` says where the rows came from.
-            if found_in_a_file.contains(&column) || input.ids != Ids::String && value.parse::<f64>().is_err()
+            if found_in_a_file.contains(&column) || !input.ids.are_strings() && value.parse::<f64>().is_err()
             {
                 continue;
             }

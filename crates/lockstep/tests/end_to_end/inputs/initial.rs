@@ -61,7 +61,7 @@ fn initial_values_that_make_no_sense_are_refused() {
         let job = cluster.submit(&format!("pagerank --input edges.tsv --initial {name} --output {name}-out"));
         cluster.lockstep(&format!("wait {job}")).exited_with(1, &[phrase]);
     }
-    let outcome = cluster.lockstep("submit wcc --input edges.tsv --initial twice --output out");
+    let outcome = cluster.lockstep("submit cdlp --input edges.tsv --initial twice --output out");
     outcome.exited_with(2, &["does not take --initial"]);
 }
 

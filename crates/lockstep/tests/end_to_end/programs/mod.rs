@@ -3,6 +3,7 @@
 
 mod answers;
 mod capacity;
+mod components;
 mod compression;
 mod convergence;
 mod corners;
