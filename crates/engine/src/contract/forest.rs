@@ -59,6 +59,7 @@ impl Forest {
             for (nth, &place) in places.iter().enumerate() {
                 let later = places[(nth + LINKS_AHEAD).min(places.len() - 1)];
                 prefetch_past(&self.parents[..], later as usize * size_of::<u64>());
+                prefetch_past(&self.flags[..], later as usize);
                 let (id, label, parent) = (ids[nth], labels[nth], self.parents[place as usize]);
                 self.parents[place as usize] = earlier(parent, label);
                 self.flags[place as usize] |= if label == id { IS_LABEL } else { HAS_PARENT };

@@ -43,8 +43,8 @@ const WORK: u64 = 32;
 const MOST_JOINED_LINKS: u64 = 1 << 15;
 const VERTICES_A_JOINED_LINK: u64 = 256;
 
-/// What a vertex takes besides its id and its item: its parent and flags, a cell of the index, and both ends of a request.
-pub const CONTRACTION_VERTEX_BYTES: u64 = 21;
+/// What a vertex takes besides its id and its item: its parent and flags, its part of the index, and both ends of a request.
+pub const CONTRACTION_VERTEX_BYTES: u64 = 20;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Stage {

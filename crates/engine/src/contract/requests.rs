@@ -14,6 +14,7 @@ use lockstep_protocol::PartitionId;
 use super::exchange::{Batches, Exchange};
 use super::forest::{Forest, Role};
 use crate::barrier::Note;
+use crate::cache::prefetch_past;
 use crate::{Error, Frames, Result, Shard, parallel_map};
 
 /// Requests are combined within each run of this many vertices.
@@ -119,6 +120,9 @@ impl Requests {
             self.askers.push((PartitionId(asker as u32), first as u32..(first as usize + ids.len()) as u32));
             let earlier = self.asked.len();
             forest.index.find_all(&ids, &mut self.asked)?;
+            for &place in &self.asked[earlier..] {
+                prefetch_past(items, place as usize * size_of::<F::Item>());
+            }
             for &place in &self.asked[earlier..] {
                 F::fold(&mut items[place as usize], Datum::decode(input).ok_or_else(Error::malformed_frame)?);
             }

@@ -150,6 +150,12 @@ impl<Bytes: AsRef<[u8]>> Packed<Bytes> {
         self.shape.get(self.low_bytes.as_ref(), index)
     }
 
+    /// Prefetches the id at `index`.
+    #[inline]
+    pub fn prefetch(&self, index: usize) {
+        crate::prefetch_past(self.low_bytes.as_ref(), index * self.shape.width);
+    }
+
     pub fn slice(&self, range: Range<usize>) -> impl ExactSizeIterator<Item = u64> {
         assert!(range.end <= self.len());
         self.shape.unpack(self.low_bytes.as_ref(), range)
