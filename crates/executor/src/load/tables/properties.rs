@@ -45,8 +45,10 @@ impl Tables<'_> {
                 self.plan.signedness.number(id)
             );
             return Err(Error::fatal(match self.job.spec.input.ids {
-                Ids::String => strings::spell_message(&self.assignment.mesh, self.plan, Some(why.clone()))?
-                    .unwrap_or(why),
+                Ids::String | Ids::Binary => {
+                    strings::spell_message(&self.assignment.mesh, self.plan, Some(why.clone()))?
+                        .unwrap_or(why)
+                }
                 _ => why,
             }));
         }
