@@ -88,4 +88,34 @@ they spill like any others.
 `generated:duplicates` has labels that follow from its recipe, so `verify --share` can check a run of any size. The yardstick's kind of graph could not serve for that,
 because its random far links join clusters in a way that only a search can tell. Here a record links only within its cluster, and a block of 64 records draws its cuts as one word.
 
-Contraction by union-find is not built. Nor are `--sizes`, `--initial` and binary ids, whose form depends on it.
+## Contraction
+
+Everything above describes what is now the example `crates/lockstep/examples/components`. The built-in `wcc` is `engine/contract`.
+
+**Design.** A thread contracts its edges in a union-find that fits its cache, or in a larger one if the graph has four edges for each vertex, and sends stars.
+A vertex keeps the earliest label as its parent, in a hashed order, and passes the others on as links. Only labels jump to their roots, so a leaf costs one
+link and one request. Partitions hold only vertices. The links depend on who read what, so they are part of a checkpoint.
+
+These alternatives were reasoned about, and **not built**. Ordering by id would save the last superstep, but puts the roots on the first workers. Passing links on until
+none is left takes as many supersteps as a random search tree is high, which is over 50 for a chain of ten million. So every member unites the last 32,768 itself.
+
+One run each, on 16 workers of one thread, with a load of 150 on 32 cores. Only processor time and counts mean anything. The earlier program sent 10.7 GB on `dups26`.
+
+| | Processor time of the whole job, s | Supersteps | Sent in supersteps, MiB | Largest worker, MiB |
+|---|--:|--:|--:|--:|
+| `dups26`, scrambled | 26.7 | 8 | 806 | 212 |
+| The same, rows shuffled | 50.8 | 14 | 1,362 | 226 |
+| `road24`, scrambled | 11.4 | 10 | 222 | 95 |
+| Chain of 10M, rows shuffled | 8.2 | 19 | | 76 |
+
+Finding vertices through a directory of leading bits took 16 to 21% of the samples in those runs. A bitmap with ranks has replaced it; its gain is not measured.
+
+**Earlier labels** are read as edges. **Binary ids** are strings in hexadecimal within a job, which doubles their memory, and a UUID comes back as plain bytes.
+
+**Next steps.**
+
+1. Time it on a quiet machine, also on `kron24` and with random 64-bit ids, and find the least `--memory`. The size of the large table is a guess.
+2. Build a second design, such as one that relabels all links by their roots between rounds, and compare them on shuffled rows.
+3. Add SciPy and GraphFrames to `bench/peers`. Maven has `io.graphframes:graphframes-spark4_2.13:0.12.3`, and `graphframes-graphx-spark4_2.13` beside it.
+4. Give `bench/machines/steps.py` a `wcc` job that loses two machines, for `generated:duplicates?scale=32&ids=random` on 64 workers.
+5. Let `lockstep::main` run a `ComponentProgram`, and add contraction's frames to the fuzz targets.

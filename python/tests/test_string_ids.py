@@ -4,8 +4,8 @@ import subprocess
 from pathlib import Path
 
 import networkx
-import pyarrow.parquet
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
 
 import lockstep
