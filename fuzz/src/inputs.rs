@@ -68,7 +68,9 @@ fn read_in_splits(listing: &Listing, input: &InputSpec, weights: Weights, splits
     for split in listing.splits(splits) {
         let sink = &mut |batch: Batch<'_>| graph.add(batch);
         match input.ids {
-            Ids::String | Ids::Binary => reader.read_strings(&split, &|id| xxh3_64(id.as_bytes()), sink).ok()?,
+            Ids::String | Ids::Binary => {
+                reader.read_strings(&split, &|id| xxh3_64(id.as_bytes()), sink).ok()?
+            }
             _ => reader.read(&split, sink).ok()?,
         }
         if graph.is_cut_short() {
