@@ -110,11 +110,24 @@ One run each, on 16 workers of one thread, with a load of 150 on 32 cores. Only 
 
 Finding vertices through a directory of leading bits took 16 to 21% of the samples in those runs. A bitmap with ranks has replaced it; its gain is not measured.
 
+**On a quiet machine,** `8565f6d` and `ed0f1b60` ran alternately three times, on 16 workers of one thread and 16 cores, from text to Parquet. These are seconds
+of the whole job, as the median and the range. The other changes between those commits count too. The first new answer on each graph was verified.
+
+| | Before | Contraction | One core's union-find, with its load | Ratio | Target | Largest worker, MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| `dups26`, scrambled | 25.8 (23.8–25.9) | 1.82 (1.77–1.92) | 3.81 | 0.48 | 0.7 | 884, now 207 |
+| The same, rows shuffled | 23.8 (23.0–25.7) | 2.83 (2.77–2.88) | 5.04 | 0.56 | 1.2 | 905, now 211 |
+| `road24`, scrambled | 7.16 (6.74–7.44) | 0.77 (0.76–0.78) | 1.26 | 0.61 | 1.0 | 318, now 85 |
+| `kron24` | 5.53 (5.48–5.76) | 2.41 (2.36–2.45) | | 0.44 of before | 0.5 | 256, now 185 |
+
+From Parquet, `generate duplicates --scale 26` took 1.80 s (1.76–1.81) with scrambled ids and 2.86 s (2.78–2.96) with random ones of 64 bits. That ratio of 1.59 **misses** its target of 1.5.
+With `--memory 200MiB` a worker, which is 55 bytes a vertex in all, `dups26` took 2.11 s (2.05–2.13) and peaked at 168 MiB.
+
 **Earlier labels** are read as edges. **Binary ids** are strings in hexadecimal within a job, which doubles their memory, and a UUID comes back as plain bytes.
 
 **Next steps.**
 
-1. Time it on a quiet machine, also on `kron24` and with random 64-bit ids, and find the least `--memory`. The size of the large table is a guess.
+1. Make 64-bit ids cheaper, starting with writing, which they slow most. Find the least `--memory`, also on a dense graph. The size of the large table is a guess.
 2. Build a second design, such as one that relabels all links by their roots between rounds, and compare them on shuffled rows.
 3. Add SciPy and GraphFrames to `bench/peers`. Maven has `io.graphframes:graphframes-spark4_2.13:0.12.3`, and `graphframes-graphx-spark4_2.13` beside it.
 4. Give `bench/machines/steps.py` a `wcc` job that loses two machines, for `generated:duplicates?scale=32&ids=random` on 64 workers.
