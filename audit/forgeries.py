@@ -126,12 +126,20 @@ def run_ahead_by_http(job):
     job.events.append({**reply, "attempt": job.last("status")["attempt"] + 1})
 
 
+def never_preempted(job):
+    """A preemption rightly explains a new attempt, and the loss of workers."""
+    if job.preemptions():
+        raise LookupError
+
+
 def evict_a_bystander(job):
+    never_preempted(job)
     statuses = [it for it in job.of("status") if it["state"] not in ENDED]
     statuses[-2]["workers"] = [*statuses[-2]["workers"], "bystander"]
 
 
 def blame_no_worker(job):
+    never_preempted(job)
     having(job, "status", attempt=1), having(job, "status", attempt=2)
     for fault in job.of("fault"):
         fault["workers"] = []

@@ -757,3 +757,28 @@ fn a_job_that_loses_more_workers_at_once_than_its_code_survives_keeps_its_checkp
         world.assert_resumes_from(if does_return { 50 } else { 0 });
     }
 }
+
+/// All four workers stop at superstep 60 on notice, with 50 protected. The `late` ones return half a second after the others.
+fn superstep_after_all_leave_and_return(late: usize) -> u64 {
+    let mut world = unsaved(4, 4, 2);
+    world.advance_to(60);
+    (0..4).for_each(|worker| world.give_notice(worker));
+    (0..4).for_each(|worker| _ = world.write_segment(worker, 60));
+    world.run(2 * GRACE);
+    assert!(world.workers.iter().all(|worker| worker.is_dead));
+    world.begins_by_loading = false;
+    (late..4).for_each(|worker| _ = world.restart_worker(worker));
+    (0..2).for_each(|_| world.add_worker());
+    world.run(SECOND / 2);
+    (0..late).for_each(|worker| _ = world.restart_worker(worker));
+    world.run(13 * TIMEOUT);
+    world.status().superstep
+}
+
+#[test]
+#[should_panic(expected = "known bug: the job has not waited for its leavers")]
+fn leavers_that_return_moments_apart_resume_from_the_checkpoint_of_their_notice() {
+    assert_eq!(superstep_after_all_leave_and_return(0), 60);
+    let superstep = superstep_after_all_leave_and_return(1);
+    assert_eq!(superstep, 60, "known bug: the job has not waited for its leavers");
+}
