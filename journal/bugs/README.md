@@ -7,6 +7,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Open
 
 - [A coordinator that starts while its store's disk is away uses the folder under it, unless `/etc/fstab` lists the disk](unlisted-disk-of-a-store-is-not-missed.md)
+- [A job does not wait for leavers that return moments apart](late-leaver-is-not-awaited.md)
 
 ## Lost data
 
