@@ -78,7 +78,8 @@ fn start() {
     // A program may panic on state or messages that it never made. The engine catches that, and fails the job.
     let abort = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        if !panic.location().is_some_and(|place| place.file().contains("crates/programs/")) {
+        let programs = ["crates/programs/", "crates/lockstep/examples/"];
+        if !panic.location().is_some_and(|place| programs.iter().any(|it| place.file().contains(it))) {
             abort(panic);
         }
     }));
