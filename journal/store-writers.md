@@ -12,7 +12,7 @@ Only the third was built. The first two were ruled out on paper.
 2. **Twice the store's rate over the best rate of one writer**, as BBR sizes its window. The best rate has to be remembered. Small files have a much lower rate than
    large ones on an idle store, so a remembered rate from the graph's files would drive the bound to its floor for a small checkpoint. If the best rate is forgotten
    instead, a full store looks idle, and the bound doubles without end.
-3. **Hill climbing** ([`bound.rs`](../crates/control/src/coordinator/permits/bound.rs)). Each trial is compared only with the one before it, at twice or half the bound. A change in the size of the
+3. **Hill climbing** ([`bound.rs`](../crates/control/src/permits/bound.rs)). Each trial is compared only with the one before it, at twice or half the bound. A change in the size of the
    files misleads one comparison, and the next corrects it.
 
 A trial's throughput is the bound times the mean rate of its transfers, by Little's law. Counting bytes over a window of time would be wrong by up to a factor of two, because

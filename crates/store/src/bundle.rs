@@ -102,7 +102,7 @@ impl BundleWriter {
         let piece_count = self.index.len() as u64 / RECORD_BYTES;
         let checksum = index_checksum(&self.label, &self.index);
         self.index.extend(encode_record([piece_count, checksum, MAGIC]));
-        self.writer.write(&self.index)?;
+        self.pace.transfer(self.index.len() as u64, || self.writer.write(&self.index))?;
         let mut hasher = self.hasher.unwrap_or_default();
         hasher.update(&self.index);
         Ok((self.writer.finish()?, hasher.digest()))
@@ -123,14 +123,14 @@ struct Piece {
 }
 
 impl BundleReader {
-    /// Reads and verifies the index. All threads together will read pieces at no more than `pace`.
+    /// Reads and verifies the index. All threads together read it and the pieces at no more than `pace`.
     pub fn open(store: &Store, path: &str, pace: Pace) -> Result<Self> {
-        Ok(Self::open_labelled(store, store.head(path)?, path)?.paced(pace))
+        Self::open_paced(store, path, path, pace)
     }
 
-    /// Makes all threads together read pieces at no more than `pace`.
-    pub fn paced(self, pace: Pace) -> Self {
-        Self { pace, ..self }
+    /// Does the same for a bundle that was written under this `label`.
+    pub fn open_paced(store: &Store, path: &str, label: &str, pace: Pace) -> Result<Self> {
+        Self::at_pace(Box::new(StoredObject { store: store.clone(), object: store.head(path)? }), label, pace)
     }
 
     /// Opens that very version of an object, wherever it was written.
@@ -140,7 +140,11 @@ impl BundleReader {
 
     /// Opens a labelled bundle outside any store.
     pub fn from_source(source: Box<dyn Source>, label: &str) -> Result<Self> {
-        let (index, index_start) = source.read_index(label)?;
+        Self::at_pace(source, label, Pace::new(None))
+    }
+
+    fn at_pace(source: Box<dyn Source>, label: &str, pace: Pace) -> Result<Self> {
+        let (index, index_start) = source.read_index(label, &pace)?;
         let mut pieces = HashMap::<u64, Vec<Piece>>::new();
         let mut start = 0u64;
         for [key, length, checksum] in index.chunks(RECORD_BYTES as usize).map(decode_record) {
@@ -151,7 +155,7 @@ impl BundleReader {
         if start != index_start {
             return Err(source.corrupt("its size disagrees with its index"));
         }
-        Ok(Self { source, pieces, pace: Pace::new(None) })
+        Ok(Self { source, pieces, pace })
     }
 
     /// Of a key's pieces together.
@@ -247,11 +251,11 @@ impl Source for StoredObject {
 
 impl dyn Source {
     /// Gives the verified index, and its offset.
-    fn read_index(&self, label: &str) -> Result<(Vec<u8>, u64)> {
+    fn read_index(&self, label: &str, pace: &Pace) -> Result<(Vec<u8>, u64)> {
         let truncated = || self.corrupt("it is truncated, or its trailer is damaged");
         let index_end = self.bytes().checked_sub(RECORD_BYTES).ok_or_else(truncated)?;
         let tail_start = self.bytes().saturating_sub(TAIL_BYTES);
-        let tail = self.read(tail_start..self.bytes())?;
+        let tail = self.read(tail_start..self.bytes(), pace)?;
         let (before_trailer, trailer) = tail.split_at((index_end - tail_start) as usize);
         let [piece_count, checksum, magic] = decode_record(trailer);
         if magic != MAGIC || piece_count > index_end / RECORD_BYTES {
@@ -260,7 +264,7 @@ impl dyn Source {
         let index_start = index_end - piece_count * RECORD_BYTES;
         let index = match index_start.checked_sub(tail_start) {
             Some(offset) => before_trailer[offset as usize..].to_vec(),
-            None => self.read(index_start..index_end)?,
+            None => self.read(index_start..index_end, pace)?,
         };
         if index_checksum(label, &index) != checksum {
             return Err(self.corrupt("its index is damaged, or it was written under another path or label"));
@@ -268,9 +272,9 @@ impl dyn Source {
         Ok((index, index_start))
     }
 
-    fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
+    fn read(&self, range: Range<u64>, pace: &Pace) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.read_into(range, &mut bytes).map(|()| bytes)
+        pace.transfer(range.end - range.start, || self.read_into(range, &mut bytes)).map(|()| bytes)
     }
 
     fn corrupt(&self, why: &str) -> Error {

@@ -211,8 +211,7 @@ impl Segment<'_> {
     fn open_anew(&self) -> lockstep_store::Result<BundleReader> {
         let Segments { store, worker_address, .. } = self.segments;
         if let Some((path, pace)) = &self.stored {
-            return Ok(BundleReader::open_labelled(store, store.head(path)?, &self.name.to_string())?
-                .paced(pace.clone()));
+            return BundleReader::open_paced(store, path, &self.name.to_string(), pace.clone());
         }
         let mut sources = self.wanted.sources.clone();
         sources.holders.insert(0, worker_address.clone());
