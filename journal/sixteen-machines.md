@@ -41,3 +41,15 @@ What the time went to:
 - **Reading took 22 s,** and once 40, although the loss in that job came only after it.
 
 Making the input took over four minutes, in which each machine read the base graph once for each gateway.
+
+## The same job on one machine
+
+This is `bench/main-job --seed 77`, with 16 workers on an idle machine of 32 cores. The builds took turns, and every answer was verified.
+
+| Seconds | `8565f6d` | `0ea18bc1` |
+|---|--:|--:|
+| No faults | 7.24, 5.89, 6.00 | 4.39, 4.50, 4.58 |
+| Three workers lost | 8.97, 8.30, 7.71 | 7.82, 7.72, 8.77 |
+| Of that, recovery | 1.58, 1.45, 1.50 | 2.52, 2.44, 3.33 |
+
+Recovery has become slower, and takes back what the supersteps have gained. The likely causes are that a short job no longer saves its graph, and that each plan sets the sinks apart.
