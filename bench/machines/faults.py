@@ -2,6 +2,7 @@
 
 A victim is one worker, or all of a machine's. It knows its part from the start. It follows the job,
 signals its workers at the moment, and leaves a note in the store. When the job has ended it brings them back.
+Hosts that are named as one machine each deal that machine's fault.
 """
 
 import argparse
@@ -16,12 +17,14 @@ from typing import Any
 
 import fleet
 import steps
+import workers
 
 Json = dict[str, Any]
 
 MIDDLE_SUPERSTEP, LATE_SUPERSTEP = 25, 40
 PAUSE_SECONDS = 30
 AT_ONCE_SECONDS = 1
+LEAN_SUPERSTEP, NOTICE_SECONDS, REPLACEMENT_SECONDS = 35, 30, 120
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,8 @@ class Fault:
     wakes: bool = False
     # Shortest paths take no set number of supersteps, but send about one message along each edge.
     by_messages: bool = False
+    # Whether the disk goes too, and an empty machine joins later.
+    is_replaced: bool = False
 
     def is_due(self, status: Json) -> bool:
         if status["state"] != self.state:
@@ -46,7 +51,15 @@ class Fault:
 def faults_of(options: argparse.Namespace, scenario: str) -> list[Fault]:
     """Victim number n deals the nth fault."""
     kill, freeze = signal.SIGKILL, signal.SIGSTOP
+    # A rehearsal has fewer iterations, and its losses come after the same share of them.
+    lean_superstep = LEAN_SUPERSTEP * (vars(options).get("iterations") or 50) // 50
     return {
+        "lean": [
+            Fault(kill, "loading", is_replaced=True),
+            Fault(signal.SIGTERM, "running", lean_superstep, is_replaced=True),
+            Fault(freeze, "running", lean_superstep, is_replaced=True),
+        ],
+        "two-early": [Fault(kill, "running", 3)] * 2,
         "main": [Fault(kill, "loading"), Fault(freeze, "running"), Fault(kill, "writing")],
         "pause": [Fault(freeze, "running", wakes=True)],
         "two": [Fault(kill, "running", LATE_SUPERSTEP)] * 2,
@@ -60,38 +73,44 @@ def are_simultaneous(faults: list[Fault]) -> bool:
     return len(faults) > 1 and len(set(faults)) == 1
 
 
-def note_path(job: str, victim: int) -> str:
-    return f"notes/faults/{job}/{victim}"
+def note_path(job: str, host: int) -> str:
+    return f"notes/faults/{job}/{host}"
 
 
 @dataclass
 class Victim:
     options: argparse.Namespace
-    number: int
-    workers: dict[str, fleet.Service]
+    host: int
+    workers: list[workers.Worker]
 
-    def follow_series(self) -> None:
+    @property
+    def number(self) -> int:
+        return self.host // self.options.hosts_each
+
+    def follow_series(self, names: list[str]) -> None:
         for series in self.options.series:
-            for name, step in steps.JOBS.items():
+            for name in names:
+                step = steps.JOBS[name]
                 if step.scenario and self.number < len(faults := faults_of(self.options, step.scenario)):
                     fleet.in_background(self.play, f"{series}-{name}", faults)
 
     def send(self, blow: signal.Signals) -> None:
-        for worker in self.workers.values():
+        for worker in self.workers:
             worker.send(blow)
 
     def play(self, job: str, faults: list[Fault]) -> None:
         """Returns when `job` has ended. A fault whose moment passes unseen is left out, not dealt late."""
         options, fault = self.options, faults[self.number]
+        names = {worker.name for worker in self.workers}
         if fault.state == "writing":
             seen = self.wait_for_own_writing(job)
         elif status := wait_for_moment(options, job, fault, are_simultaneous(faults)):
             members = {member["name"] for member in status["workers"]}
-            seen = {**moment(status), "was_member": self.workers.keys() <= members}
+            seen = {**moment(status), "was_member": names <= members}
         else:
             return
         self.send(fault.blow)
-        note = {"workers": list(self.workers), "signal": fault.blow.name, "at": time.time(), **seen}
+        note = {"workers": sorted(names), "signal": fault.blow.name, "at": time.time(), **seen}
         if fault.wakes:
             time.sleep(PAUSE_SECONDS)
             self.send(signal.SIGCONT)
@@ -99,14 +118,24 @@ class Victim:
                 "at": time.time(),
                 **moment(fleet.wait_until(lambda: fleet.status(options, job), 60)),
             }
-        gateway, path = fleet.gateway_for(options, self.number), note_path(job, self.number)
+        gateway, path = fleet.gateway_for(options, self.host), note_path(job, self.host)
         fleet.wait_until(lambda: fleet.s3(gateway, "PUT", path, json.dumps(note))[0] == 200, 60)
+        if fault.is_replaced:
+            self.be_replaced(note["at"])
+            return
         while (fleet.status(options, job) or {}).get("state") not in fleet.ENDED:
             time.sleep(1)
         if not fault.wakes:
-            for worker in self.workers.values():
+            for worker in self.workers:
                 worker.stop()
                 worker.start()
+
+    def be_replaced(self, hit_at: float) -> None:
+        time.sleep(max(hit_at + NOTICE_SECONDS - time.time(), 0))
+        self.send(signal.SIGKILL)
+        time.sleep(max(hit_at + REPLACEMENT_SECONDS - time.time(), 0))
+        for worker in self.workers:
+            worker.replace_machine()
 
     def wait_for_own_writing(self, job: str) -> Json:
         """On a wide cluster a part is written before any status shows it, so this reads an executor's log."""
@@ -116,7 +145,7 @@ class Victim:
             "--follow",
             "--lines=0",
             f"--pid={os.getpid()}",
-            next(iter(self.workers.values())).log,
+            self.workers[0].log,
         ]
         tail = subprocess.Popen(words, stdout=subprocess.PIPE, text=True)
         found = next(filter(None, map(first_line.search, tail.stdout or [])))
@@ -153,7 +182,7 @@ def confirm(
     """Returns each fault's note, and a list of the ways in which the scenario was not played as written."""
     notes, misses, faults = [], [], faults_of(options, scenario)
     survivors = {member["name"] for member in report["workers"]}
-    for victim, fault in enumerate(faults):
+    for victim, fault in enumerate(fault for fault in faults for _ in range(options.hosts_each)):
         code, body = fleet.s3(options.gateways[0], "GET", note_path(report["job"], victim))
         if code != 200:
             misses.append(f"victim {victim} dealt no fault")

@@ -33,6 +33,7 @@ def option_parser(description):
     add("--gateways", type=names, required=True, metavar="HOST,...", help="the store's machines")
     add("--coordinators", type=names, required=True, metavar="HOST,...", help="the coordinators' machines")
     add("--machines", type=names, default=[], metavar="HOST,...", help="the workers' machines, if they run `machine`")
+    add("--hosts-each", type=common.positive, default=1, metavar="N", help="name each N of those as one machine (1)")
     add("--store", default="s3://cluster/main", help="the cluster's store (%(default)s)")
     add("--binary", default="lockstep", help="the `lockstep` to run")
     add("--bind", default="0.0.0.0", metavar="ADDRESS", help="where servers listen (%(default)s)")
@@ -53,7 +54,7 @@ def parse(parser):
 def shared_words(options):
     """Gives the options of every script, for one script to pass on to another."""
     lists = {name: ",".join(vars(options)[name]) for name in ["gateways", "coordinators", "machines"]}
-    others = {name: vars(options)[name] for name in ["store", "binary", "bind", "keep_warm", "results", "scratch"]}
+    others = {name: vars(options)[name] for name in ["hosts_each", "store", "binary", "bind", "keep_warm", "results", "scratch"]}
     return [f"--{name.replace('_', '-')}={value}" for name, value in (lists | others).items() if value]
 
 

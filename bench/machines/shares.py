@@ -5,6 +5,7 @@ job's output is complete, the machine checks its share and leaves a note in the 
 """
 
 import json
+import shutil
 import subprocess
 import time
 
@@ -12,8 +13,9 @@ import fleet
 import steps
 
 LOOK_EVERY_SECONDS = 2
-# Only PageRank's answer for copies of a graph is quick to compute on every machine. `empty` has a graph of its own.
-STEPS = {name: job for name, job in steps.JOBS.items() if job.program == "pagerank" and name != "empty"}
+# Every machine can quickly find the ranks of copies of a graph, and the components of generated duplicates.
+# `empty` has a graph of its own.
+STEPS = {name: job for name, job in steps.JOBS.items() if (job.program == "pagerank" and name != "empty") or name == "duplicates"}
 
 
 def note_path(job_id, index):
@@ -22,7 +24,7 @@ def note_path(job_id, index):
 
 def follow_series(options):
     gateway = fleet.gateway_for(options, options.machines.index(options.host))
-    waiting = {f"{series}-{name}": job for series in options.series for name, job in STEPS.items()}
+    waiting = {f"{series}-{name}": job for series in options.series for name, job in STEPS.items() if name in options.steps}
     while waiting:
         time.sleep(LOOK_EVERY_SECONDS)
         for job_id in list(waiting):
@@ -33,9 +35,9 @@ def follow_series(options):
 def verify_own_share(options, gateway, job_id, job):
     index = options.machines.index(options.host)
     cache = options.cache or options.scratch / "answers"
-    cache.mkdir(parents=True, exist_ok=True)
-    # Of machines that share a cache, only the first computes the base graph's ranks.
-    words = ["flock", cache, "nice", options.binary, "verify", job.program, *job.options, "--iterations", options.iterations or job.iterations]
+    # Of emulated machines, which share a cache and a binary, only the first computes the base graph's ranks.
+    words = ["flock", shutil.which(options.binary), "nice", options.binary, "verify", job.program, *job.options]
+    words += ["--iterations", options.iterations or job.iterations] if job.iterations else []
     words += ["--input", options.verify_input, "--output", f"s3://answers/{job_id}", "--cache", cache]
     words += ["--share", f"{index}/{len(options.machines)}"]
     result = subprocess.run(list(map(str, words)), env=fleet.environment(gateway), capture_output=True, text=True)

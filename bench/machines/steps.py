@@ -28,7 +28,8 @@ JOBS = {
     "checksum": Job("checksum", 3),
     # The driver chooses enough iterations for the sleeper to wake before the end.
     "pause": Job("checksum", scenario="pause"),
-    **{scenario: Job("pagerank", 50, scenario) for scenario in ["two", "ten", "quarter"]},
+    **{scenario: Job("pagerank", 50, scenario) for scenario in ["two", "ten", "quarter", "lean"]},
+    "duplicates": Job("wcc", scenario="two-early"),
     "wcc": Job("wcc"),
     "sssp": Job("sssp"),
     "sssp-kill": Job("sssp", scenario="halfway"),

@@ -4,6 +4,7 @@ import argparse
 import collections
 import contextlib
 import os
+import shutil
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -20,16 +21,49 @@ def name_of(number: int) -> str:
     return f"worker-{number:04}"
 
 
+class Worker(fleet.Service):
+    """A worker with a scratch folder of its own. `machine` is None if it is to name its machine itself."""
+
+    def __init__(
+        self,
+        options: argparse.Namespace,
+        name: str,
+        machine: str | None,
+        more: Sequence[object],
+        env: dict[str, str],
+    ) -> None:
+        self.name, self.machine, self.scratch = name, machine, options.scratch / name
+        self.command = [options.binary, "worker", "--store", options.store, "--scratch", self.scratch, *more]
+        super().__init__([], options.results / f"{name}.log", env)
+
+    def start(self) -> None:
+        names = ["--name", self.name, *(["--machine", self.machine] if self.machine else [])]
+        self.words = [*map(str, self.command), *names]
+        self.scratch.mkdir(exist_ok=True)
+        super().start()
+
+    def replace_machine(self) -> None:
+        """Comes back as a worker that the cluster has never seen, with an empty disk."""
+        self.stop()
+        shutil.rmtree(self.scratch)
+        self.name, self.machine = f"{self.name}n", self.machine and f"{self.machine}n"
+        self.start()
+
+
 @contextlib.contextmanager
 def running(
-    options: argparse.Namespace, number: int, port: int, more: Sequence[object], is_victim: bool
-) -> Iterator[fleet.Service]:
+    options: argparse.Namespace,
+    number: int,
+    port: int,
+    more: Sequence[object],
+    is_victim: bool,
+    machine: str | None = None,
+) -> Iterator[Worker]:
     name, gateway = name_of(number), fleet.gateway_for(options, number)
-    words = [options.binary, "worker", "--store", options.store, "--name", name, "--scratch", options.scratch]
-    words += ["--listen", f"{options.bind}:{port}", "--advertise", f"{options.host}:{port}", *more]
-    env = fleet.environment(gateway) | ({"LOCKSTEP_LOG": VICTIM_LOG} if is_victim else {})
+    words = ["--listen", f"{options.bind}:{port}", "--advertise", f"{options.host}:{port}", *more]
+    env = ({"LOCKSTEP_LOG": VICTIM_LOG} if is_victim else {}) | fleet.environment(gateway)
     fleet.record_machine(options, "worker")
-    with fleet.alone(options, name), fleet.Service(words, options.results / f"{name}.log", env) as worker:
+    with fleet.alone(options, name), Worker(options, name, machine, words, env) as worker:
         fleet.in_background(fleet.keep_warm, [gateway], options.keep_warm)
         fleet.in_background(record_ticks, options.results / f"{name}-ticks.jsonl")
         fleet.in_background(record_connections, worker, options.results / f"{name}-connections.jsonl")
