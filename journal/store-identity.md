@@ -21,5 +21,18 @@ None of the others was built, so there are no figures.
 A store that has a log and no identity is refused too. It is an earlier release's, or a copy of some folders only. `store migrate` tells the two apart.
 `store alias` refuses a copy if this machine also sees the original: it writes a probe through one URL and looks for it through the other.
 
-**What it cannot do.** Equal bytes at the same URL cannot be told apart, as after a restore in place or under a missing mount. The worker's lineage, the
+**What it cannot do.** Equal bytes at the same URL cannot be told apart, as after a restore in place. The worker's lineage, the
 log's scrub, the clients' check of the beat and the output's receipt stay for that.
+
+## Where a URL has led
+
+The identity lies on the store's own disk, so it cannot say that [this disk is away](bugs/unlisted-disk-of-a-store-is-not-missed.md). Only something outside the store can.
+
+| Rule | Judgement |
+|---|---|
+| Found a store only on a command | Every first start in the manual would need a further step. An old copy under the mount point would still be served |
+| Remember the store's id for each URL | Deleting a store and starting afresh would need a further step, and an old copy has the same id |
+| **Remember the mounts and the real path, and take another store only while they are in place** | Chosen. Deleting or restoring a store needs no step, and an old copy is refused |
+
+The first two were not built. The note also has the inode of `identity`, so that a container and its host, or a file server and its clients, know their common store by any mounts.
+The rule is `node/src/known_stores.rs`. It does not replace the check of `/etc/fstab`, which also covers inputs, outputs and a machine's first start.

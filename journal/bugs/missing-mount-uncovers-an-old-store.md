@@ -17,4 +17,4 @@ has the same folder without a mount.
 **Cost.** Whoever moves a store off its mount and keeps its path must delete the note. A coordinator whose home hangs starts 5 s later, and
 goes without the note. A note of an older release guards a store with a log only once a coordinator has written it anew.
 
-**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk it is [open again](unlisted-disk-of-a-store-is-not-missed.md).
+**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.

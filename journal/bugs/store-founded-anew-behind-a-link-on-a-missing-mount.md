@@ -14,4 +14,4 @@ At first no note was kept if the link led to the root file system, and a note wa
 
 **Cost.** Such a note is longer. One from before names a single mount until its coordinator next starts.
 
-**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk it is [open again](unlisted-disk-of-a-store-is-not-missed.md).
+**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.

@@ -24,4 +24,4 @@ The same wait follows a coordinator whose store lay on a private mount under the
 The next new store in the machine's plain `/local` waits until that note is deleted, although nobody gave a mount up. A tester of the fix found that, and the wait is kept on purpose.
 A private mount may show a lasting disk, and a coordinator that is started outside its service sees just what it would see if that disk were missing. Serving there could lose data, while the wait costs the deletion of a file that its message names.
 
-**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk it is [open again](unlisted-disk-of-a-store-is-not-missed.md).
+**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.

@@ -16,4 +16,4 @@ That fix failed, as a tester of the fix found, if the link lay on the mount itse
 **Cost.** A coordinator reads up to 256 notes when it starts. With such a `..` it exits instead of waiting for the mount.
 A first store in the empty place of a mount that is gone for good waits until the notes of that mount are deleted.
 
-**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk it is [open again](unlisted-disk-of-a-store-is-not-missed.md).
+**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.

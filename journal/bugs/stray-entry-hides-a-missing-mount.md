@@ -19,4 +19,4 @@ any other program can write there too. The doctor names the missing mount, and m
 **Cost.** Whoever wants a new store under a mount point that `/etc/fstab` lists and that is not mounted must remove that line or mark it
 `noauto`, even if the folder is in use. The coordinator says so while it waits.
 
-**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk it is [open again](unlisted-disk-of-a-store-is-not-missed.md).
+**Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.

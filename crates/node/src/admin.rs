@@ -15,6 +15,7 @@ use lockstep_security::Secret;
 use lockstep_store::{Error, Object, Owned, Result, Store, cluster, real_url};
 
 use crate::identity::{self, StoreIdentity};
+use crate::known_stores;
 use crate::operations::Operations;
 
 /// A coordinator writes its beacon twice in this time, at the default failure timeout.
@@ -49,6 +50,7 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
     delete_beacons(&store)?;
     let identity = identity.map_or_else(|| StoreIdentity::new(&store), Ok)?;
     StoreIdentity { format: FORMAT, ..identity }.write(&store)?;
+    known_stores::remember(&store)?;
     Ok(Some(notes))
 }
 
@@ -71,6 +73,7 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     ledger.extend(entries);
     Secret::replace(&store)?;
     identity.write(&store)?;
+    known_stores::remember(&store)?;
     Ok(ledger.jobs.into_values().filter(|job| job.is_held).map(|job| job.id).collect())
 }
 
@@ -85,6 +88,7 @@ pub fn alias(store_url: &str) -> Result<Vec<String>> {
         identity.urls.push(real_url(store.url())?);
         identity.write(&store)?;
     }
+    known_stores::remember(&store)?;
     Ok(identity.urls)
 }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::host;
 
-const PATH: &str = "identity";
+pub(crate) const PATH: &str = "identity";
 
 /// It is stored as JSON, and no release may rename its fields.
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `coordinator`, `worker` | Each process: how it starts, and the driver of its machine |
 //! | `client` | Finding the leader, and calling it |
-//! | `identity`, [`admin`] | Which store this is, and the commands that migrate, adopt or alias one |
+//! | `identity`, `known_stores`, [`admin`] | Which store this is, where it was last served, and the commands that migrate, adopt or alias one |
 //! | `event_loop` | The loop between a machine and its driver |
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
@@ -28,6 +28,7 @@ mod hung_calls;
 mod identity;
 mod input;
 mod inspector;
+mod known_stores;
 mod mounts;
 mod notice;
 mod operations;
@@ -37,11 +38,11 @@ mod worker;
 pub use client::{Client, PageLink, RUN_ANEW, Submission, Submitted, workers_of_open_job};
 pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
-pub use fstab::check_store_mounted;
 pub use host::default_memory_bytes;
 pub use http::read_token;
 pub use hung_calls::watch_hung_calls;
 pub use inspector::inspect;
+pub use known_stores::check_store_mounted;
 pub use lockstep_control::describe;
 pub use notice::expect_notice;
 pub use worker::{WorkerOptions, serve_worker};

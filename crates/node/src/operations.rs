@@ -33,7 +33,7 @@ pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, E
 }
 
 /// Makes a cluster's store and its secret if they do not exist, and refuses them if a stranger may have done so.
-/// It waits for a disk that `/etc/fstab` lists and the machine lacks.
+/// It waits for the store's disk, if that is known to be away.
 /// With the secret it gives the store [for use](cluster::in_use).
 pub(crate) fn set_up_store(store: &Store, ignore_fstab: bool) -> Result<(Secret, Store), Error> {
     await_store(|| try_to_set_up(store, || check_store_mounted(store.url(), ignore_fstab)))

@@ -21,7 +21,7 @@ use crate::connection::port::Port;
 use crate::http::HttpPort;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store, set_up_store};
-use crate::{Error, admin, event_loop, host, identity};
+use crate::{Error, admin, event_loop, host, identity, known_stores};
 
 /// A connection that says nothing for this long, or for the failure timeout if longer, is a vanished
 /// client's.
@@ -69,6 +69,9 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let operations = Operations::at_home_in(&in_use);
     await_store(|| in_use.check_atomic_create())?;
     let store_id = await_store(|| identity::establish(&in_use))?;
+    if !options.ephemeral {
+        await_store(|| known_stores::remember(&in_use))?;
+    }
     let port = Port::open(&options.listen, options.advertise)?;
     port.raise_priority();
     let http_port = HttpPort::open(&options.http, &port.advertised)?;

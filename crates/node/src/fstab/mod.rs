@@ -12,20 +12,12 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use lockstep_protocol::{InputSpec, JobSpec};
-use lockstep_store::{Error, real_url, start_thread};
+use lockstep_store::{real_url, start_thread};
 
 use crate::mounts::{self, Reach, unescape};
 
 /// A listed point may be named through a link on a mount that hangs. After this time it is taken as it is written.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Returns an outage if the store lies on a listed disk that is not mounted.
-pub fn check_store_mounted(url: &str, ignore_fstab: bool) -> Result<(), Error> {
-    if ignore_fstab {
-        return Ok(());
-    }
-    Fstab::of_this_machine().check("store", &Reach::of_folder(url)).map_err(Error::Unavailable)
-}
 
 /// The table's lines whose disks are missing.
 pub(crate) struct Fstab {
@@ -58,9 +50,13 @@ impl Fstab {
     }
 
     pub fn check_job(&self, store_url: &str, spec: &JobSpec) -> Result<(), String> {
-        self.check("store", &Reach::of_folder(store_url))?;
+        self.check_store(store_url)?;
         self.check("output", &Reach::of_folder(&spec.output))?;
         self.check_input(&spec.input)
+    }
+
+    pub fn check_store(&self, url: &str) -> Result<(), String> {
+        self.check("store", &Reach::of_folder(url))
     }
 
     pub fn check_input(&self, input: &InputSpec) -> Result<(), String> {

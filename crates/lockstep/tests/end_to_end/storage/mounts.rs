@@ -240,17 +240,35 @@ fn a_job_is_done_although_its_coordinator_alone_has_an_old_copy_of_the_input() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a job was acknowledged in the bare point")]
 fn a_coordinator_that_starts_while_its_stores_unlisted_disk_is_away_acknowledges_nothing() {
     let site = Site::new();
     let cluster = Cluster::new(&site, "mount/store");
-    let submit =
-        |job: &str| cluster.lockstep(&format!("submit wcc --input generated:web?scale=8 --output {job}"));
+    let submit = |job: &str| {
+        cluster.lockstep(&format!("submit wcc --input generated:web?scale=8 --output {job} --job-id {job}"))
+    };
     mount(&site, "disk");
     let first_leader = cluster.spawn("coordinator");
     submit("first").succeeded();
     drop(first_leader);
     mount(&site, "bare");
-    let _leader = cluster.spawn("coordinator");
-    assert!(submit("second").stdout.is_empty(), "known bug: a job was acknowledged in the bare point");
+    let leader = cluster.spawn("coordinator");
+    leader.await_log("was last served at");
+    assert!(submit("second").stdout.is_empty(), "a job was acknowledged in the bare point");
+    assert_eq!(site.names_in("bare"), [""; 0]);
+    mount(&site, "disk");
+    leader.await_log("leading in term 2");
+    assert_eq!(cluster.status("first").state, JobState::Queued);
+}
+
+#[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
+fn another_store_is_served_at_a_url_only_while_its_disk_is_there_or_once_its_note_is_deleted() {
+    let script = r#"set -ex; export XDG_STATE_HOME=$PWD/state; mkdir disk point; ln -s point link
+        run() { $0 run wcc --input generated:web?scale=8 --output $1 --workers 1 --store point/store; }
+        refuses() { $0 doctor --store $1 | grep -q "was last served on a disk at $PWD/point,"; }
+        mount --bind disk point; run first; rm -r point/store; run afresh; umount point
+        refuses point/store; refuses link/store; test -z "$(ls -A point)"
+        cp -a disk/store point; refuses point/store
+        rm state/lockstep/stores$PWD/point/store.json; run moved; rm -r point/store; run last"#;
+    with_fstab(&Site::new(), "other auto noauto", script).finish().succeeded();
 }
