@@ -61,7 +61,7 @@ fn a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies
 
 #[test]
 fn a_line_of_cloud_init_counts_only_while_its_folder_is_empty_and_a_noauto_line_never() {
-    let machine = Machine::new(&["empty", "used/work"], &[]);
+    let machine = Machine::new(&["empty", "used/data"], &[]);
     for (options, counts) in [
         ("defaults,nofail,comment=cloudconfig", [true, false]),
         ("defaults,nofail", [true, true]),
@@ -70,7 +70,7 @@ fn a_line_of_cloud_init_counts_only_while_its_folder_is_empty_and_a_noauto_line_
     ] {
         let is_refused = |point: &str| {
             let fstab = machine.fstab(&[&format!("{point} auto {options}")], &[]);
-            machine.check_folder(&fstab, &format!("{point}/work/out")).is_err()
+            machine.check_folder(&fstab, &format!("{point}/data/out")).is_err()
         };
         assert_eq!(["empty", "used"].map(is_refused), counts, "{options}");
     }
