@@ -37,7 +37,8 @@ pub use listing::reach::{linked_from, reaches_into, would_include};
 pub use listing::several::LIST_SCHEME;
 pub use listing::{Listing, Split, Stamp, declared_scale, find_files, urls_of, with_strict_versions};
 pub use lockstep_program::Signedness;
-pub use output::export::{ExportError, Files, Share, export};
+pub use output::export::{Files, Share, export};
+pub use output::export_error::ExportError;
 pub use output::{
     Column, ColumnKind, EdgeWriter, Head, Part, PartWriter, Values, as_list_item, read_part,
     read_part_with_strings,

@@ -11,9 +11,9 @@ use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::listing::Edges;
 use crate::listing::find::{FileSet, Stores};
+use crate::reader::batch::TakeWords;
 use crate::reader::columns::{Request, Table};
 use crate::reader::opened::Opened;
-use crate::tables::TakeWords;
 use crate::{Error, Listing, NumberOf, Result, Room, TableSplit, Weights, parquet, text};
 
 /// A cell of text and its delimiter have at least two bytes, and become a word.

@@ -8,23 +8,17 @@ use std::ops::{ControlFlow, Range};
 use lockstep_program::Number;
 use lockstep_protocol::{ChosenColumn, ColumnRole, InputSpec, VertexTable};
 use lockstep_store::{Object, Store};
-use serde::{Deserialize, Serialize};
 
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
 use crate::listing::find::{self, FileSet};
+use crate::listing::preview::TableLook;
 use crate::parquet::Footer;
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::{Choice, Request, Table};
 use crate::{Error, IdType, Listing, Result, Room, Stamp, Weights, parquet, text};
 
 const SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
-
-/// Is handed each row's id, and its number if the table has any.
-pub(crate) type TakeRow<'a> = &'a mut dyn FnMut(i128, Option<Number>) -> ControlFlow<()>;
-
-/// Is handed the words of each row of properties, and may change them.
-pub(crate) type TakeWords<'a> = &'a mut dyn FnMut(&mut [u64]) -> ControlFlow<()>;
 
 /// Reads one table of a listing, from any number of threads.
 pub struct TableReader {
@@ -55,13 +49,6 @@ impl TableSplit {
     pub fn bytes(&self) -> u64 {
         self.bytes.end - self.bytes.start
     }
-}
-
-/// What the top of a table's first file shows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct TableLook {
-    has_values: bool,
-    choice: Option<Choice>,
 }
 
 impl TableLook {

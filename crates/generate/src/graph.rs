@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::ops::{Range, RangeInclusive};
 
 use crate::duplicates::Duplicates;
+use crate::edge::Edge;
 use crate::power_law::PowerLaw;
 use crate::random::{Permutation, Random};
 use crate::road::Road;
@@ -12,14 +13,6 @@ use crate::{BadSpec, GraphSpec, Ids, Kind, SCALES, Streets};
 
 const SIDES: RangeInclusive<u64> = 2..=1 << (*SCALES.end() / 2);
 const LENGTHS: RangeInclusive<u64> = 2..=1 << *SCALES.end();
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Edge {
-    pub source: u64,
-    pub target: u64,
-    /// 1 unless the graph [is weighted](Graph::is_weighted).
-    pub weight: f64,
-}
 
 /// A graph that takes no memory: any part of it is computed when it is asked for.
 ///

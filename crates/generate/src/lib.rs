@@ -7,6 +7,7 @@
 //! URL that a job takes as its input.
 
 mod duplicates;
+mod edge;
 mod graph;
 mod hashing;
 mod labels;
@@ -21,9 +22,10 @@ mod web;
 
 use std::ops::RangeInclusive;
 
+pub use edge::Edge;
 use serde::{Deserialize, Serialize};
 
-pub use self::graph::{Edge, Graph};
+pub use self::graph::Graph;
 pub use self::hashing::Hashing;
 pub use self::labels::Labels;
 pub use self::lift::Lift;

@@ -16,4 +16,5 @@ mod worker;
 pub use answer::Answer;
 pub use coordinator::{Coordinator, Role, page_url, serve_coordinator};
 pub use guard::Token;
-pub use worker::{WorkerHealth, serve_worker};
+pub use metrics::WorkerHealth;
+pub use worker::serve_worker;

@@ -6,10 +6,9 @@
 use std::collections::HashMap;
 
 use hyper::StatusCode;
-use lockstep_protocol::{ClusterStatus, JobState, JobStatus, Usage};
+use lockstep_protocol::{ClusterStatus, JobState, JobStatus, Progress, Usage};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
 
-use crate::WorkerHealth;
 use crate::respond::{self, Response};
 
 const STATES: [(JobState, &str); 9] = [
@@ -180,4 +179,15 @@ impl Scrape {
             TextEncoder::new().encode_to_string(&self.0.gather()).expect("no gathered family is empty");
         respond::with(StatusCode::OK, "text/plain; version=0.0.4; charset=utf-8", text)
     }
+}
+
+#[derive(Clone)]
+pub struct WorkerHealth {
+    /// Whether it has lately heard from a leader.
+    pub following: bool,
+    pub threads: u32,
+    pub memory_limit_bytes: u64,
+    pub usage: Usage,
+    /// Its part in its job, if it has one.
+    pub progress: Option<Progress>,
 }

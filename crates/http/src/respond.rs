@@ -8,8 +8,6 @@ use lockstep_store::mask_credentials;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::server::Head;
-
 pub(crate) type Response = hyper::Response<Full<Bytes>>;
 
 pub(crate) const JSON: &str = "application/json";
@@ -64,3 +62,6 @@ pub(crate) fn harden(mut response: Response) -> Response {
     }
     response
 }
+
+/// No route reads a body.
+pub(crate) type Head = hyper::http::request::Parts;

@@ -23,7 +23,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::guard::{Guard, Token, is_probe};
-use crate::respond::{self, Response};
+use crate::respond::{self, Head, Response};
 
 const MOST_CONNECTIONS: usize = 256;
 const LONGEST_HEAD_BYTES: usize = 32 << 10;
@@ -40,9 +40,6 @@ const REQUEST_GAP: Duration = Duration::from_millis(1);
 
 /// After an accept has failed, as it does when descriptors run out.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
-
-/// No route reads a body.
-pub(crate) type Head = hyper::http::request::Parts;
 
 pub(crate) trait Routes: Send + Sync + 'static {
     /// Sees only requests that the guard has let in.

@@ -4,26 +4,15 @@ use std::io;
 use std::net::TcpListener;
 
 use hyper::StatusCode;
-use lockstep_protocol::{Progress, Usage};
 use serde_json::json;
 
 use crate::answer::Answer;
 use crate::guard::Token;
 use crate::metrics;
+use crate::metrics::WorkerHealth;
 use crate::probe::Probe;
-use crate::respond::{self, Response};
-use crate::server::{self, Head, Routes};
-
-#[derive(Clone)]
-pub struct WorkerHealth {
-    /// Whether it has lately heard from a leader.
-    pub following: bool,
-    pub threads: u32,
-    pub memory_limit_bytes: u64,
-    pub usage: Usage,
-    /// Its part in its job, if it has one.
-    pub progress: Option<Progress>,
-}
+use crate::respond::{self, Head, Response};
+use crate::server::{self, Routes};
 
 /// `probe` must not block, and has the worker's machine give the answer, so that a stuck one gives none.
 pub fn serve_worker(

@@ -9,8 +9,8 @@ use lockstep_security::Secret;
 use lockstep_store::Store;
 
 use crate::Error;
-use crate::client::announcing;
 use crate::connection::port;
+use crate::slow_calls::announcing;
 
 /// Reads the token of the cluster that uses this store. It writes nothing, so a mistyped URL is an error.
 pub fn read_token(store_url: &str) -> Result<Token, Error> {

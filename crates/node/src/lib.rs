@@ -33,6 +33,7 @@ mod mounts;
 mod notice;
 mod operations;
 pub mod own_program;
+mod slow_calls;
 mod worker;
 
 pub use client::{Client, PageLink, RUN_ANEW, Submission, Submitted, workers_of_open_job};

@@ -7,8 +7,8 @@ use std::fmt::Debug;
 use crate::algorithms::compensated_sum;
 use crate::marks::Marks;
 use crate::output::{Output, Parts, Values};
+use crate::place_hash::PlaceHash;
 use crate::program::Program;
-use crate::shares::PlaceHash;
 use crate::truth::Truth;
 use crate::{Error, Verified};
 

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use lockstep_formats::{Batch, IdType, Listing, Reader, Split, Weights};
-use lockstep_protocol::{InputSpec, VertexTable};
+use lockstep_protocol::InputSpec;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use crate::Error;
 use crate::dictionary::Dictionary;
 use crate::vertices::{IdSet, Vertices};
-use crate::{Error, tables};
 
 const SPLITS_PER_THREAD: usize = 8;
 /// A thread hands over the ids that it has found when they fill this many words.
@@ -85,13 +85,6 @@ impl Graph {
 
     pub fn dictionary(&self) -> Option<&Dictionary> {
         self.reader.dictionary.as_ref()
-    }
-
-    /// Returns the ascending indices of the sources that are `named`, and of those in the job's table of seeds.
-    pub fn all_sources(&self, named: &BTreeSet<i128>, input: &InputSpec) -> Result<Vec<usize>, Error> {
-        let seeds = tables::read(input, self, VertexTable::Seeds)?.unwrap_or_default();
-        let listed = (0..seeds.len()).filter(|&vertex| seeds[vertex].is_some());
-        Ok(BTreeSet::from_iter(listed.chain(self.indices_of_sources(named)?)).into_iter().collect())
     }
 
     pub fn indices_of_sources(&self, sources: &BTreeSet<i128>) -> Result<Vec<usize>, Error> {

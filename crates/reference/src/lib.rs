@@ -33,7 +33,9 @@ mod graph;
 mod hyperball;
 mod marks;
 mod neighbourhoods;
+mod outcome;
 mod output;
+mod place_hash;
 mod program;
 mod searches;
 mod shares;
@@ -46,6 +48,7 @@ mod vertices;
 
 use lockstep_generate::{Labels, Recipe};
 use lockstep_protocol::{InputSpec, ProgramSpec};
+pub use outcome::{Error, Verified};
 
 use crate::answer::Answer;
 use crate::compare::Expected;
@@ -59,41 +62,6 @@ use crate::truth::Truth;
 
 /// Each costs a reference run. There are more only if the changes have stopped falling, and then the ranks have too.
 const MOST_CLOSE_CALLS: usize = 32;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Verified {
-    pub vertices: u64,
-    /// With `undirected`, twice those in the input.
-    pub edges: u64,
-    /// 0 for the programs that must match exactly.
-    pub worst_relative_error: f64,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The output was read, and is not the complete and right answer.
-    #[error("the output is wrong: {0}")]
-    Wrong(String),
-    /// The program or its parameters have no answer on this graph.
-    #[error("{0}")]
-    BadProgram(String),
-    #[error(
-        "the reference cannot hold the edges of {0} vertices; check pagerank on a lift, or sssp --by-conditions"
-    )]
-    TooLarge(usize),
-    #[error(
-        "cannot decide: nothing is wrong so far, but after {passes} passes {vertices} vertices are not yet traced \
-         to a source across edges that add nothing to a distance; verify without --by-conditions"
-    )]
-    Undecided { passes: u32, vertices: u64 },
-    /// The summaries are not those of all shares of one check, so they say nothing about the output.
-    #[error("cannot decide: {0}")]
-    BadShares(String),
-    #[error(transparent)]
-    Input(#[from] lockstep_formats::Error),
-    #[error(transparent)]
-    Store(#[from] lockstep_store::Error),
-}
 
 /// Succeeds only if the folder at `output_url` is complete, holds nothing but parts, and gives each
 /// vertex of `input` exactly once, with the value that `program` defines.

@@ -1,5 +1,6 @@
 //! A job's initial values, seeds and targets, all in memory.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use lockstep_formats::{Listing, TableReader};
@@ -42,4 +43,13 @@ pub(crate) fn read(
         _ => return Ok(Some(values)),
     };
     Err(Error::BadProgram(format!("{} {why}", table.option())))
+}
+
+impl Graph {
+    /// Returns the ascending indices of the sources that are `named`, and of those in the job's table of seeds.
+    pub fn all_sources(&self, named: &BTreeSet<i128>, input: &InputSpec) -> Result<Vec<usize>, Error> {
+        let seeds = read(input, self, VertexTable::Seeds)?.unwrap_or_default();
+        let listed = (0..seeds.len()).filter(|&vertex| seeds[vertex].is_some());
+        Ok(BTreeSet::from_iter(listed.chain(self.indices_of_sources(named)?)).into_iter().collect())
+    }
 }

@@ -9,6 +9,7 @@ mod entropy;
 mod error;
 mod handshake;
 mod identity;
+mod introduction;
 mod secret;
 mod stream;
 mod terms;
@@ -17,9 +18,9 @@ pub use call::Caller;
 pub use error::Error;
 pub use handshake::{Connection, Handshake};
 pub use identity::Identity;
+pub use introduction::Introduction;
 pub use secret::Secret;
 pub use stream::Stream;
-pub use terms::Introduction;
 
 #[cfg(test)]
 mod tests;

@@ -7,32 +7,17 @@ use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::sync::LazyLock;
 
-use lockstep_protocol::{Tls, VERSION, WorkerBuild, channel};
+use lockstep_protocol::{Tls, VERSION, channel};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::introduction::Introduction;
 
 /// Names this boot of this kernel, and the network namespace: within those an address means one thing.
 static NETWORK: LazyLock<Option<String>> = LazyLock::new(|| {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     Some(format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/net").ok()?.display()))
 });
-
-/// Who one end of a connection is. Every version sends this first and in this form, so that any two can say
-/// whom they refused, and why.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Introduction {
-    /// The protocol's version.
-    pub version: u32,
-    /// A worker gives this when it calls a coordinator.
-    pub worker: Option<WorkerBuild>,
-}
-
-impl Default for Introduction {
-    fn default() -> Introduction {
-        Introduction { version: VERSION, worker: None }
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Terms {

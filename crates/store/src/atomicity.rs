@@ -19,7 +19,7 @@ const RACES: usize = 16;
 const RACERS: usize = 2;
 
 /// Checks `create`, which writes to `store`.
-pub(crate) fn check(store: &Store, create: impl Fn(&str, Bytes) -> Result<()> + Sync) -> Result<()> {
+fn check(store: &Store, create: impl Fn(&str, Bytes) -> Result<()> + Sync) -> Result<()> {
     let nonce = RandomState::new().hash_one(std::process::id());
     let verdict_of = |index| {
         let path = format!(".lockstep-race-{nonce:016x}-{index}");
@@ -89,6 +89,13 @@ fn judge(store: &Store, path: &str, outcomes: [Result<()>; RACERS]) -> Result<()
          a store; use one that enforces If-None-Match, or a folder",
         store.url()
     )))
+}
+
+impl Store {
+    /// Races creates of fresh objects, and refuses a store that lets two of them succeed.
+    pub fn check_atomic_create(&self) -> Result<()> {
+        check(self, |path, content| self.create(path, content))
+    }
 }
 
 #[cfg(test)]

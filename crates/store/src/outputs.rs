@@ -5,6 +5,7 @@
 use std::iter::successors;
 
 use crate::backend::STAGING_SENTINEL;
+pub use crate::claims::{claims_folder, is_claims_folder};
 use crate::{Error, Result, Store, real_url, split_url};
 
 /// The empty file that is published last.
@@ -22,16 +23,6 @@ pub const WITNESS_PREFIX: &str = ".lockstep-witness-";
 
 /// How many names to read from a [`claims_folder`]. In a bucket the claims come first.
 pub const MOST_NAMES: usize = 100_000;
-
-/// The folder beside the output `name` that holds its claims and its staged files.
-pub fn claims_folder(name: &str) -> String {
-    format!(".{name}.lockstep")
-}
-
-/// Whether [`claims_folder`] gives this name for some output.
-pub fn is_claims_folder(name: &str) -> bool {
-    name.strip_prefix('.').is_some_and(|name| name.ends_with(".lockstep"))
-}
 
 /// Returns the name of the empty file that the submitter of a job leaves in the folder above its output, on a disk.
 /// It tells that folder from any other at the same path: see [`Store::with_tokens`].

@@ -6,39 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::backend::{Backend, Existing};
 use crate::bucket::Bucket;
 use crate::calls::{self, Call};
 use crate::folder::{Anchor, Anchored, Folder};
+use crate::object::{IncompleteUpload, Object};
 use crate::url::{Location, join};
-use crate::{Error, Owned, Result, Writer, atomicity};
-
-/// One version of an object.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Object {
-    /// Relative to the store's root.
-    pub path: String,
-    /// The object's size.
-    pub bytes: u64,
-    /// Changes when the content does: an ETag, or a file's size and modification time.
-    pub version: String,
-    /// By the store's clock.
-    pub modified_unix_seconds: u64,
-}
-
-/// A multipart upload on S3 that has been neither completed nor aborted.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct IncompleteUpload {
-    /// Where the object would appear, relative to the store's root.
-    pub path: String,
-    /// The server gives no other upload this id.
-    pub id: String,
-    /// Stands for the id in names. If [`Store::stage`] began the upload, this is in the path that it gave.
-    pub tag: String,
-}
+use crate::{Error, Owned, Result, Writer};
 
 /// A folder, or a prefix in a bucket. Paths are `/`-separated and relative to it. Clones are cheap.
 ///
@@ -136,11 +112,6 @@ impl Store {
     /// They sign and send what goes to a bucket; a folder has none.
     pub fn background_time(&self) -> Duration {
         self.backend.background_time()
-    }
-
-    /// Races creates of fresh objects, and refuses a store that lets two of them succeed.
-    pub fn check_atomic_create(&self) -> Result<()> {
-        atomicity::check(self, |path, content| self.create(path, content))
     }
 
     /// Writes a small object and reads it back, so many times. Gives how long each write and read took.

@@ -176,10 +176,6 @@ impl Io {
         Pending { shared: self.shared.clone(), id }
     }
 
-    pub fn store(&self, url: &str) -> Remote {
-        Remote::new(self.clone(), url)
-    }
-
     /// Runs a probe. One that fails proves nothing.
     pub async fn is_gone(&self, probe: Operation) -> bool {
         self.start(probe).await == Ok(Answer::Gone(true))

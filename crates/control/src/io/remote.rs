@@ -172,6 +172,10 @@ impl Remote {
 }
 
 impl Io {
+    pub fn store(&self, url: &str) -> Remote {
+        Remote::new(self.clone(), url)
+    }
+
     /// Reads a whole bundle. One that cannot be read within a minute does not count as sound.
     pub async fn finds_bundle_sound(self, store_url: String, path: String, label: String) -> bool {
         const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use dsi_bitstream::impls::BufBitReader;
 use dsi_bitstream::traits::{BE, BitSeek, WordRead, WordSeek};
 
-use super::damaged;
+use super::error::damaged;
 use crate::file::InputFile;
 use crate::file::panics::catch_quietly;
 use crate::{Error, Result};

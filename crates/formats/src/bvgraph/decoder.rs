@@ -10,7 +10,7 @@ use dsi_bitstream::traits::BitSeek;
 use webgraph::graphs::bvgraph::Decode;
 
 use super::bits::{Bits, give_up};
-use super::damaged;
+use super::error::damaged;
 use super::properties::Properties;
 
 pub(super) struct Decoder<'a> {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use webgraph::graphs::bvgraph::OffsetDegIter;
 
 use super::bits::{Words, decoding, give_up, position};
-use super::damaged;
 use super::decoder::Decoder;
+use super::error::damaged;
 use super::properties::Properties;
 use crate::Result;
 use crate::file::InputFile;

@@ -9,6 +9,7 @@
 
 mod bits;
 mod decoder;
+mod error;
 mod marks;
 mod properties;
 mod split;
@@ -139,13 +140,4 @@ fn holds_another_format(file: &InputFile) -> Result<bool> {
     file.read(0..GLANCE_BYTES, &mut first_bytes)?;
     let is_text = str::from_utf8(&first_bytes).err().is_none_or(|error| error.error_len().is_none());
     Ok(is_text || Encoding::from_first_bytes(&first_bytes) != Encoding::Plain)
-}
-
-fn damaged(url: &str, detail: impl std::fmt::Display) -> Error {
-    Error::damaged(
-        url,
-        format!(
-            "{url} is truncated or damaged, or the graph's files do not belong together ({detail}); copy them again"
-        ),
-    )
 }

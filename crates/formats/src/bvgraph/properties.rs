@@ -7,6 +7,7 @@ use dsi_bitstream::traits::BE;
 use serde::{Deserialize, Serialize};
 use webgraph::graphs::bvgraph::CompFlags;
 
+use super::error::damaged;
 use crate::file::InputFile;
 use crate::{Error, Result};
 
@@ -98,7 +99,7 @@ impl Properties {
         if found == *arcs {
             return Ok(());
         }
-        Err(super::damaged(graph_url, format_args!("it has {found} arcs, but {url} declares {arcs}")))
+        Err(damaged(graph_url, format_args!("it has {found} arcs, but {url} declares {arcs}")))
     }
 }
 

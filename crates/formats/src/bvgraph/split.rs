@@ -5,11 +5,12 @@ use std::ops::ControlFlow;
 use webgraph::graphs::bvgraph::{self, RandomAccessDecoderFactory};
 use webgraph::traits::SequentialLabeling;
 
+use super::BvGraph;
 use super::bits::{Words, decoding, give_up};
 use super::decoder::Decoder;
+use super::error::damaged;
 use super::marks::Mark;
 use super::properties::Properties;
-use super::{BvGraph, damaged};
 use crate::file::InputFile;
 use crate::reader::batch::{Content, Rows, Sink};
 use crate::{Result, Split};

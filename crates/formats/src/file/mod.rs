@@ -13,18 +13,15 @@ use std::thread;
 use std::time::Duration;
 
 use lockstep_store::{Object, Store};
+pub(crate) use read_ahead::{BUCKET_READ_BYTES, GLANCE_BYTES};
 
 use self::encoding::Encoding;
 use crate::{Error, ReadAhead, Result, Room};
 
 /// A read from a folder should still be in the cache when it is parsed.
 pub(crate) const FOLDER_READ_BYTES: u64 = 256 << 10;
-/// A request to a bucket should take much longer than its round trip.
-pub(crate) const BUCKET_READ_BYTES: u64 = 8 << 20;
 /// Splits of text in a bucket end at multiples of this, so that many small ones make few requests.
 const BUCKET_GRAIN_BYTES: u64 = 2 << 20;
-/// For reads of which only the first line or so is wanted.
-pub(crate) const GLANCE_BYTES: u64 = 8 << 10;
 
 /// A file on a disk that is missing is looked for again so many times, at this interval. A remount that is over by then
 /// costs the job no attempt.
@@ -102,6 +99,12 @@ pub(crate) fn damaged(url: &str, encoding: Encoding, detail: impl Display) -> Er
         url,
         format!("{url} is truncated, damaged or not a {encoding} file ({detail}); copy or write it again"),
     )
+}
+
+/// Gives the extension in lower case, looking past one for compression.
+pub(crate) fn extension(path: &str) -> String {
+    let name = Encoding::strip_compression(path);
+    name.rsplit_once('.').map_or("", |(_, extension)| extension).to_ascii_lowercase()
 }
 
 #[cfg(test)]

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::{BUCKET_READ_BYTES, GLANCE_BYTES};
 use crate::Result;
 
 /// This serves one thread's reads, of one file at a time. By default it reads nothing ahead.
@@ -63,3 +62,9 @@ impl ReadAhead {
         Ok(())
     }
 }
+
+/// A request to a bucket should take much longer than its round trip.
+pub(crate) const BUCKET_READ_BYTES: u64 = 8 << 20;
+
+/// For reads of which only the first line or so is wanted.
+pub(crate) const GLANCE_BYTES: u64 = 8 << 10;

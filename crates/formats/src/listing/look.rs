@@ -4,35 +4,18 @@
 //! that cannot be settled before any worker is given the job.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use lockstep_protocol::{FirstEdge, InputSpec, Reading, VertexTable};
-use serde::{Deserialize, Serialize};
+use lockstep_protocol::{FirstEdge, InputSpec, VertexTable};
 
+use super::preview::{Look, MOST_SHOWN_CHARACTERS, TableLook};
 use super::{Edges, Listing};
 use crate::reader::batch::{Batch, Content, Weights};
-use crate::reader::columns::{Choice, Table};
-use crate::tables::TableLook;
+use crate::reader::columns::Choice;
 use crate::{Error, Reader, Result, Room};
-
-/// The first edge and the names of the columns go into every status, so very long ones are cut short.
-const MOST_SHOWN_CHARACTERS: usize = 200;
 
 /// The look does without the first edge if a page or a window takes more than this, since no worker's memory is at hand.
 const MOST_DECODER_BYTES: u64 = 32 << 20;
-
-/// An input has no choice if it is not a table, or if none of its files has a header or a row.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Look {
-    pub(crate) edges: Option<Choice>,
-    pub(crate) vertices: Option<Choice>,
-    pub(crate) labels: Option<Choice>,
-    pub(crate) tables: BTreeMap<VertexTable, TableLook>,
-    first_edge: Option<FirstEdge>,
-    /// This estimates the rows of edge files that are Parquet, whose sizes say little of that.
-    pub(super) parquet_rows: Option<u64>,
-}
 
 impl Look {
     pub(super) fn at(listing: &Listing, input: &InputSpec) -> Result<Look> {
@@ -57,19 +40,6 @@ impl Look {
             look.tables.extend(TableLook::at(listing, input, table)?.map(|found| (table, found)));
         }
         Ok(look)
-    }
-
-    pub(super) fn reading(&self) -> Reading {
-        let choices =
-            [(&self.edges, Table::Edges), (&self.vertices, Table::Vertices), (&self.labels, Table::Labels)];
-        let columns =
-            choices.into_iter().filter_map(|(choice, table)| Some(choice.as_ref()?.describe(table)));
-        let mut columns: Vec<_> =
-            columns.chain(self.tables.iter().map(|(&table, look)| look.describe(table))).flatten().collect();
-        for name in columns.iter_mut().filter_map(|column| column.name.as_mut()) {
-            *name = name.chars().take(MOST_SHOWN_CHARACTERS).collect();
-        }
-        Reading { columns, first_edge: self.first_edge.clone() }
     }
 }
 

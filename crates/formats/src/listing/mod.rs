@@ -4,7 +4,9 @@ mod bare;
 mod checks;
 pub(crate) mod find;
 pub(crate) mod glob;
+mod list;
 mod look;
+pub(crate) mod preview;
 pub(crate) mod reach;
 pub(crate) mod several;
 mod split;
@@ -12,25 +14,23 @@ mod stamp;
 
 use std::collections::BTreeMap;
 
-use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::{InputSpec, PreparedGraph, Reading, VertexTable};
+use lockstep_generate::{Graph, GraphSpec, Lift};
+use lockstep_protocol::{PreparedGraph, Reading, VertexTable};
 use lockstep_store::Object;
+use preview::Look;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::bare::{find_files, urls_of};
-use self::checks::Role;
 use self::find::FileSet;
-use self::look::Look;
 pub use self::split::Split;
 pub use self::stamp::{Stamp, with_strict_versions};
 use crate::bvgraph::BvGraph;
+use crate::file::InputFile;
 use crate::file::encoding::Encoding;
-use crate::file::{InputFile, damaged};
 use crate::reader::batch::Content;
-use crate::text::declared::Declared;
-use crate::{Error, Result, prepared, tables};
+use crate::{Error, Result, prepared};
 
 /// Two ids of seven digits, a separator and a newline.
 const TYPICAL_LINE_BYTES: u64 = 16;
@@ -56,77 +56,6 @@ pub(crate) enum Edges {
 }
 
 impl Listing {
-    /// Fails if the edges are missing or have no bytes, or if the vertices or a table are missing.
-    /// It also fails if the first rows of an input cannot be read, or do not settle which column is which.
-    /// Of a graph in WebGraph's format, this reads all of the offsets, or else all of the graph.
-    pub fn list(input: &InputSpec) -> Result<Listing> {
-        let recipe = Recipe::from_url(&input.edges)?;
-        let edges = match recipe.as_ref().map(Recipe::base) {
-            _ if several::applies_to(input) => Edges::Files(find_several(input)?),
-            None => find_edges(&input.edges, input)?,
-            Some(Base::Files { url, .. }) => find_edges(url, input)?,
-            Some(Base::Generated(spec)) => Edges::Generated(*spec),
-        };
-        if let Edges::Prepared(folder) = &edges {
-            let url = &folder.set.url;
-            if recipe.is_some() {
-                return Err(Error::BadInput(format!("{url} is a prepared graph; a base must be edge files")));
-            }
-            if input.undirected && folder.has_mirrored_entries() {
-                return Err(Error::BadInput(format!(
-                    "{url} was prepared from a symmetric matrix, whose edges it already has in both directions; leave \
-                     out --undirected, or give it to `lockstep prepare` with the matrix"
-                )));
-            }
-            if folder.has_strings() && !input.ids.are_strings() {
-                return Err(Error::BadInput(format!("the ids of {url} are strings; pass --ids string")));
-            }
-            if folder.has_strings() && input.vertices.is_some() {
-                return Err(Error::BadInput(format!(
-                    "{url} was prepared with string ids, so a job cannot add vertices; give --vertices to \
-                     `lockstep prepare` instead"
-                )));
-            }
-            if !input.columns.is_empty() || input.header.is_some() {
-                return Err(Error::BadInput(format!(
-                    "{url} is a prepared graph, which has no columns or header; give those options to \
-                     `lockstep prepare` alone"
-                )));
-            }
-        }
-        let may_hold_strings = match &edges {
-            Edges::Prepared(folder) => folder.has_strings(),
-            edges => recipe.is_none() && matches!(edges, Edges::Files(_)),
-        };
-        if input.ids.are_strings() && !may_hold_strings {
-            let url = &input.edges;
-            return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));
-        }
-        let beside_edges =
-            |url: Option<&String>, role| url.map(|url| find_beside(&edges, url, role, input)).transpose();
-        let vertices = beside_edges(input.vertices.as_ref(), Role::Vertices)?;
-        let labels = beside_edges(input.labels.as_ref(), Role::Table(VertexTable::Initial))?;
-        if let Some(set) = &labels {
-            if recipe.is_some() || !matches!(edges, Edges::Files(_)) {
-                return Err(Error::BadInput(format!(
-                    "{} is a whole graph, so the labels in --initial cannot be added to it; give the new edges as files",
-                    input.edges
-                )));
-            }
-            tables::check_complete(set, VertexTable::Initial)?;
-        }
-        let mut tables = BTreeMap::new();
-        for table in VertexTable::ALL {
-            if let Some(set) = beside_edges(input.url_of(table), Role::Table(table))? {
-                tables::check_complete(&set, table)?;
-                tables.insert(table, set);
-            }
-        }
-        let lift = recipe.and_then(|recipe| recipe.lift());
-        let listing = Listing { edges, vertices, labels, tables, lift, look: Look::default() };
-        Ok(Listing { look: Look::at(&listing, input)?, ..listing })
-    }
-
     /// Which columns were taken for what, and the first edge.
     pub fn reading(&self) -> Reading {
         self.look.reading()
@@ -306,64 +235,4 @@ impl Listing {
 pub fn declared_scale(url: &str) -> Result<Option<u32>> {
     let nodes = BvGraph::nodes_among(&FileSet::find(url)?)?;
     Ok(nodes.map(|nodes| nodes.next_power_of_two().ilog2()))
-}
-
-fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {
-    let (set, all) = FileSet::find_among(url)?;
-    if let Some(graph) = BvGraph::among(&set)? {
-        return Ok(Edges::BvGraph(graph));
-    }
-    let set = existing(set)?;
-    if prepared::Folder::is_among(&set) {
-        return prepared::Folder::of(set).map(Edges::Prepared);
-    }
-    if input.vertices.is_none() && input.labels.is_none() && set.files.iter().all(|file| file.bytes == 0) {
-        return Err(Error::BadInput(format!("{url} is empty; a graph needs at least one edge")));
-    }
-    checks::check(&set, &all, Role::Edges, input)?;
-    Ok(Edges::Files(set))
-}
-
-fn find_several(input: &InputSpec) -> Result<FileSet> {
-    let find_one =
-        |url: &str| match Recipe::from_url(url)?.is_none().then(|| find_edges(url, input)).transpose()? {
-            Some(Edges::Files(set)) => Ok(set),
-            _ => Err(Error::BadInput(format!(
-                "{url} is a whole graph, and not a table of edges, so it must be the only --input"
-            ))),
-        };
-    let set = existing(several::gather(input, find_one)?)?;
-    checks::partitions::check(&set, Role::Edges, input).map(|()| set)
-}
-
-/// Finds the vertices or a table that go with `edges`.
-fn find_beside(edges: &Edges, url: &str, role: Role, input: &InputSpec) -> Result<FileSet> {
-    let (set, all) = FileSet::find_among(url)?;
-    let set = existing(set)?;
-    checks::check(&set, &all, role, input)?;
-    if let Edges::Files(edges) = edges {
-        checks::check_apart(edges, &set, role)?;
-    }
-    Ok(set)
-}
-
-fn existing(set: FileSet) -> Result<FileSet> {
-    let url = &set.url;
-    if set.files.is_empty() {
-        let advice = "check the path, and note that names starting with _ or . are skipped";
-        return Err(Error::missing(url, format!("no files found at {url}; {advice}")));
-    }
-    for file in &set.files {
-        let encoding = Encoding::from_name(&file.path);
-        if file.bytes == 0 && encoding != Encoding::Plain {
-            return Err(damaged(&set.url_of(file), encoding, "it is empty"));
-        }
-        if file.bytes == 0 && Declared::from_name(&file.path).is_some() {
-            let url = set.url_of(file);
-            return Err(Error::BadInput(format!(
-                "{url} is empty, so it is truncated; copy or write it again"
-            )));
-        }
-    }
-    Ok(set)
 }

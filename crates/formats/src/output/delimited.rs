@@ -6,7 +6,7 @@
 use std::io::{self, Write};
 use std::ops::Range;
 
-use super::Column;
+use super::column::Column;
 use super::row_groups::Field;
 
 const BUFFER_BYTES: usize = 256 << 10;

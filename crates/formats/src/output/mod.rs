@@ -2,8 +2,10 @@
 //!
 //! The bytes depend only on the rows, not on how they were divided among calls.
 
+mod column;
 mod delimited;
 pub(crate) mod export;
+pub(crate) mod export_error;
 mod file_sizes;
 mod isolated;
 pub(crate) mod marker;
@@ -12,65 +14,14 @@ mod row_groups;
 mod shuffled;
 
 use std::io::{self, Write};
-use std::ops::Range;
 
+pub use column::{Column, ColumnKind};
 use lockstep_protocol::OutputFormat;
 
 use self::delimited::DelimitedWriter;
 pub use self::delimited::as_list_item;
 pub use self::read_back::{Part, Values, read_part, read_part_with_strings};
 use self::row_groups::{Field, ParquetWriter};
-use crate::Integer;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Column<'a> {
-    F64(&'a [f64]),
-    U64(&'a [u64]),
-    I64(&'a [i64]),
-    Text(&'a [String]),
-    /// Each is given in hexadecimal, and is written so in text.
-    Bytes(&'a [String]),
-    /// Each is given modulo 2^64, and must fit the type.
-    Ids(Integer, &'a [u64]),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ColumnKind {
-    F64,
-    U64,
-    I64,
-    Text,
-    Bytes,
-    Ids(Integer),
-}
-
-impl<'a> Column<'a> {
-    pub fn kind(self) -> ColumnKind {
-        self.shape().0
-    }
-
-    fn shape(self) -> (ColumnKind, usize) {
-        match self {
-            Column::F64(values) => (ColumnKind::F64, values.len()),
-            Column::U64(values) => (ColumnKind::U64, values.len()),
-            Column::I64(values) => (ColumnKind::I64, values.len()),
-            Column::Text(values) => (ColumnKind::Text, values.len()),
-            Column::Bytes(values) => (ColumnKind::Bytes, values.len()),
-            Column::Ids(integer, ids) => (ColumnKind::Ids(integer), ids.len()),
-        }
-    }
-
-    fn slice(self, rows: Range<usize>) -> Column<'a> {
-        match self {
-            Column::F64(values) => Column::F64(&values[rows]),
-            Column::U64(values) => Column::U64(&values[rows]),
-            Column::I64(values) => Column::I64(&values[rows]),
-            Column::Text(values) => Column::Text(&values[rows]),
-            Column::Bytes(values) => Column::Bytes(&values[rows]),
-            Column::Ids(integer, ids) => Column::Ids(integer, &ids[rows]),
-        }
-    }
-}
 
 /// One of a part's columns after `id`.
 #[derive(Clone, Copy, Debug)]

@@ -11,7 +11,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::Type;
 
-use super::{Column, ColumnKind};
+use super::column::{Column, ColumnKind};
 use crate::Integer;
 
 const GROUP_ROWS: usize = 128 << 10;

@@ -9,9 +9,8 @@ use super::column::{Fault, Nulls};
 use super::numbers::{Number, checked_weights};
 use super::schema::{Chosen, Leaf};
 use super::window::Window;
-use crate::reader::batch::{BATCH_ROWS, Batch, Sink};
+use crate::reader::batch::{BATCH_ROWS, Batch, Sink, TakeRow};
 use crate::reader::columns::Request;
-use crate::tables::TakeRow;
 use crate::{Error, Result};
 
 /// All its rows count from the start of the file.

@@ -36,9 +36,8 @@ pub(crate) use self::pages::CheckedPages;
 use self::schema::{Leaf, choose_columns, choose_fields, column_names, leaf};
 use self::window::Window;
 use crate::file::{BUCKET_READ_BYTES, InputFile};
-use crate::reader::batch::{NumberOf, Sink};
+use crate::reader::batch::{NumberOf, Sink, TakeRow, TakeWords};
 use crate::reader::columns::Request;
-use crate::tables::{TakeRow, TakeWords};
 use crate::{Error, Result, Split};
 
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.

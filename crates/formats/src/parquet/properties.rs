@@ -17,8 +17,7 @@ use super::guard::guarded;
 use super::numbers;
 use super::schema::{Chosen, column_names, leaf};
 use crate::Result;
-use crate::reader::batch::BATCH_ROWS;
-use crate::tables::TakeWords;
+use crate::reader::batch::{BATCH_ROWS, TakeWords};
 
 /// Returns the index of the column that holds a `property`.
 pub(super) fn find(

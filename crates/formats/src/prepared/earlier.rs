@@ -11,7 +11,7 @@
 use lockstep_graph::Renumbering;
 use lockstep_protocol::{InputWeights, Layout, PreparedGraph};
 
-use super::{File, Manifest};
+use super::manifest::{File, Manifest};
 use crate::IdType;
 
 pub(super) const FORMATS: [u32; 2] = [2, 4];

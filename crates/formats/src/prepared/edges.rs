@@ -4,7 +4,8 @@ use lockstep_graph::Chunk;
 use lockstep_program::Signedness;
 use lockstep_store::Store;
 
-use super::{Folder, Holds};
+use super::Folder;
+use super::manifest::Holds;
 use crate::id_type::IdNotes;
 use crate::reader::batch::{Batch, Sink, Weights, check_weight};
 use crate::{Error, Result, Split};

@@ -15,20 +15,23 @@
 
 mod earlier;
 mod edges;
+mod manifest;
 mod partitions;
 mod strings;
 mod write;
 
-use lockstep_protocol::{InputFault, PartitionId, PreparedGraph};
+use lockstep_protocol::{InputFault, PreparedGraph};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Object, Store};
+pub use manifest::File;
+use manifest::Manifest;
 use serde::{Deserialize, Serialize};
 
 pub use self::partitions::PartitionReader;
 pub use self::strings::StringReader;
 pub use self::write::{Draft, EdgeCopier};
 use crate::listing::find::{self, FileSet};
-use crate::{Error, IdType, Result};
+use crate::{Error, Result};
 
 /// Must rise with any change to what the bytes of a manifest, a survey, a partition or a chunk mean. The
 /// module `earlier` must then read the format before, and the command's tests keep graphs from every release.
@@ -38,55 +41,6 @@ const MANIFEST: &str = "manifest.prepared";
 const FORMAT_KEY: u64 = 0;
 const BODY_KEY: u64 = 1;
 const ADVICE: &str = "prepare the graph again, and leave its folder alone while jobs run on it";
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Manifest {
-    id: String,
-    graph: PreparedGraph,
-    ids: IdType,
-    /// Whether some edges are the mirror images of a symmetric matrix's entries, which `--undirected` must not double.
-    has_mirrored_entries: bool,
-    files: Vec<File>,
-}
-
-impl Manifest {
-    /// Whether its files could hold what it counts. The coordinator allocates by those counts.
-    fn is_sound(&self) -> bool {
-        let (mut partitions, mut runs) = (0, 0);
-        for file in &self.files {
-            match &file.holds {
-                Holds::Partitions(held) => partitions += held.len(),
-                Holds::Strings(held) => runs += held.len(),
-                Holds::Edges { sections, rows } if *sections.max(rows) > file.bytes => return false,
-                Holds::Edges { .. } | Holds::Survey => {}
-            }
-        }
-        partitions == self.graph.partitions as usize && [0, partitions].contains(&runs)
-    }
-}
-
-/// One of a prepared graph's.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct File {
-    pub name: String,
-    bytes: u64,
-    holds: Holds,
-    /// Only its writer knows this, for the commit. Readers check each piece.
-    #[serde(skip)]
-    checksum: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Holds {
-    Survey,
-    Partitions(Vec<PartitionId>),
-    /// The sections are keyed from 0, and each is some whole chunks.
-    Edges {
-        sections: u64,
-        rows: u64,
-    },
-    Strings(Vec<PartitionId>),
-}
 
 /// A complete prepared graph, and the versions of its files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -213,8 +167,11 @@ fn malformed(url: &str, what: &str) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_protocol::PartitionId;
+
     use lockstep_protocol::{InputWeights, Layout};
 
+    use super::manifest::Holds;
     use super::*;
 
     #[test]

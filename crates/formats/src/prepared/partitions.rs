@@ -8,7 +8,8 @@ use lockstep_protocol::{InputWeights, PartitionId};
 use lockstep_store::Store;
 use lockstep_store::bundle::BundleReader;
 
-use super::{BODY_KEY, Folder, Holds, StringReader, earlier};
+use super::manifest::Holds;
+use super::{BODY_KEY, Folder, StringReader, earlier};
 use crate::Result;
 use crate::listing::find;
 

@@ -10,7 +10,8 @@ use lockstep_graph::Strings;
 use lockstep_protocol::PartitionId;
 use lockstep_store::bundle::BundleReader;
 
-use super::{Folder, Holds};
+use super::Folder;
+use super::manifest::Holds;
 use crate::Result;
 use crate::listing::find;
 

@@ -5,8 +5,9 @@ use lockstep_protocol::{Part, PartitionId, PreparedGraph, Seal};
 use lockstep_store::bundle::BundleWriter;
 use lockstep_store::{Result, Store};
 
+use super::manifest::{File, Holds, Manifest};
 use super::partitions::keys;
-use super::{BODY_KEY, EXTENSION, FORMAT, FORMAT_KEY, File, Holds, MANIFEST, Manifest, label};
+use super::{BODY_KEY, EXTENSION, FORMAT, FORMAT_KEY, MANIFEST, label};
 use crate::IdType;
 
 /// Worth a request to a bucket.

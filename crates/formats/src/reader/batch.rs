@@ -2,7 +2,10 @@
 
 use std::ops::ControlFlow;
 
+use lockstep_program::Number;
 pub use lockstep_program::Weights;
+
+use crate::Result;
 
 /// Rows in every batch but a split's last. Three columns of them stay in the second-level cache.
 pub(crate) const BATCH_ROWS: usize = 8192;
@@ -116,3 +119,9 @@ pub(crate) fn set_weight(weights: &mut Vec<f64>, row: usize, weight: f64) {
     }
     weights.push(weight);
 }
+
+/// Is handed each row's id, and its number if the table has any.
+pub(crate) type TakeRow<'a> = &'a mut dyn FnMut(i128, Option<Number>) -> ControlFlow<()>;
+
+/// Is handed the words of each row of properties, and may change them.
+pub(crate) type TakeWords<'a> = &'a mut dyn FnMut(&mut [u64]) -> ControlFlow<()>;

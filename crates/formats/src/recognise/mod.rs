@@ -5,19 +5,23 @@
 //! settles nothing. The verdict depends only on those bytes and the file's name, so all splits of a file agree on it.
 
 mod foreign;
+pub(crate) mod marks;
 mod metis;
 
 use std::io::Read;
 
 use flate2::bufread::MultiGzDecoder;
 use lockstep_protocol::InputSpec;
+pub(crate) use marks::marked_by;
 
 use crate::file::encoding::Encoding;
 use crate::file::room::UNASKED_BYTES;
-use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile};
+use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, extension};
 use crate::reader::batch::Content;
 use crate::text::BYTE_ORDER_MARK;
-use crate::text::declared::{Declared, dimacs, matrix_market};
+use crate::text::declared::Declared;
+use crate::text::declared::dimacs::has_problem_line;
+use crate::text::declared::matrix_market::has_banner;
 use crate::{Error, Result};
 
 /// Every reader of a file judges it anew, and holds this much twice, as it is stored and decoded.
@@ -38,10 +42,10 @@ impl Format {
     pub(crate) fn of(file: &InputFile, encoding: Encoding, first_bytes: &mut Vec<u8>) -> Result<Format> {
         let (top, is_whole) = telling_top(file, encoding, first_bytes)?;
         let text = top.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&top);
-        if matrix_market::has_banner(text) {
+        if has_banner(text) {
             return Ok(Format::Declared(Declared::MatrixMarket));
         }
-        if dimacs::has_problem_line(text) {
+        if has_problem_line(text) {
             return Ok(Format::Declared(Declared::Dimacs));
         }
         if let Some((what, advice)) = foreign::identify(text, is_whole, &extension(&file.object.path)) {
@@ -76,22 +80,6 @@ impl Format {
             _ => return Ok(()),
         };
         Err(Error::BadInput(format!("{url} is a {name} file, {objection}")))
-    }
-}
-
-/// Gives the extension in lower case, looking past one for compression.
-pub(crate) fn extension(path: &str) -> String {
-    let name = Encoding::strip_compression(path);
-    name.rsplit_once('.').map_or("", |(_, extension)| extension).to_ascii_lowercase()
-}
-
-/// Says what a comment among rows shows the text below it to be, if it is the mark of a format that rows are not.
-/// Such a line may stand anywhere in files that were joined.
-pub(crate) fn marked_by(comment: &[u8], is_undirected: bool) -> Option<&'static str> {
-    match foreign::konect_kind(comment) {
-        Some("bip") => Some("a bipartite KONECT graph"),
-        Some("sym") if !is_undirected => Some("a KONECT graph that needs --undirected"),
-        _ => matrix_market::has_banner(comment).then_some("a Matrix Market file"),
     }
 }
 

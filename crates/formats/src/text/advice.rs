@@ -8,8 +8,9 @@ use std::sync::OnceLock;
 use lockstep_protocol::{Delimiter, Ids};
 
 use super::fields::is_list;
-use super::grammar::{Problem, excerpt, parse_id};
+use super::grammar::parse_id;
 use super::lines::Lines;
+use super::problem::{Problem, excerpt};
 use super::top;
 use crate::reader::batch::Rows;
 use crate::reader::columns::{Request, Table};

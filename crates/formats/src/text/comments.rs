@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use super::fields::{Dialect, could_be_header};
-use super::grammar::{Grammar, Problem, excerpt};
+use super::problem::{Problem, excerpt};
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::recognise;
@@ -71,10 +71,6 @@ impl Comments {
     }
 
     /// Fails if a comment would be read as a row if it stood below the first.
-    pub(super) fn check_none_is_a_row(&self, grammar: &Grammar) -> Result<(), Problem> {
-        self.check_none(|line| grammar.could_be_a_row(line))
-    }
-
     pub(super) fn check_none(&self, could_be_a_row: impl Fn(&[u8]) -> bool) -> Result<(), Problem> {
         let row = self.others.iter().find(|line| could_be_a_row(line));
         row.map_or(Ok(()), |line| Err(Problem::CommentOrRow(excerpt(line))))

@@ -5,7 +5,7 @@
 
 use memchr::memchr;
 
-use super::grammar::{Problem, excerpt};
+use super::problem::{Problem, excerpt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Dialect {

@@ -2,134 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use lockstep_protocol::Delimiter;
-
 use super::comments::{check_no_mark, reorders_columns};
 use super::fields::{Dialect, Field, as_text, is_list, is_null};
+use super::problem::{BadLine, MAX_LINE_BYTES, Problem, excerpt};
 use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request, Table};
-
-pub(super) const MAX_LINE_BYTES: usize = 1 << 20;
-const MAX_EXCERPT_BYTES: usize = 60;
-
-#[derive(Debug, PartialEq, thiserror::Error)]
-pub(super) enum Problem {
-    #[error(
-        "{0:?} is not a vertex id, which is a whole number; if this line is a header or a comment, start it with #"
-    )]
-    NotAnId(String),
-    #[error("{0:?} is not bytes in hexadecimal, as an id in text must be with --ids binary")]
-    NotHexadecimal(String),
-    #[error("{0:?} is not a vertex id, but stands for a missing one; correct or remove the line")]
-    NullId(String),
-    #[error(
-        "{0:?} is not a vertex id, but several values; Lockstep does not read an adjacency list, so write one edge \
-         on each line"
-    )]
-    List(String),
-    #[error("an id is out of range: {0:?}; ids run from -2^63 to 2^64 - 1, so renumber the vertices")]
-    IdOutOfRange(String),
-    #[error("{0:?} is not a vertex id; write ids as whole numbers, without a plus, a point or an exponent")]
-    FractionalId(String),
-    #[error("{0:?} has too few columns; each row needs {1}, and the delimiter of the file's first line")]
-    TooFewColumns(String, &'static str),
-    #[error(
-        "{line:?} has {found} columns, but the file's first line has {expected}; give every row the same columns \
-         and delimiter, and quote text that holds the delimiter"
-    )]
-    Ragged { line: String, found: usize, expected: usize },
-    #[error(
-        "{0:?} has fewer columns than other rows, and a gap that could be an empty cell; correct or remove the line, or \
-         separate the columns by tabs or commas"
-    )]
-    Gap(String),
-    #[error("the weight {0:?} {1}")]
-    Weight(String, &'static str),
-    #[error("{0}")]
-    Columns(String),
-    #[error("{0:?} stands above what looks like the header; remove it, or start it with # and a space")]
-    AboveHeader(String),
-    #[error(
-        "{0:?} has a space beside an id; pass --delimiter '{1}' if it is padding, and if it is part of the id, quote \
-         the id or pass --quotes or --no-quotes"
-    )]
-    Padding(String, Delimiter),
-    #[error(
-        "the line is longer than {MAX_LINE_BYTES} bytes; check that this is a list with one row on each line"
-    )]
-    TooLong,
-    #[error("there is a carriage return inside the line; end lines with LF or CRLF")]
-    CarriageReturn,
-    #[error("this is not text; the input must be Parquet, or UTF-8 text that is plain, gzip or zstd")]
-    NotText,
-    #[error("{0:?} has an empty id, or a null for one; correct or remove the line")]
-    EmptyId(String),
-    #[error(
-        "{0:?} has a stray quote; double the quotes inside a quoted field, and keep each row on one line. \
-         If the file does not quote its fields, pass --no-quotes"
-    )]
-    StrayQuote(String),
-    #[error(
-        "{0:?} has a field that starts with a quote; pass --quotes if the file is quoted as CSV is, or \
-         --no-quotes if the quote is part of the text"
-    )]
-    UnclearQuote(String),
-    #[error("{0:?} could be split at several delimiters; name the right one with --delimiter")]
-    UnclearDelimiter(String),
-    #[error(
-        "{0:?} repeats the header; remove the line, or keep the files that were joined in a folder instead"
-    )]
-    RepeatedHeader(String),
-    #[error(
-        "{0:?} could be an edge or a header, as if files were joined here; keep the files in a folder instead, or if it \
-         is an edge, pass --columns SOURCE,TARGET[,WEIGHT] with positions from 1"
-    )]
-    LateHeader(String),
-    #[error("{0:?} could be a comment or a row; with string ids, comments must come before the first row")]
-    LateComment(String),
-    #[error(
-        "{0:?} could be a comment or a row; remove it if it is a comment, and if it is a row, quote its first \
-         cell or put a header above it"
-    )]
-    CommentOrRow(String),
-    #[error(
-        "{0:?} could be an edge or give the numbers of vertices and edges; pass --no-header if it is an edge, or \
-         else start it with #"
-    )]
-    Counts(String),
-    #[error(
-        "the line starts with a byte order mark, as if files were joined here; remove the mark and any header after \
-         it, or keep the files in a folder instead"
-    )]
-    LateByteOrderMark,
-    #[error(
-        "this is not text, for it has a zero byte; if the file is damaged, copy or write it again, and if an id \
-         holds such a byte, use Parquet"
-    )]
-    ZeroByte,
-    #[error("{0:?} is not a number, as an initial value must be; correct or remove the line")]
-    NotAValue(String),
-    #[error(
-        "{0:?} has more columns than expected; separate ids that hold commas or spaces by tabs, or quote \
-         them in CSV. If the file has other columns, choose among them with {1}"
-    )]
-    TooManyColumns(String, &'static str),
-    #[error("{0:?} is the start of {1}, as if files were joined here; give that part as a file of its own")]
-    Mark(String, &'static str),
-    #[error(
-        "{0:?} puts the columns in another order than above, as if files were joined here; keep the files in a \
-         folder instead, or pass {1} with positions from 1"
-    )]
-    LateOrder(String, &'static str),
-    #[error(transparent)]
-    Declared(#[from] super::declared::Problem),
-}
-
-#[derive(Debug, PartialEq)]
-pub(super) struct BadLine {
-    pub(super) start: usize,
-    pub(super) problem: Problem,
-}
 
 /// How to read the rows of one file.
 pub(super) struct Grammar {
@@ -411,11 +288,4 @@ fn why_not_an_id(field: &[u8]) -> Problem {
     } else {
         Problem::FractionalId(excerpt(field))
     }
-}
-
-/// It ends at the first byte that is not UTF-8. A file that is no text may be a key, and reasons go into logs.
-pub(super) fn excerpt(text: &[u8]) -> String {
-    let shown =
-        text[..text.len().min(MAX_EXCERPT_BYTES)].utf8_chunks().next().map_or("", |chunk| chunk.valid());
-    if shown.len() < text.len() { format!("{shown}…") } else { shown.to_owned() }
 }

@@ -5,9 +5,9 @@
 
 use memchr::{memchr, memrchr};
 
-use super::grammar::{MAX_LINE_BYTES, Problem};
+use super::problem::{MAX_LINE_BYTES, Problem};
 use super::stream::Stream;
-use crate::Error;
+use crate::{Error, Result};
 
 /// Why reading ended early.
 pub(super) enum Stop {
@@ -116,3 +116,5 @@ pub(super) fn starting_by(text: &[u8], last_start: usize) -> &[u8] {
     let newline = text.get(last_start..).and_then(|rest| memchr(b'\n', rest));
     newline.map_or(text, |newline| &text[..=last_start + newline])
 }
+
+pub(crate) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";

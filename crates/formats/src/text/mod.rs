@@ -12,6 +12,7 @@ mod first_row;
 mod grammar;
 mod lines;
 mod portable;
+mod problem;
 mod stream;
 mod strings;
 mod top;
@@ -19,19 +20,18 @@ mod top;
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
+pub(crate) use lines::BYTE_ORDER_MARK;
 use lockstep_program::Number;
+use problem::{BadLine, Problem, excerpt};
 
-use self::grammar::{BadLine, Grammar, Problem, excerpt, parse_each_line, parse_id};
+use self::grammar::{Grammar, parse_each_line, parse_id};
 use self::lines::{Lines, Stop, starting_by};
 use self::stream::Stream;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
-use crate::reader::batch::{Content, NumberOf, Rows, Sink};
+use crate::reader::batch::{Content, NumberOf, Rows, Sink, TakeRow};
 use crate::reader::columns::Request;
-use crate::tables::TakeRow;
 use crate::{Error, Result};
-
-pub(crate) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// Options are tried on this much of a refused file before they are advised.
 const TRIAL_BYTES: usize = 64 << 10;

@@ -1,7 +1,8 @@
 //! Lines whose ids are plain whole numbers and that have no quotes, on any processor and in any order of
 //! columns. Any other line, and so every error, is left to the general parser.
 
-use super::grammar::{BadLine, Grammar, MAX_LINE_BYTES, parse_weight, with_sign};
+use super::grammar::{Grammar, parse_weight, with_sign};
+use super::problem::{BadLine, MAX_LINE_BYTES};
 use crate::reader::batch::Rows;
 use crate::reader::columns::Columns;
 

@@ -5,9 +5,10 @@
 
 use lockstep_protocol::Delimiter;
 
-use super::BYTE_ORDER_MARK;
 use super::fields::Field;
-use super::grammar::{Grammar, Problem, WantedFields, checked_line, excerpt};
+use super::grammar::{Grammar, WantedFields, checked_line};
+use super::lines::BYTE_ORDER_MARK;
+use super::problem::{Problem, excerpt};
 use crate::reader::batch::{NumberOf, Rows};
 use crate::reader::names;
 

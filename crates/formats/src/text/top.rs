@@ -2,12 +2,12 @@
 
 use lockstep_protocol::Delimiter;
 
-use super::BYTE_ORDER_MARK;
 use super::comments::{Comments, check_no_mark};
 use super::fields::{Dialect, could_be_header, possible_delimiters};
 use super::first_row::{self, is_integer};
-use super::grammar::{Grammar, Problem, checked_line, excerpt, is_comment};
-use super::lines::{Lines, Stop};
+use super::grammar::{Grammar, checked_line, is_comment};
+use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
+use super::problem::{Problem, excerpt};
 use crate::file::GLANCE_BYTES;
 use crate::file::encoding::Encoding;
 use crate::reader::columns::{Request, Table};
@@ -137,7 +137,7 @@ impl FirstLine<'_> {
             let empty_weight = self.has_empty_weights().then_some(3);
             grammar.full_width = widths.chain(empty_weight).fold(fields.len(), usize::max);
         }
-        comments.check_none_is_a_row(&grammar)?;
+        comments.check_none(|line| grammar.could_be_a_row(line))?;
         Ok((grammar, false))
     }
 

@@ -1,6 +1,7 @@
 //! A coordinator's routes. A standby has the same ones, and names the leader where it has no answer.
 
 mod discretion;
+mod handle;
 mod overview;
 mod questions;
 #[cfg(test)]
@@ -11,43 +12,24 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use handle::{Coordinator, Role};
 use hyper::header::{HeaderValue, LOCATION};
 use hyper::{Method, StatusCode};
 use lockstep_page::{Asset, Charts};
-use lockstep_protocol::{JobId, JobState, Reply, Request, Usage};
+use lockstep_protocol::{JobId, JobState, Reply, Request};
 use serde_json::json;
 
 use self::overview::overview;
 use self::questions::{Questions, Told};
-use crate::answer::{Answer, await_answer};
+use crate::answer::await_answer;
 use crate::guard::Token;
 use crate::metrics;
 use crate::probe::Probe;
-use crate::respond::{self, Response};
-use crate::server::{self, Head, Routes};
+use crate::respond::{self, Head, Response};
+use crate::server::{self, Routes};
 
 /// A cancellation is answered once the job has ended, which takes several calls to the store.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(30);
-
-/// The way to a coordinator's machine. No method may block.
-pub trait Coordinator: Send + Sync + 'static {
-    /// The machine's own thread gives the answer, so that a stuck one gives none.
-    fn probe(&self, answer: Answer<Role>);
-    /// Makes a request as a client. Dropping the result hangs up.
-    fn call(&self, request: Request, answer: Answer<Reply>) -> Box<dyn Send>;
-    fn usage(&self) -> Usage;
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// It has yet to read the log to its end.
-    Starting,
-    Leader,
-    /// With the leader's URL, if it has one that leads there from this machine.
-    Standby {
-        leader_url: Option<String>,
-    },
-}
 
 pub fn serve_coordinator(
     listener: TcpListener,

@@ -12,8 +12,8 @@ use lockstep_protocol::{Reply, Request};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use super::Coordinator;
 use super::discretion::without_content;
+use super::handle::Coordinator;
 use crate::answer::{PATIENCE, await_answer};
 use crate::server::pace;
 

@@ -6,10 +6,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::Instant;
 
-use lockstep_protocol::{ClusterStatus, JobStatus};
+use lockstep_protocol::{ClusterStatus, JobStatus, Usage};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::*;
+use crate::answer::Answer;
 
 type Calls = Receiver<(Request, Answer<Reply>)>;
 

@@ -12,8 +12,7 @@ use hyper::header::{HeaderValue, WWW_AUTHENTICATE};
 use hyper::http::uri::Authority;
 use subtle::ConstantTimeEq;
 
-use crate::respond::{self, Response};
-use crate::server::Head;
+use crate::respond::{self, Head, Response};
 
 /// Lets its holder look and cancel. It is not `Debug` or `Display`, so it cannot slip into a log.
 pub struct Token(String);

@@ -17,6 +17,7 @@ use anyhow::Result;
 use lockstep_protocol::JobId;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+pub use supervisor::Alarm;
 
 use self::supervisor::{Lineup, Supervisor};
 pub use self::sweeper::sweep;
@@ -36,16 +37,6 @@ pub struct ClusterPlan {
     pub ignore_fstab: bool,
     /// Whether the processes log only what goes wrong.
     pub quiet: bool,
-}
-
-/// A reason to stop a local cluster.
-pub enum Alarm {
-    /// Ctrl-C.
-    Interrupted,
-    /// SIGTERM, as a machine sends when it shuts down.
-    Terminated,
-    /// A process refused to serve, or they keep dying.
-    Broken(String),
 }
 
 pub struct LocalCluster {

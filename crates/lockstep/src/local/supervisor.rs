@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
-use super::Alarm;
 use super::sweeper::Sweeper;
 use crate::logging;
 
@@ -200,4 +199,14 @@ fn spawn_dependant(mut command: Command, lifeline: &PipeWriter) -> io::Result<Pi
     unsafe { command.pre_exec(die_with_parent) };
     let child = command.stdin(Stdio::null()).stdout(lifeline.try_clone()?).process_group(0).spawn()?;
     Ok(Pid::from_child(&child))
+}
+
+/// A reason to stop a local cluster.
+pub enum Alarm {
+    /// Ctrl-C.
+    Interrupted,
+    /// SIGTERM, as a machine sends when it shuts down.
+    Terminated,
+    /// A process refused to serve, or they keep dying.
+    Broken(String),
 }

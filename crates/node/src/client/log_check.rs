@@ -13,7 +13,7 @@ use lockstep_control::log;
 use lockstep_protocol::JobId;
 use lockstep_store::Store;
 
-use super::STATUS_PATIENCE;
+use super::timeouts::STATUS_PATIENCE;
 use crate::operations::Operations;
 
 /// A check reads the whole log, which a call that is answered after a short delay should not cause.

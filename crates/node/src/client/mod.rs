@@ -6,11 +6,11 @@ mod finder;
 mod log_check;
 mod pin;
 mod places;
+mod timeouts;
 mod token;
 
 use std::io;
 use std::ops::ControlFlow;
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{
@@ -19,29 +19,20 @@ use lockstep_protocol::{
 };
 use lockstep_security::{Introduction, Stream};
 use lockstep_store::{Bytes, Store, cluster, code};
+use timeouts::{CHANGE_PATIENCE, STATUS_PATIENCE};
 
 use self::finder::Finder;
 use self::log_check::LogCheck;
 pub use self::log_check::workers_of_open_job;
 use self::pin::Pin;
 use self::token::Token;
-use crate::event_loop::spawn;
 use crate::fstab::Fstab;
+use crate::slow_calls::{COMPLAINT_INTERVAL, FIRST_COMPLAINT, announcing};
 use crate::{Error, connection, host, http};
-
-/// Long enough for a standby to take over, at the default failure timeout.
-const STATUS_PATIENCE: Duration = Duration::from_secs(15);
-
-/// Long enough to outlast a store that is down for a minute.
-const CHANGE_PATIENCE: Duration = Duration::from_secs(90);
 
 /// A silent leader may be frozen, and soon replaced, or merely be waiting for a slow store.
 const FIRST_REPLY_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_REPLY_PATIENCE: Duration = Duration::from_secs(30);
-
-/// A call that is still waiting says why after this long, and then at these intervals.
-const FIRST_COMPLAINT: Duration = Duration::from_secs(4);
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 const SHORTEST_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -435,18 +426,6 @@ impl Client {
         connection::secure(socket, &identity, Introduction::default(), patience)
             .inspect_err(|failure| keyring.heed(failure))
     }
-}
-
-/// Makes a call that a dead mount would hold for ever, and says what it is waiting for if that takes long.
-pub(crate) fn announcing<T>(what: String, call: impl FnOnce() -> T) -> T {
-    let (_calling, returned) = mpsc::channel::<()>();
-    let announce = move || {
-        if returned.recv_timeout(FIRST_COMPLAINT) == Err(RecvTimeoutError::Timeout) {
-            tracing::warn!("waiting for {what}");
-        }
-    };
-    spawn("announce", announce).ok();
-    call()
 }
 
 fn upload_code(store: &Store, folder: &str, bytes: &Bytes) -> Result<(), Error> {

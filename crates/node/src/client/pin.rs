@@ -6,8 +6,9 @@ use lockstep_control::io::Answer;
 use lockstep_protocol::{Build, InputSpec, PinnedInput, SubmissionKey, SubmittedInput};
 use lockstep_store::{Bytes, Error, Store, cluster};
 
-use super::{CHANGE_PATIENCE, announcing};
+use super::timeouts::CHANGE_PATIENCE;
 use crate::input;
+use crate::slow_calls::announcing;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 

@@ -3,6 +3,7 @@
 //! Invariant: a client or coordinator runs no decoder of users' files itself. Whatever a file makes a decoder do, be it a stack
 //! overflow, a huge allocation or an endless loop, ends only the inspector, and becomes an error for that one job.
 
+mod report;
 mod watch;
 
 use std::io;
@@ -12,8 +13,9 @@ use std::time::{Duration, Instant};
 use lockstep_control::io::{Answer, Outcome};
 use lockstep_formats::{Listing, find_files, input_bytes_read, with_strict_versions};
 use lockstep_protocol::{InputFault, InputSpec, PinnedInput, abridged, channel};
-use lockstep_store::{Error, Object};
+use lockstep_store::Error;
 use parking_lot::Mutex;
+use report::{Finding, Report};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -42,28 +44,6 @@ pub(crate) enum Question {
     List(InputSpec),
     Find(InputSpec),
     Check(Vec<u8>),
-}
-
-#[derive(Serialize, Deserialize)]
-enum Report {
-    /// It has read so many bytes, and goes on.
-    Read(u64),
-    Done(Finding),
-}
-
-#[derive(Serialize, Deserialize)]
-enum Finding {
-    Listed {
-        listing: Vec<u8>,
-        pinned: PinnedInput,
-    },
-    Found(Vec<Object>),
-    Unchanged,
-    Denied(String),
-    /// The listing to check against does not decode.
-    Corrupt(String),
-    Bad(String),
-    Unavailable(String),
 }
 
 pub(crate) fn ask(question: Question) -> Outcome {

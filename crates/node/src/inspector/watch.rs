@@ -14,7 +14,7 @@ use lockstep_protocol::channel;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::{Finding, Report};
+use super::report::{Finding, Report};
 use crate::event_loop::spawn;
 use crate::host::{self, ChildUsage};
 

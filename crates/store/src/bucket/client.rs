@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, S3CopyIfNotExists};
 use object_store::azure::{AzureConfigKey, AzureCredentialProvider, MicrosoftAzureBuilder};
@@ -16,7 +17,6 @@ use parking_lot::Mutex;
 
 use super::azure;
 use super::manners::{Manners, RETRY_LIMIT};
-use super::remote::SILENCE_LIMIT;
 use crate::url::Provider;
 
 /// A bucket's URL, and the settings that override the environment.
@@ -155,3 +155,5 @@ fn fault_in(name: &str, value: &str) -> Option<&'static str> {
         None
     }
 }
+
+pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(20);

@@ -9,7 +9,7 @@ use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{Error as Cause, RetryError};
 
 use super::manners::NoCredentials;
-use crate::{Error, mask_credentials};
+use crate::{Error, Result, mask_credentials};
 
 pub(super) const LIST: &str = "list";
 pub(super) const READ: &str = "read";
@@ -155,4 +155,11 @@ fn is_about_head_or_https(reply: Option<&RetryError>) -> bool {
         reply.to_string().starts_with("Error performing HEAD")
             || reply.body().is_some_and(|it| it.contains("HTTPS"))
     })
+}
+
+pub(super) fn ignore_absence(outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(Error::NotFound(_)) => Ok(()),
+        outcome => outcome,
+    }
 }

@@ -15,12 +15,11 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
-use object_store::{Attribute, ClientOptions, GetResult, HeaderValue};
+use object_store::{ClientOptions, HeaderValue};
 use parking_lot::Mutex;
 
-use super::erasure::Deletion;
-use super::prefix_listing::OddKeys;
-use super::upload_listing::PageRequest;
+use super::odd_keys::OddKeys;
+use super::rewrites::{Deletion, PageRequest};
 use crate::url::Provider;
 
 /// No request is sent again after this long. With the last pause, that is within the limit on silence.
@@ -57,12 +56,6 @@ tokio::task_local! {
 /// header is added here, beneath it.
 pub(super) async fn completing_only_if_absent<T>(request: impl Future<Output = T>) -> T {
     COMPLETES_ONLY_IF_ABSENT.scope((), request).await
-}
-
-/// On Azure, how far the copy that makes this object has come. The library drops that header, so it is passed
-/// up as metadata.
-pub(super) fn copy_status(reply: &GetResult) -> Option<&str> {
-    reply.attributes.get(&Attribute::Metadata("lockstepcopy".into())).map(AsRef::as_ref)
 }
 
 /// Clones share what they have heard.

@@ -8,9 +8,12 @@ mod client;
 mod erasure;
 mod errors;
 mod manners;
+mod odd_keys;
 mod pending;
 mod prefix_listing;
 mod remote;
+mod rewrites;
+mod runtime;
 mod upload;
 mod upload_listing;
 
@@ -22,17 +25,18 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
-use parking_lot::Mutex;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::{Location, Provider, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
-use manners::copy_status;
+use errors::ignore_absence;
 use pending::PendingUpload;
 pub(crate) use pending::is_record;
 pub(crate) use remote::is_own_write_id;
 use remote::{Remote, Work, write_id};
+use rewrites::copy_status;
+use runtime::{RUNTIME, runtime};
 pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
 
@@ -41,19 +45,6 @@ use upload::BucketUpload;
 const DELETE_BATCH_KEYS: usize = 16;
 const DELETE_BATCHES_AT_ONCE: usize = 64;
 const ABORTS_AT_ONCE: usize = 128;
-
-static RUNTIME: Mutex<Option<&Runtime>> = Mutex::new(None);
-
-/// A lack of threads counts as an outage, and the next request tries again.
-fn runtime() -> Result<&'static Runtime> {
-    let mut started = RUNTIME.lock();
-    if let Some(runtime) = *started {
-        return Ok(runtime);
-    }
-    let built = Builder::new_multi_thread().worker_threads(2).thread_name("store").enable_all().build();
-    let runtime = built.map_err(|error| Error::Unavailable(crate::no_thread(error).to_string()))?;
-    Ok(started.insert(Box::leak(Box::new(runtime))))
-}
 
 pub(crate) struct Bucket {
     /// The store's root, whose key is the prefix of every other.
@@ -216,7 +207,7 @@ impl Backend for Bucket {
 
     fn stage(&self, folder: &str, name: &str, destination: &Location) -> Result<(String, Box<dyn Upload>)> {
         let target = self.beside(destination)?;
-        match runtime()?.block_on(PendingUpload::begin(self, folder, name, &target))? {
+        match runtime()?.block_on(PendingUpload::begin(|path| self.remote(path), folder, name, &target))? {
             Some((path, upload)) => Ok((path, Box::new(BucketUpload::new(target, Some(Box::new(upload)))))),
             None => Ok((join(folder, name), self.upload(&join(folder, name))?)),
         }
@@ -330,13 +321,6 @@ impl Backend for Bucket {
 
 fn key_prefix(folder: &Remote) -> String {
     if folder.key.is_root() { String::new() } else { format!("{}/", folder.key) }
-}
-
-fn ignore_absence(outcome: Result<()>) -> Result<()> {
-    match outcome {
-        Err(Error::NotFound(_)) => Ok(()),
-        outcome => outcome,
-    }
 }
 
 fn describe(path: String, meta: &ObjectMeta) -> Object {

@@ -29,10 +29,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::errors::WRITE;
+use super::errors::{WRITE, ignore_absence};
 use super::manners::completing_only_if_absent;
 use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
-use super::{Bucket, ignore_absence, upload_listing};
+use super::upload_listing;
 use crate::backend::Existing;
 use crate::outputs::WITNESS_PREFIX;
 use crate::url::join;
@@ -115,7 +115,7 @@ pub(super) struct PendingUpload {
 impl PendingUpload {
     /// Gives the upload with the path that its record will have, or `None` if this server needs a copy instead.
     pub async fn begin(
-        bucket: &Bucket,
+        remote_at: impl Fn(&str) -> Result<Remote>,
         folder: &str,
         name: &str,
         target: &Remote,
@@ -125,7 +125,7 @@ impl PendingUpload {
         let upload_id = target.ask(WRITE, s3.create_multipart_opts(&key, with_write_id(&id).into())).await?;
         let records = join(folder, &format!("{}/{RECORDS}", tag(&upload_id)));
         let path = join(&records, name);
-        let (begun, finished) = (bucket.remote(&format!("{records}/begun-{id}"))?, bucket.remote(&path)?);
+        let (begun, finished) = (remote_at(&format!("{records}/begun-{id}"))?, remote_at(&path)?);
         let record = Record { key: key.to_string(), upload_id, write_id: id, bytes: 0, parts: Vec::new() };
         let mut upload =
             PendingUpload { s3, key, record, parts_sent: 0, receipts: Arc::default(), begun, finished };

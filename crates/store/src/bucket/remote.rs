@@ -16,12 +16,11 @@ use object_store::path::Path;
 use object_store::{Attribute, Attributes, GetOptions, GetResult, ObjectStore, PutMode, PutOptions};
 use tokio::time::{sleep, timeout};
 
-use super::client::Client;
+use super::client::{Client, SILENCE_LIMIT};
 use super::errors::{self, WRITE};
 use crate::backend::Existing;
 use crate::{Error, Result};
 
-pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(20);
 const SMALL_WRITE_LIMIT: Duration = Duration::from_secs(45);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;

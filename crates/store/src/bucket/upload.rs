@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 
 use super::errors::WRITE;
 use super::remote::{Remote, Work, new_write_id, with_write_id};
-use super::runtime;
+use super::runtime::runtime;
 use crate::backend::{Existing, Upload};
 use crate::{Error, Result};
 

@@ -16,7 +16,9 @@ use std::sync::atomic::Ordering;
 
 use rustix::fs::{CWD, Mode, OFlags, fstat, mkdirat, openat};
 
-use super::{Root, io_error, trust};
+use super::errors::io_error;
+use super::root::Root;
+use super::trust;
 use crate::{Error, Result};
 
 /// How often to remake a directory that others remove, as empty, before a file gets into it.

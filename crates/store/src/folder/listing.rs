@@ -13,8 +13,8 @@ use std::path::Path;
 use rustix::fs::{AtFlags, OFlags, statat};
 use rustix::io::Errno;
 
+use super::errors::{io_error, is_absence};
 use super::upload::UNFINISHED_PREFIX;
-use super::{describe, io_error, is_absence};
 use crate::url::join;
 use crate::{Error, Object, Result};
 
@@ -174,6 +174,16 @@ fn metadata_of(path: &Path) -> Result<Option<Metadata>> {
         )),
         Err(error) => Err(io_error("list", path, error)),
     }
+}
+
+pub(super) fn describe(path: String, metadata: &Metadata) -> Object {
+    let modified_unix_seconds = metadata.mtime().max(0) as u64;
+    Object { path, bytes: metadata.len(), version: version(metadata), modified_unix_seconds }
+}
+
+/// Leaves out the inode and the change time, which differ between machines that hold the same input.
+pub(super) fn version(metadata: &Metadata) -> String {
+    format!("{}@{}.{:09}", metadata.len(), metadata.mtime(), metadata.mtime_nsec())
 }
 
 #[cfg(test)]

@@ -5,19 +5,20 @@
 
 mod anchor;
 mod directories;
+mod errors;
 mod listing;
 pub(crate) mod output;
 mod removal;
+mod root;
 mod trust;
 mod upload;
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use rustix::fs::{OFlags, XattrFlags};
@@ -28,7 +29,10 @@ use crate::url::join;
 use crate::{Error, Object, Owned, Result};
 pub(crate) use anchor::{Anchor, Anchored};
 use directories::Directories;
+use errors::{io_error, is_absence, read_error};
 pub use listing::leads_into_a_loop;
+use listing::{describe, version};
+use root::Root;
 use upload::FileUpload;
 
 /// The umask decides who may read the file, as for any other.
@@ -41,28 +45,6 @@ const MOST_LABEL_BYTES: usize = 1024;
 pub(crate) struct Folder {
     url: String,
     root: Arc<Root>,
-}
-
-/// The directory that is the store.
-struct Root {
-    path: PathBuf,
-    /// Whether a write makes it if it is missing.
-    may_be_made: bool,
-    /// Whether the directories above it are known to be durable.
-    is_synced: AtomicBool,
-    /// Set for a cluster's store, which is not trusted if all users can write to it.
-    is_closed_to_others: bool,
-}
-
-impl Root {
-    fn new(path: PathBuf) -> Arc<Root> {
-        Arc::new(Root { path, may_be_made: true, is_synced: false.into(), is_closed_to_others: false })
-    }
-
-    /// Returns the mode for a new file or directory, before the umask.
-    fn restrict(&self, mode: u32) -> u32 {
-        if self.is_closed_to_others { mode & !0o002 } else { mode }
-    }
 }
 
 impl Folder {
@@ -308,49 +290,6 @@ fn settle_removal(path: &Path, outcome: io::Result<()>) -> Result<()> {
     };
     ignoring_absence(outcome)?;
     ignoring_absence(path.parent().map_or(Ok(()), directories::sync))
-}
-
-fn describe(path: String, metadata: &Metadata) -> Object {
-    let modified_unix_seconds = metadata.mtime().max(0) as u64;
-    Object { path, bytes: metadata.len(), version: version(metadata), modified_unix_seconds }
-}
-
-/// Leaves out the inode and the change time, which differ between machines that hold the same input.
-fn version(metadata: &Metadata) -> String {
-    format!("{}@{}.{:09}", metadata.len(), metadata.mtime(), metadata.mtime_nsec())
-}
-
-fn is_absence(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
-}
-
-fn read_error(file: &Path, error: io::Error) -> Error {
-    if is_absence(&error) || error.kind() == ErrorKind::IsADirectory {
-        return Error::not_found(&file.to_string_lossy());
-    }
-    io_error("read", file, error)
-}
-
-/// Whatever is not known to be permanent may pass: a full disk, a mount that has gone away, a folder
-/// that was deleted during a write.
-fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
-    let message = format!("cannot {action} {}: {error}", file.display());
-    match error.kind() {
-        ErrorKind::CrossesDevices => Error::Refused(format!(
-            "{message}; results are linked into place from beside their folder, so that folder cannot \
-             be a mount point or a link to another disk: try a folder inside it"
-        )),
-        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
-            Error::Refused(format!("{message}; check the rights of the user that runs Lockstep there"))
-        }
-        ErrorKind::FileTooLarge => Error::too_large(&message),
-        ErrorKind::NotADirectory
-        | ErrorKind::IsADirectory
-        | ErrorKind::InvalidFilename
-        | ErrorKind::InvalidInput
-        | ErrorKind::Unsupported => Error::Refused(message),
-        _ => Error::Unavailable(message),
-    }
 }
 
 #[cfg(test)]

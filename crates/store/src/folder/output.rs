@@ -11,9 +11,10 @@ use std::path::Path;
 
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, accessat, statx};
 
+use super::directories;
+use super::errors::io_error;
 use super::upload::UNFINISHED_PREFIX;
-use super::{directories, io_error};
-use crate::outputs::claims_folder;
+use crate::claims::claims_folder;
 use crate::{Error, Result};
 
 const STICKY: u32 = 0o1000;

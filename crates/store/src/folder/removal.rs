@@ -4,8 +4,9 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use super::directories;
+use super::errors::is_absence;
 use super::upload::UNFINISHED_PREFIX;
-use super::{directories, is_absence};
 use crate::Owned;
 use crate::url::join;
 

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use rustix::process::{getegid, geteuid, getgroups};
 
-use super::{io_error, is_absence};
+use super::errors::{io_error, is_absence};
 use crate::{Error, Result};
 
 /// The mode of a new private directory. A umask of 007 is how users ask to share with their group.

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use tempfile::NamedTempFile;
 
 use super::directories::Directories;
-use super::io_error;
+use super::errors::io_error;
 use crate::Result;
 use crate::backend::{Existing, Upload};
 

@@ -10,27 +10,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Direction, Shared, http};
+use super::faults::{Direction, Shared};
+use super::http;
+use super::wire::{Wire, forward_chunk};
 
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_ON_THE_WIRE: usize = 32;
-
-pub(super) type Reader<'a> = BufReader<ReadHalf<'a>>;
-
-/// The sending end of one direction. An empty chunk is the end of the stream, and an error a reset.
-pub(super) struct Wire(mpsc::Sender<(Instant, io::Result<Vec<u8>>)>);
-
-impl Wire {
-    pub async fn send(&self, chunk: io::Result<Vec<u8>>) {
-        // The receiver goes only when the whole connection does.
-        let _ = self.0.send((Instant::now(), chunk)).await;
-    }
-}
 
 pub(super) async fn accept(listener: TcpListener, target: SocketAddr, shared: Arc<Shared>) {
     loop {
@@ -92,21 +82,6 @@ async fn carry(client: &mut TcpStream, server: &mut TcpStream, shared: &Shared) 
         flow(Direction::FromTarget, replies, to_client, shared)
     )?;
     Ok(())
-}
-
-/// Puts up to `limit_bytes` on the wire, and gives how many. Zero is the end of the stream.
-pub(super) async fn forward_chunk(
-    reader: &mut Reader<'_>,
-    limit_bytes: usize,
-    wire: &Wire,
-) -> io::Result<usize> {
-    let available = reader.fill_buf().await?;
-    let bytes = available.len().min(limit_bytes);
-    if bytes > 0 {
-        wire.send(Ok(available[..bytes].to_vec())).await;
-        reader.consume(bytes);
-    }
-    Ok(bytes)
 }
 
 async fn flow(

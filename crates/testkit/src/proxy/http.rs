@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, copy, sink};
 use tokio::sync::Notify;
 
-use super::connection::{Reader, Wire, forward_chunk};
-use super::{Faults, Selector, Shared};
+use super::faults::{Faults, Selector, Shared};
+use super::wire::{Reader, Wire, forward_chunk};
 
 const METHODS: [&str; 5] = ["DELETE /", "GET /", "HEAD /", "POST /", "PUT /"];
 

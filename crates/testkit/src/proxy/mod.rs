@@ -4,54 +4,19 @@
 //! real network, bytes are late or the connection is reset; they are never dropped from its middle.
 
 mod connection;
+mod faults;
 mod http;
+mod wire;
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+pub use faults::Direction;
+use faults::{Faults, Shared};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
-
-/// Which way bytes flow through a proxy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
-    /// From the side that connected.
-    ToTarget,
-    /// To the side that connected.
-    FromTarget,
-    /// Either way.
-    Both,
-}
-
-/// Chooses HTTP requests by their first line, such as `PUT /bucket/log/7 HTTP/1.1`.
-type Selector = Box<dyn Fn(&str) -> bool + Send + Sync>;
-
-#[derive(Default)]
-struct Faults {
-    refusing: bool,
-    black_holes: Vec<Direction>,
-    delay: Duration,
-    bytes_per_second: Option<u64>,
-    held_requests: Option<Selector>,
-    turned_away: Option<Selector>,
-    status_for_all: Option<u16>,
-    swallowed_replies: Option<Selector>,
-    replies_left_to_swallow: usize,
-    stripping_if_none_match: bool,
-}
-
-/// What the switches share with the connections.
-#[derive(Default)]
-struct Shared {
-    faults: watch::Sender<Faults>,
-    cuts: watch::Sender<()>,
-    requests: Mutex<Vec<String>>,
-    /// Indexed by one-way [`Direction`].
-    bytes_carried: [AtomicU64; 2],
-}
 
 /// Listens on a free loopback port and forwards to one target, until dropped.
 pub struct Proxy {

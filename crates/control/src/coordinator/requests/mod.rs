@@ -7,47 +7,27 @@
 
 mod held;
 mod submission;
+mod view;
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{
-    Attempt, ClusterStatus, Finding, JobHistory, JobId, JobState, JobStatus, OlderJobs, Reply, Request,
-    Usage, WorkerBuild, WorkerInfo, WorkerStatus,
-};
+use lockstep_protocol::{Finding, JobHistory, JobId, JobState, Reply, Request};
 use lockstep_store::Error;
+use submission::Ruling;
+pub(super) use view::View;
 
-use super::retention::Retention;
 use crate::action::{Outbox, reply};
-use crate::config::Config;
 use crate::io::{Io, Task};
-use crate::job::Job;
-use crate::job::history::{self, Historian};
-use crate::ledger::{Entry, JobRecord, Ledger, Stage};
+use crate::job::history;
+use crate::ledger::{Entry, JobRecord, Stage};
 use crate::log::{Log, Ticket};
-use crate::membership::Membership;
-use crate::{ConnectionId, Tick, describe, fingerprint};
+use crate::{ConnectionId, Tick, fingerprint};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long an answer waits for proof that we lead, before it goes out as in doubt.
 const PROOF_PATIENCE: Duration = Duration::from_secs(1);
-
-/// The cluster's status is copied for every reader, so it only counts the ended jobs beyond these.
-const MOST_ENDED_JOBS_LISTED: usize = 300;
-
-/// What the leader knows beyond the ledger.
-pub(super) struct View<'a> {
-    pub config: &'a Config,
-    pub membership: &'a Membership,
-    pub jobs: &'a [Job],
-    pub retention: &'a Retention,
-    /// Of jobs that have just ended.
-    pub historians: &'a [Historian],
-    pub in_doubt: bool,
-    pub peak_store_transfers: u32,
-}
 
 pub(super) struct Requests {
     io: Io,
@@ -62,13 +42,6 @@ struct Caller {
     recalling: Option<Task<Result<JobHistory, Error>>>,
     checking: Option<Task<Finding>>,
     ticket: Option<Ticket>,
-}
-
-enum Ruling {
-    Wait,
-    Tell(Reply),
-    TellIfStillLeading(Reply),
-    Log(Entry),
 }
 
 impl Requests {
@@ -268,56 +241,6 @@ impl Caller {
             Some(Err(error)) => {
                 Ruling::Tell(Reply::Refused(format!("cannot read the history of job {}: {error}", record.id)))
             }
-        }
-    }
-}
-
-impl View<'_> {
-    fn job(&self, record: &JobRecord) -> JobStatus {
-        let open = self.jobs.iter().find(|job| *job.id() == record.id);
-        let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
-        let status = held::shown(record, status);
-        // A job that has ended before a migration has these in its status alone.
-        let build = record.start.as_ref().map(|start| start.build).or(status.build);
-        let reading = record.start.as_ref().map_or(&status.reading, |start| &start.reading).clone();
-        describe(
-            &record.spec,
-            JobStatus { attempt: status.attempt.max(Attempt(1)), build, reading, ..status },
-        )
-    }
-
-    fn cluster(&self, ledger: &Ledger) -> ClusterStatus {
-        let job_of: BTreeMap<_, _> = ledger
-            .open_records()
-            .flat_map(|job| job.seats().iter().map(|seat| (seat.worker.incarnation, &job.id)))
-            .collect();
-        let worker_status = |worker: &WorkerInfo| WorkerStatus {
-            name: worker.name.clone(),
-            address: worker.address.clone(),
-            machine: worker.machine.clone(),
-            threads: worker.threads,
-            memory_bytes: worker.memory_bytes,
-            build: worker.build,
-            job: job_of.get(&worker.incarnation).map(|id| (*id).clone()),
-        };
-        let mut records: Vec<&JobRecord> =
-            ledger.jobs.values().filter(|job| !self.retention.has_expired(job)).collect();
-        records.sort_by_key(|record| record.ended_at_position.map(Reverse));
-        let listed = records.len().min(ledger.open_jobs.len() + MOST_ENDED_JOBS_LISTED);
-        let mut older_jobs = OlderJobs::default();
-        records.drain(listed..).for_each(|record| older_jobs.add(&record.tally.status));
-        records.sort_by_key(|record| record.number);
-        let refused =
-            self.membership.refused().map(|(name, build)| WorkerBuild { name: name.to_owned(), build });
-        ClusterStatus {
-            build: self.config.build,
-            refused_workers: refused.collect(),
-            workers: self.membership.joined().map(worker_status).collect(),
-            jobs: records.into_iter().map(|record| self.job(record)).collect(),
-            older_jobs,
-            peak_store_transfers: self.peak_store_transfers,
-            // Only the driver can know.
-            coordinator: Usage::default(),
         }
     }
 }

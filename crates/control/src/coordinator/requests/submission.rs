@@ -7,7 +7,7 @@ use lockstep_protocol::{
 };
 use lockstep_store::Error;
 
-use super::{Ruling, View};
+use super::view::View;
 use crate::Tick;
 use crate::config::Config;
 use crate::io::{Io, Task};
@@ -117,4 +117,11 @@ fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), St
         return Err(format!("the cluster is full, and so is its queue of {queued} jobs; try again later"));
     }
     Ok(())
+}
+
+pub(super) enum Ruling {
+    Wait,
+    Tell(Reply),
+    TellIfStillLeading(Reply),
+    Log(Entry),
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lockstep_store::{Object, Store, split_url};
 use serde::Deserialize;
 
-use super::{find, has_file_under, names_in, split_path};
+use super::paths::{find, has_file_under, names_in, split_path};
 use crate::listing::find::{FileSet, open};
 use crate::{Error, Result};
 

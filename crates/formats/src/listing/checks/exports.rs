@@ -2,7 +2,7 @@
 
 use lockstep_store::Object;
 
-use super::{find, has_file_under, split_path};
+use super::paths::{find, has_file_under, split_path};
 use crate::listing::find::{FileSet, open};
 use crate::output::marker::{MARKER, Marker};
 use crate::{Error, Result};

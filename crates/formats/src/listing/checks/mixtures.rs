@@ -7,7 +7,8 @@ use std::path::Path;
 
 use lockstep_store::Object;
 
-use super::{Role, split_path};
+use super::paths::{find, split_path};
+use super::role::Role;
 use crate::file::encoding::Encoding;
 use crate::listing::find::{FileSet, open};
 use crate::{Error, Result};
@@ -71,7 +72,7 @@ pub(in crate::listing) fn check_apart(edges: &FileSet, other: &FileSet, role: Ro
     let (edges_root, other_root) = (root(edges)?, root(other)?);
     let shared = other.files.iter().filter_map(|file| {
         let url = format!("{other_root}{}", file.path);
-        super::find(&edges.files, url.strip_prefix(&edges_root)?)
+        find(&edges.files, url.strip_prefix(&edges_root)?)
     });
     match shared.collect::<Vec<_>>()[..] {
         ref shared @ [file, ..] if shared.len() < edges.files.len() => Err(Error::BadInput(format!(

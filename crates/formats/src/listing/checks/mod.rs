@@ -8,22 +8,17 @@ mod commits;
 mod exports;
 mod mixtures;
 pub(super) mod partitions;
+mod paths;
+mod role;
 mod shards;
 mod tables;
 
-use lockstep_protocol::{InputSpec, VertexTable};
+use lockstep_protocol::InputSpec;
 use lockstep_store::Object;
+pub(super) use role::Role;
 
 use super::find::FileSet;
 use crate::Result;
-
-/// The option that gave a set of files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Role {
-    Edges,
-    Vertices,
-    Table(VertexTable),
-}
 
 pub(super) use self::mixtures::check_apart;
 
@@ -38,29 +33,4 @@ pub(super) fn check(set: &FileSet, all: &[Object], role: Role, input: &InputSpec
     shards::check(set, all)?;
     mixtures::check(set, role)?;
     partitions::check(set, role, input)
-}
-
-/// Splits a path into its folder, which is empty or ends in a slash, and its last name.
-fn split_path(path: &str) -> (&str, &str) {
-    path.split_at(path.rfind('/').map_or(0, |slash| slash + 1))
-}
-
-/// Gives each name in `path`, after the folder that holds it.
-fn names_in(path: &str) -> impl Iterator<Item = (&str, &str)> {
-    path.split('/').scan(0, |start, name| {
-        let folder = &path[..*start];
-        *start += name.len() + 1;
-        Some((folder, name))
-    })
-}
-
-/// `objects` are sorted by path.
-fn find<'a>(objects: &'a [Object], path: &str) -> Option<&'a Object> {
-    objects.binary_search_by(|object| object.path.as_str().cmp(path)).ok().map(|index| &objects[index])
-}
-
-/// Whether the set has a file under `folder`, which is empty or ends in a slash.
-fn has_file_under(set: &FileSet, folder: &str) -> bool {
-    let first = set.files.partition_point(|file| file.path.as_str() < folder);
-    set.files.get(first).is_some_and(|file| file.path.starts_with(folder))
 }

@@ -5,7 +5,8 @@
 
 use lockstep_protocol::InputSpec;
 
-use super::{Role, split_path};
+use super::paths::split_path;
+use super::role::Role;
 use crate::file::{GLANCE_BYTES, InputFile};
 use crate::listing::find::FileSet;
 use crate::reader::columns::{Request, Table};

@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 use lockstep_store::Object;
 use regex::Regex;
 
+use crate::file::extension;
 use crate::listing::find::FileSet;
-use crate::recognise::extension;
 use crate::{Error, Result};
 
 /// A hash of each shard's own may follow the count.

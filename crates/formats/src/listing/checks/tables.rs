@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use lockstep_store::{Object, absolute_url, split_url};
 
-use super::{has_file_under, names_in, split_path};
+use super::paths::{has_file_under, names_in, split_path};
 use crate::listing::find::{self, FileSet};
 use crate::{Error, Result};
 

@@ -1,19 +1,15 @@
 //! Graphs of the 9th DIMACS challenge: comments `c`, one line `p sp N M`, and then M arcs `a U V W`.
 
-use super::{Entry, Problem, Sizes, Syntax, Wanted, whole_number, words};
+use super::problem::Problem;
+use super::syntax::{Entry, Sizes, Syntax, Wanted, whole_number, words};
 use crate::reader::batch::Weights;
-use crate::text::grammar::{self, parse_weight};
+use crate::text::grammar::parse_weight;
 use crate::text::lines::{Lines, Stop};
 use crate::text::portable::number;
+use crate::text::problem::Problem as LineProblem;
 
 /// Only `sp` is read. The others are recognised so that they are refused and not taken for lists of edges.
 const PROBLEM_KINDS: [&[u8]; 7] = [b"sp", b"edge", b"col", b"max", b"min", b"asn", b"tw"];
-
-/// Whether the first line after any comments in `top`, the start of a file, is a `p` line.
-pub(crate) fn has_problem_line(top: &[u8]) -> bool {
-    let line = top.split(|&byte| byte == b'\n').find(|line| !Dimacs::is_comment(line)).unwrap_or_default();
-    split_problem_line(line).is_some_and(|(kind, _)| PROBLEM_KINDS.contains(&kind))
-}
 
 fn split_problem_line(line: &[u8]) -> Option<(&[u8], Sizes)> {
     let [b"p", kind, vertices, arcs] = words(line).collect::<Vec<_>>()[..] else { return None };
@@ -51,7 +47,7 @@ impl Syntax for Dimacs {
         Some((([source, target], weight), rest.strip_prefix(b"\n")?))
     }
 
-    fn parse_entry(&self, line: &[u8]) -> Result<Entry, grammar::Problem> {
+    fn parse_entry(&self, line: &[u8]) -> Result<Entry, LineProblem> {
         if let [b"a", source, target, weight] = words(line).collect::<Vec<_>>()[..]
             && let (Some(source), Some(target)) = (whole_number(source), whole_number(target))
         {
@@ -69,4 +65,10 @@ impl Syntax for Dimacs {
     fn mirror_factor(&self) -> Option<f64> {
         None
     }
+}
+
+/// Whether the first line after any comments in `top`, the start of a file, is a `p` line.
+pub(crate) fn has_problem_line(top: &[u8]) -> bool {
+    let line = top.split(|&byte| byte == b'\n').find(|line| !Dimacs::is_comment(line)).unwrap_or_default();
+    split_problem_line(line).is_some_and(|(kind, _)| PROBLEM_KINDS.contains(&kind))
 }

@@ -5,11 +5,14 @@
 //! matrix an entry off the diagonal also stands for the reverse edge. An undirected job adds that edge itself,
 //! so it is given the stored entries alone.
 
-use super::{Entry, Problem, Sizes, Syntax, Wanted, skip_lines_while, whole_number, words};
+use super::problem::Problem;
+use super::syntax::{Entry, Sizes, Syntax, Wanted, skip_lines_while, whole_number, words};
 use crate::reader::batch::Weights;
-use crate::text::grammar::{self, parse_weight};
+use crate::recognise::marks::is_banner;
+use crate::text::grammar::parse_weight;
 use crate::text::lines::{Lines, Stop};
 use crate::text::portable::number;
+use crate::text::problem::Problem as LineProblem;
 
 const BANNER: &str = "a banner such as %%MatrixMarket matrix coordinate real general";
 const COMPLEX: &str =
@@ -21,17 +24,6 @@ const SKEW_NEGATIVE: &str = "a skew-symmetric matrix has negative entries, and t
 const SKEW_UNDIRECTED: &str = "the two directions of an edge have opposite weights in a skew-symmetric matrix, \
                                so it is not undirected; leave out --undirected, and use a program that keeps \
                                to the direction of edges";
-
-/// Whether there is a banner among the comments that open `top`, the start of a file.
-pub(crate) fn has_banner(top: &[u8]) -> bool {
-    top.split(|&byte| byte == b'\n').take_while(|line| MatrixMarket::is_comment(line)).any(is_banner)
-}
-
-/// Some published files have one percent sign where the format has two.
-fn is_banner(line: &[u8]) -> bool {
-    let is_keyword = |word: &[u8]| word.eq_ignore_ascii_case(b"MatrixMarket");
-    matches!(words(line).next(), Some([b'%', b'%', word @ ..] | [b'%', word @ ..]) if is_keyword(word))
-}
 
 pub(super) struct MatrixMarket {
     has_values: bool,
@@ -73,7 +65,7 @@ impl MatrixMarket {
     }
 
     /// An entry of a pattern has the value 1, which needs storing only if its mirror image is to be -1.
-    fn weight(&self, value: Option<&[u8]>) -> Result<Option<f64>, grammar::Problem> {
+    fn weight(&self, value: Option<&[u8]>) -> Result<Option<f64>, LineProblem> {
         match value {
             _ if self.weights == Weights::Ignored => Ok(None),
             Some(value) => parse_weight(value, self.weights).map(Some),
@@ -115,7 +107,7 @@ impl Syntax for MatrixMarket {
         Some((([row, column], self.weight(value).ok()?), rest.strip_prefix(b"\n")?))
     }
 
-    fn parse_entry(&self, line: &[u8]) -> Result<Entry, grammar::Problem> {
+    fn parse_entry(&self, line: &[u8]) -> Result<Entry, LineProblem> {
         let mut words = words(line);
         let mut index = || words.next().and_then(whole_number);
         match (index(), index(), words.next(), words.next()) {
@@ -136,4 +128,9 @@ impl Syntax for MatrixMarket {
     fn mirror_factor(&self) -> Option<f64> {
         self.mirror_factor
     }
+}
+
+/// Whether there is a banner among the comments that open `top`, the start of a file.
+pub(crate) fn has_banner(top: &[u8]) -> bool {
+    top.split(|&byte| byte == b'\n').take_while(|line| MatrixMarket::is_comment(line)).any(is_banner)
 }

@@ -7,20 +7,24 @@
 
 pub(crate) mod dimacs;
 pub(crate) mod matrix_market;
+pub(super) mod problem;
+mod syntax;
 
 use std::ops::{ControlFlow, Range};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use memchr::memchr;
+use syntax::{Entry, Sizes, Syntax, skip_lines_while};
+pub(crate) use syntax::{Wanted, whole_number, words};
 
-use super::grammar::{self, BadLine, excerpt};
-use super::lines::{Lines, Stop};
+use self::problem::Problem;
+use super::lines::{BYTE_ORDER_MARK, Lines, Stop};
+use super::problem::{BadLine, Problem as LineProblem};
 use super::stream::Stream;
-use super::{BYTE_ORDER_MARK, explain, read_rows, skip_to};
-use crate::file::InputFile;
+use super::{explain, read_rows, skip_to};
 use crate::file::encoding::Encoding;
-use crate::reader::batch::{BATCH_ROWS, Batch, Content, Rows, Sink, Weights};
-use crate::recognise::extension;
+use crate::file::{InputFile, extension};
+use crate::reader::batch::{BATCH_ROWS, Batch, Content, Rows, Sink};
 use crate::{Error, Result};
 
 /// Beyond this many vertices that no entry can name, N is taken for a mistake: listing them might never end.
@@ -28,77 +32,6 @@ const MOST_ISOLATED: u64 = 1 << 32;
 /// Two digits, a space and a newline.
 const LEAST_ENTRY_BYTES: u64 = 4;
 const COUNT_ADVICE: &str = "if it is truncated, copy it again, and if it was edited, correct that line";
-
-#[derive(Debug, PartialEq, thiserror::Error)]
-pub(super) enum Problem {
-    #[error("expected {expected}, not {found:?}; {advice}")]
-    Unexpected { expected: &'static str, found: String, advice: &'static str },
-    #[error("{vertices} vertices are too many for {entries} edges; correct this line")]
-    TooManyVertices { vertices: u64, entries: u64 },
-    #[error("there is no vertex {id}: the file declares 1 to {vertices}; correct this line or that number")]
-    Undeclared { id: u64, vertices: u64 },
-    #[error(
-        "the matrix has {rows} rows and {columns} columns, and only a square matrix is a graph; if it is \
-         bipartite, write a list of edges in which rows and columns have different ids"
-    )]
-    NotSquare { rows: u64, columns: u64 },
-    #[error("{0}")]
-    Unsuitable(&'static str),
-}
-
-impl Problem {
-    fn unexpected(expected: &'static str, line: &[u8], advice: &'static str) -> Problem {
-        Problem::Unexpected { expected, found: excerpt(line.trim_ascii_end()), advice }
-    }
-
-    fn at(self, offset: u64) -> Stop {
-        Stop::Line { offset, problem: self.into() }
-    }
-}
-
-/// What the job wants from the file.
-#[derive(Clone, Copy)]
-pub(crate) struct Wanted<'a> {
-    pub(crate) weights: Weights,
-    /// Whether the job adds the reverse of every edge that it is given.
-    pub(crate) is_undirected: bool,
-    /// Set if the file's entries are given with their mirror images.
-    pub(crate) has_mirrored: &'a AtomicBool,
-}
-
-/// The ends and the weight of one entry.
-type Entry = ([u64; 2], Option<f64>);
-
-/// How one format is written. A value of it holds what the top of one file says about the entries.
-trait Syntax: Sized {
-    /// The format's word for its entries, in the plural.
-    const ENTRIES: &str;
-    /// The format's name for the line that declares the sizes.
-    const SIZE_LINE: &str;
-    /// The byte that starts a comment.
-    const COMMENT: u8;
-
-    /// Reads up to the line of sizes.
-    fn read_preamble(lines: &mut Lines<'_>, wanted: Wanted) -> Result<Self, Stop>;
-    fn parse_sizes(line: &[u8]) -> Result<Sizes, Problem>;
-    /// Parses an entry in its most common spelling, and also gives the text after its line.
-    fn parse_common_entry<'a>(&self, text: &'a [u8]) -> Option<(Entry, &'a [u8])>;
-    /// Parses any line that is not a comment.
-    fn parse_entry(&self, line: &[u8]) -> Result<Entry, grammar::Problem>;
-    /// Whether entries commonly start with this byte. No comment or blank line may start with it.
-    fn starts_entry(byte: u8) -> bool;
-    /// If each entry off the diagonal also stands for the reverse edge, the factor that gives its weight.
-    fn mirror_factor(&self) -> Option<f64>;
-
-    fn is_comment(line: &[u8]) -> bool {
-        line.trim_ascii_start().first().is_none_or(|&first| first == Self::COMMENT)
-    }
-}
-
-struct Sizes {
-    vertices: u64,
-    entries: u64,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Declared {
@@ -194,13 +127,6 @@ fn read_top<S: Syntax>(lines: &mut Lines<'_>, wanted: Wanted) -> Result<(S, Size
     Ok((syntax, sizes))
 }
 
-fn skip_lines_while(lines: &mut Lines<'_>, is_skipped: impl Fn(&[u8]) -> bool) -> Result<(), Stop> {
-    while !lines.peek_line()?.is_empty() && is_skipped(lines.peek_line()?) {
-        lines.skip_line()?;
-    }
-    Ok(())
-}
-
 /// Reads the lines that start before `end`, and counts their entries. Gives `None` if the sink had enough.
 fn read_entries<S: Syntax>(
     syntax: &S,
@@ -248,7 +174,7 @@ fn parse_lines<S: Syntax>(syntax: &S, sizes: &Sizes, text: &[u8], rows: &mut Row
 }
 
 /// Takes the first line off `rest`, and gives its entry unless it is a comment.
-fn take_line<S: Syntax>(syntax: &S, rest: &mut &[u8]) -> Result<Option<Entry>, grammar::Problem> {
+fn take_line<S: Syntax>(syntax: &S, rest: &mut &[u8]) -> Result<Option<Entry>, LineProblem> {
     if let Some((entry, after)) = syntax.parse_common_entry(rest) {
         *rest = after;
         return Ok(Some(entry));
@@ -310,13 +236,4 @@ fn list_vertices(places: Range<u64>, sink: &mut Sink<'_>) {
         let ids: Vec<u64> = (first..places.end).take(BATCH_ROWS).map(|place| place + 1).collect();
         sink(Batch::Vertices(&ids))
     });
-}
-
-pub(crate) fn words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
-    line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty())
-}
-
-/// Parses a size or an index, which unlike an id cannot be negative.
-pub(crate) fn whole_number(word: &[u8]) -> Option<u64> {
-    str::from_utf8(word).ok()?.parse().ok()
 }

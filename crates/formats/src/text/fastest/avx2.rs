@@ -11,7 +11,8 @@
 use std::arch::x86_64::*;
 
 use crate::reader::batch::{Rows, check_weight, set_weight};
-use crate::text::grammar::{BadLine, Grammar};
+use crate::text::grammar::Grammar;
+use crate::text::problem::BadLine;
 
 /// The bytes that are searched for newlines at a time.
 const STRETCH_BYTES: usize = 4096;

@@ -5,8 +5,9 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 
-use super::grammar::{BadLine, Grammar};
+use super::grammar::Grammar;
 use super::portable;
+use super::problem::BadLine;
 use crate::reader::batch::Rows;
 
 /// Parses one or more of the whole lines in `text`, while `rows` has room, and returns their bytes.

@@ -11,8 +11,8 @@ use lockstep_protocol::{
 use lockstep_store::{Owned, Store};
 use parking_lot::Mutex;
 
+use super::examination::{Examination, TIDYING_PATIENCE, within};
 use super::progress::Activity;
-use super::{Examination, TIDYING_PATIENCE, within};
 use crate::args::DoctorArgs;
 use crate::display;
 

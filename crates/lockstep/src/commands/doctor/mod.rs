@@ -5,76 +5,30 @@
 //! them all and keeps the report up to date. The main thread only shows progress and watches the clock.
 
 mod cluster;
+mod examination;
 mod progress;
+mod report;
 mod text;
 
 use std::hash::{BuildHasher, RandomState};
-use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use lockstep_protocol::{CheckupStep, JobId, JobStatus, MachineFault, Measurements, Problem, Times};
+use examination::{Examination, LONGEST_RESERVE, Stop, TIDYING_PATIENCE, WATCH_INTERVAL, within};
+use lockstep_protocol::{JobId, Times};
 use lockstep_store::{Store, start_thread};
 use parking_lot::Mutex;
-use serde::Serialize;
+use report::StoreReport;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use self::progress::{Activity, Progress};
+use self::progress::Progress;
 use crate::args::DoctorArgs;
 use crate::display;
 
 const STORE_PATIENCE: Duration = Duration::from_secs(30);
 const LATENCY_REQUESTS: usize = 9;
-const WATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// The checkup must end a fifth of the time limit early, but by no more than this. The first half of that reserve
-/// is for hearing of its end, and the second for cancelling it if we do not.
-const LONGEST_RESERVE: Duration = Duration::from_secs(5);
-/// For cancelling after an interrupt, and for deleting. The coordinator sees either through without us.
-const TIDYING_PATIENCE: Duration = Duration::from_secs(10);
-
-/// What `--json` shows. The field names are a public interface.
-#[derive(Default, Serialize)]
-struct Report {
-    healthy: bool,
-    problems: Vec<Problem>,
-    /// `None` if the store is of no use.
-    store: Option<StoreReport>,
-    /// `None` if no checkup was submitted.
-    job: Option<JobId>,
-    /// `None` unless every link carried data.
-    cluster: Option<Measurements>,
-    /// The machines whose links are slow or lossy. Each is also among the problems.
-    machines: Vec<MachineFault>,
-    /// Of all packets between machines, if there were any.
-    retransmitted_share: Option<f64>,
-    /// The steps of the checkup that were not finished, in their order.
-    unfinished: Vec<String>,
-}
-
-/// Of a store whose create is atomic, as seen from here.
-#[derive(Serialize)]
-struct StoreReport {
-    small_writes: Option<Times>,
-    small_reads: Option<Times>,
-}
-
-/// All that is known so far.
-#[derive(Default)]
-struct Examination {
-    /// It lacks what `status` has, until [`Examination::into_report`].
-    report: Report,
-    /// The newest status of the checkup.
-    status: Option<JobStatus>,
-    activity: Activity,
-}
-
-/// Why the doctor stopped before the examination was over.
-enum Stop {
-    TimeLimit,
-    Interrupt,
-}
 
 pub fn doctor(args: DoctorArgs) -> Result<()> {
     let (began, interrupted) = (Instant::now(), catch_signals()?);
@@ -124,39 +78,6 @@ fn examine(args: &DoctorArgs, time_left: impl Fn() -> Duration, shared: &Mutex<E
     cluster::check(args, id, time_left, shared)
 }
 
-impl Examination {
-    fn has_checkup_ended(&self) -> bool {
-        self.status.as_ref().is_some_and(|status| status.state.has_ended())
-    }
-
-    fn into_report(self, args: &DoctorArgs, stop: Option<Stop>, error: Option<anyhow::Error>) -> Report {
-        // Only the tidying was cut short if the checkup had ended.
-        let stop = stop.filter(|_| !self.has_checkup_ended());
-        let Examination { mut report, status, activity } = self;
-        let checkup = status.and_then(|status| status.checkup).unwrap_or_default();
-        let steps = CheckupStep::all(&args.exchange_bytes).into_iter();
-        report.unfinished = steps.skip(checkup.position.steps_done as usize).map(text::step).collect();
-        report.cluster = checkup.measurements;
-        report.problems.extend(checkup.problems);
-        let problem =
-            |fault: &MachineFault| Problem { workers: fault.workers.clone(), text: text::machine(fault) };
-        report.problems.extend(checkup.machines.iter().map(problem));
-        (report.machines, report.retransmitted_share) = (checkup.machines, checkup.retransmitted_share);
-        let doing = activity.describe(args);
-        let why_stopped = stop.or(checkup.is_out_of_time.then_some(Stop::TimeLimit)).map(|stop| match stop {
-            Stop::Interrupt => format!("the doctor was interrupted while {doing}"),
-            Stop::TimeLimit => {
-                let limit = humantime::format_duration(args.time_limit);
-                format!("the time limit of {limit} ran out while {doing}; {}", activity.advice())
-            }
-        });
-        let texts = why_stopped.into_iter().chain(error.map(|error| format!("{error:#}")));
-        report.problems.extend(texts.map(|text| Problem { workers: Vec::new(), text }));
-        report.healthy = report.problems.is_empty();
-        report
-    }
-}
-
 /// A second signal ends the process at once.
 fn catch_signals() -> Result<Arc<AtomicBool>> {
     let interrupted = Arc::default();
@@ -181,14 +102,4 @@ fn try_store(url: &str, ignore_fstab: bool, id: &JobId) -> Result<StoreReport> {
     })?;
     let (writes, reads) = samples?.into_iter().unzip();
     Ok(StoreReport { small_writes: Times::of(writes), small_reads: Times::of(reads) })
-}
-
-/// Leaves `work` behind if it takes longer.
-fn within<T: Send + 'static>(
-    patience: Duration,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> io::Result<Option<T>> {
-    let (sender, outcome) = mpsc::channel();
-    start_thread("within", move || sender.send(work()))?;
-    Ok(outcome.recv_timeout(patience).ok())
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::HumanBytes;
 use lockstep_protocol::{Bandwidth, CheckupStep, Comparison, Exchange, MachineFault, Measurements, Times};
 
-use super::Report;
+use super::report::Report;
 use crate::display::table;
 
 const MOST_NAMES: usize = 4;

@@ -1,0 +1,82 @@
+//! The leader's state as a request may read it, and the statuses that are made from it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use lockstep_protocol::{
+    Attempt, ClusterStatus, JobStatus, OlderJobs, Usage, WorkerBuild, WorkerInfo, WorkerStatus,
+};
+
+use super::held;
+use crate::config::Config;
+use crate::coordinator::retention::Retention;
+use crate::describe;
+use crate::job::Job;
+use crate::job::history::Historian;
+use crate::ledger::{JobRecord, Ledger};
+use crate::membership::Membership;
+
+/// The cluster's status is copied for every reader, so it only counts the ended jobs beyond these.
+const MOST_ENDED_JOBS_LISTED: usize = 300;
+
+/// What the leader knows beyond the ledger.
+pub(crate) struct View<'a> {
+    pub config: &'a Config,
+    pub membership: &'a Membership,
+    pub jobs: &'a [Job],
+    pub retention: &'a Retention,
+    /// Of jobs that have just ended.
+    pub historians: &'a [Historian],
+    pub in_doubt: bool,
+    pub peak_store_transfers: u32,
+}
+
+impl View<'_> {
+    pub(super) fn job(&self, record: &JobRecord) -> JobStatus {
+        let open = self.jobs.iter().find(|job| *job.id() == record.id);
+        let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
+        let status = held::shown(record, status);
+        // A job that has ended before a migration has these in its status alone.
+        let build = record.start.as_ref().map(|start| start.build).or(status.build);
+        let reading = record.start.as_ref().map_or(&status.reading, |start| &start.reading).clone();
+        describe(
+            &record.spec,
+            JobStatus { attempt: status.attempt.max(Attempt(1)), build, reading, ..status },
+        )
+    }
+
+    pub(super) fn cluster(&self, ledger: &Ledger) -> ClusterStatus {
+        let job_of: BTreeMap<_, _> = ledger
+            .open_records()
+            .flat_map(|job| job.seats().iter().map(|seat| (seat.worker.incarnation, &job.id)))
+            .collect();
+        let worker_status = |worker: &WorkerInfo| WorkerStatus {
+            name: worker.name.clone(),
+            address: worker.address.clone(),
+            machine: worker.machine.clone(),
+            threads: worker.threads,
+            memory_bytes: worker.memory_bytes,
+            build: worker.build,
+            job: job_of.get(&worker.incarnation).map(|id| (*id).clone()),
+        };
+        let mut records: Vec<&JobRecord> =
+            ledger.jobs.values().filter(|job| !self.retention.has_expired(job)).collect();
+        records.sort_by_key(|record| record.ended_at_position.map(Reverse));
+        let listed = records.len().min(ledger.open_jobs.len() + MOST_ENDED_JOBS_LISTED);
+        let mut older_jobs = OlderJobs::default();
+        records.drain(listed..).for_each(|record| older_jobs.add(&record.tally.status));
+        records.sort_by_key(|record| record.number);
+        let refused =
+            self.membership.refused().map(|(name, build)| WorkerBuild { name: name.to_owned(), build });
+        ClusterStatus {
+            build: self.config.build,
+            refused_workers: refused.collect(),
+            workers: self.membership.joined().map(worker_status).collect(),
+            jobs: records.into_iter().map(|record| self.job(record)).collect(),
+            older_jobs,
+            peak_store_transfers: self.peak_store_transfers,
+            // Only the driver can know.
+            coordinator: Usage::default(),
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The manifest of a prepared graph, which lists its files.
+
+use lockstep_protocol::{PartitionId, PreparedGraph};
+use serde::{Deserialize, Serialize};
+
+use crate::IdType;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub(super) id: String,
+    pub(super) graph: PreparedGraph,
+    pub(super) ids: IdType,
+    /// Whether some edges are the mirror images of a symmetric matrix's entries, which `--undirected` must not double.
+    pub(super) has_mirrored_entries: bool,
+    pub(super) files: Vec<File>,
+}
+
+impl Manifest {
+    /// Whether its files could hold what it counts. The coordinator allocates by those counts.
+    pub(super) fn is_sound(&self) -> bool {
+        let (mut partitions, mut runs) = (0, 0);
+        for file in &self.files {
+            match &file.holds {
+                Holds::Partitions(held) => partitions += held.len(),
+                Holds::Strings(held) => runs += held.len(),
+                Holds::Edges { sections, rows } if *sections.max(rows) > file.bytes => return false,
+                Holds::Edges { .. } | Holds::Survey => {}
+            }
+        }
+        partitions == self.graph.partitions as usize && [0, partitions].contains(&runs)
+    }
+}
+
+/// One of a prepared graph's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct File {
+    pub name: String,
+    pub(super) bytes: u64,
+    pub(super) holds: Holds,
+    /// Only its writer knows this, for the commit. Readers check each piece.
+    #[serde(skip)]
+    pub(super) checksum: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Holds {
+    Survey,
+    Partitions(Vec<PartitionId>),
+    /// The sections are keyed from 0, and each is some whole chunks.
+    Edges {
+        sections: u64,
+        rows: u64,
+    },
+    Strings(Vec<PartitionId>),
+}

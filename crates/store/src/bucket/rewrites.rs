@@ -1,0 +1,143 @@
+//! Requests that `object_store` lacks. Each is made by rewriting one of its own on the way to the server.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
+use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
+use object_store::signer::Url;
+use object_store::{Attribute, GetResult};
+use parking_lot::Mutex;
+
+/// On Azure, how far the copy that makes this object has come. The library drops that header, so it is passed
+/// up as metadata.
+pub(super) fn copy_status(reply: &GetResult) -> Option<&str> {
+    reply.attributes.get(&Attribute::Metadata("lockstepcopy".into())).map(AsRef::as_ref)
+}
+
+/// This travels in the extensions of the library's request.
+#[derive(Clone)]
+pub(super) struct PageRequest {
+    pub(super) query: Vec<(&'static str, String)>,
+    pub(super) credentials: AwsCredentialProvider,
+    pub(super) reply: Arc<Mutex<Bytes>>,
+}
+
+impl PageRequest {
+    /// Replaces the request's query, and its signature if it has one.
+    pub async fn rewrite(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
+        let mut url = Url::parse(&request.uri().to_string()).map_err(unsendable)?;
+        url.query_pairs_mut().clear().extend_pairs(&self.query);
+        *request.uri_mut() = url.as_str().parse().map_err(unsendable)?;
+        sign_again(request, &self.credentials).await
+    }
+
+    /// Keeps the body of a successful reply, and gives the library an empty listing in its place.
+    pub async fn take_reply(&self, reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+        if !reply.status().is_success() {
+            return Ok(reply);
+        }
+        let body = reply.into_body().bytes().await?;
+        *self.reply.lock() = body;
+        Ok(HttpResponse::new(Bytes::from("<ListBucketResult/>").into()))
+    }
+}
+
+/// Replaces the signature of a request to S3, if it has one.
+pub(super) async fn sign_again(
+    request: &mut HttpRequest,
+    credentials: &AwsCredentialProvider,
+) -> Result<(), HttpError> {
+    // The header ends its credential with `/REGION/SERVICE/aws4_request`, and has no later slash.
+    if let Some(signature) = request.headers_mut().remove("authorization")
+        && let [.., region, service, _] =
+            Vec::from_iter(signature.to_str().map_err(unsendable)?.split('/'))[..]
+    {
+        // On S3 Express the library signs with a session's keys, which it keeps to itself. That service also takes
+        // the user's own keys, under another name.
+        let is_express = request.headers_mut().remove("x-amz-s3session-token").is_some();
+        let service = if is_express { "s3express" } else { service };
+        let credential = credentials.get_credential().await.map_err(unsendable)?;
+        AwsAuthorizer::new(&credential, service, region).try_authorize(request, None).map_err(unsendable)?;
+    }
+    Ok(())
+}
+
+pub(super) fn unsendable(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, cause)
+}
+
+pub(super) const NO_OBJECTS_TAG: &str = "\"00000000000000000000000000000000\"";
+
+/// This travels in the extensions of the library's request.
+#[derive(Clone)]
+pub(super) struct Deletion {
+    pub(super) s3_credentials: Option<AwsCredentialProvider>,
+    pub(super) azure_credentials: Option<AzureCredentialProvider>,
+    pub(super) generation: String,
+}
+
+impl Deletion {
+    pub async fn rewrite(&self, request: &mut HttpRequest) -> Result<(), HttpError> {
+        *request.method_mut() = "DELETE".parse().expect("that is a method");
+        if let Some(credentials) = &self.s3_credentials {
+            return sign_again(request, credentials).await;
+        }
+        let Some(credentials) = &self.azure_credentials else {
+            request.headers_mut().remove("if-match");
+            let generation = self.generation.parse().map_err(unsendable)?;
+            request.headers_mut().insert("x-goog-if-generation-match", generation);
+            return Ok(());
+        };
+        // Of Azure's kinds of credentials, only the account's key signs the method.
+        let signature = request.headers().get("authorization").and_then(|it| it.to_str().ok());
+        let account =
+            signature.and_then(|it| Some(it.strip_prefix("SharedKey ")?.split_once(':')?.0.to_owned()));
+        let Some(account) = account else { return Ok(()) };
+        request.headers_mut().remove("authorization");
+        let credential = credentials.get_credential().await.map_err(unsendable)?;
+        AzureAuthorizer::new(&credential, &account).try_authorize(request).map_err(unsendable)
+    }
+
+    /// Gives the library the description of an empty object in place of a reply that succeeds.
+    pub fn take_reply(reply: HttpResponse) -> HttpResponse {
+        if !reply.status().is_success() {
+            return reply;
+        }
+        let mut description = HttpResponse::new(Bytes::new().into());
+        let date = "Thu, 01 Jan 1970 00:00:00 GMT";
+        for (name, value) in [("content-length", "0"), ("etag", NO_OBJECTS_TAG), ("last-modified", date)] {
+            description.headers_mut().insert(name, object_store::HeaderValue::from_static(value));
+        }
+        description
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::StaticCredentialProvider;
+    use object_store::aws::AwsCredential;
+
+    use super::*;
+    use crate::bucket::runtime::runtime;
+
+    #[test]
+    fn a_listing_on_s3_express_is_not_sent_with_one_keys_token_and_anothers_signature() {
+        let own = AwsCredential { key_id: "own".into(), secret_key: "secret".into(), token: None };
+        let credentials = Arc::new(StaticCredentialProvider::new(own));
+        let page = PageRequest { query: Vec::new(), credentials, reply: Arc::default() };
+        let mut request = HttpRequest::new(Bytes::new().into());
+        *request.uri_mut() = "https://bucket.example/".parse().unwrap();
+        let signature = "AWS4-HMAC-SHA256 Credential=session/20260101/north/s3/aws4_request, Signature=0";
+        request.headers_mut().insert("authorization", signature.parse().unwrap());
+        request.headers_mut().insert("x-amz-s3session-token", "token".parse().unwrap());
+        runtime().unwrap().block_on(page.rewrite(&mut request)).unwrap();
+        let signature = request.headers()["authorization"].to_str().unwrap();
+        assert!(
+            signature.contains("Credential=own/") && signature.contains("/north/s3express/"),
+            "{signature}"
+        );
+        assert!(!request.headers().contains_key("x-amz-s3session-token"));
+    }
+}

@@ -1,0 +1,40 @@
+//! Sorts a file system's errors by remedy.
+
+use std::io;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use crate::Error;
+
+pub(super) fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+pub(super) fn read_error(file: &Path, error: io::Error) -> Error {
+    if is_absence(&error) || error.kind() == ErrorKind::IsADirectory {
+        return Error::not_found(&file.to_string_lossy());
+    }
+    io_error("read", file, error)
+}
+
+/// Whatever is not known to be permanent may pass: a full disk, a mount that has gone away, a folder
+/// that was deleted during a write.
+pub(super) fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
+    let message = format!("cannot {action} {}: {error}", file.display());
+    match error.kind() {
+        ErrorKind::CrossesDevices => Error::Refused(format!(
+            "{message}; results are linked into place from beside their folder, so that folder cannot \
+             be a mount point or a link to another disk: try a folder inside it"
+        )),
+        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
+            Error::Refused(format!("{message}; check the rights of the user that runs Lockstep there"))
+        }
+        ErrorKind::FileTooLarge => Error::too_large(&message),
+        ErrorKind::NotADirectory
+        | ErrorKind::IsADirectory
+        | ErrorKind::InvalidFilename
+        | ErrorKind::InvalidInput
+        | ErrorKind::Unsupported => Error::Refused(message),
+        _ => Error::Unavailable(message),
+    }
+}
