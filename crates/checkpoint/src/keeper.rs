@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     CheckpointName, ErasureCode, FileName, FileOrders, Fragment, KeptCheckpoint, KeptFiles, Protect, Rank,
-    Reached, SegmentName, TransferFailure, Upload,
+    Reached, ScratchDisk, SegmentName, TransferFailure, Upload,
 };
 
 /// The first pause before an order is carried out again. After a success it gives the reports time to reach the leader.
@@ -38,6 +38,8 @@ pub enum Event {
     InTheWay(Vec<CheckpointName>),
     /// The scan has found how far the previous process had come.
     ReachedBefore(Reached),
+    /// The disk has been measured, as it is every second. Only the kept files count as the worker's own.
+    Measured(ScratchDisk),
     /// The scan at start-up has told of all files.
     Scanned,
     /// A transfer has ended. An upload that has succeeded gives the segment's size.
@@ -116,6 +118,7 @@ impl Keeper {
                 self.refusal = Some(("messages need its disk".to_owned(), now + LONGEST_PAUSE));
             }
             Event::ReachedBefore(reached) => self.reached_before = Some(reached),
+            Event::Measured(_) => {}
             Event::Scanned => self.is_scanned = true,
             Event::Ended(id, outcome) => {
                 if let Some((_, order)) = self.protection.take_if(|(running, _)| *running == id) {

@@ -105,6 +105,11 @@ impl Service {
         self.files.memory_bytes()
     }
 
+    /// Returns the size of the files that are on the disk.
+    pub fn disk_bytes(&self) -> u64 {
+        self.files.disk_bytes()
+    }
+
     /// Returns what this worker has sent to protect and upload checkpoints.
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Relaxed)

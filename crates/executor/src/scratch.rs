@@ -44,10 +44,11 @@ pub fn has_room_for_spools(folder: &Path) -> bool {
     !Scratch::disk_bytes(folder).is_ok_and(|(free, all)| free < margin_bytes(all))
 }
 
-/// Returns how much room the disk has for this process's pages, unless they need `least_bytes` and that is more. All else
-/// that it has there now can give way. A refusal advises what is `enough`.
+/// Returns how much room the disk has for pages and checkpoints, unless they need `least_bytes` and that is more. All else
+/// that this process has there now can give way. A refusal advises what is `enough`.
 pub fn admit(folder: &Path, least_bytes: u64, enough_bytes: u64) -> Result<u64> {
-    let room_bytes = Scratch::disk_bytes(folder).map_or(u64::MAX, |(free, _)| free + SCRATCH_USAGE.bytes());
+    let room_bytes =
+        Scratch::disk_bytes(folder).map_or(u64::MAX, |(free, _)| free + SCRATCH_USAGE.bytes_with_kept());
     if least_bytes <= room_bytes {
         return Ok(room_bytes);
     }

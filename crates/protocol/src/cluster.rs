@@ -116,9 +116,21 @@ pub struct Report {
     pub only_job: Option<JobId>,
     /// Machines in one zone may fail together, so a checkpoint's fragments are spread over the zones.
     pub zone: Option<String>,
+    /// It is `None` until the worker has measured its scratch disk.
+    pub disk: Option<ScratchDisk>,
     pub work: Option<Box<Work>>,
     /// Only the leader is sent these, and other coordinators get `None`.
     pub files: Option<Box<KeptFiles>>,
+}
+
+/// A worker's scratch disk at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScratchDisk {
+    /// Workers of one host share a disk if this number is the same.
+    pub device: u64,
+    pub free_bytes: u64,
+    /// The worker and its executor have this much there.
+    pub own_bytes: u64,
 }
 
 /// A worker's part in the latest attempt that it was given.

@@ -22,6 +22,8 @@ pub enum ToExecutor {
     /// Drop any older attempt and run this one, at this rank. Ignored unless it is newer than all before it.
     Begin(Arc<AttemptPlan>, Rank),
     Orders(Orders),
+    /// The worker's checkpoints now take so many bytes of the scratch limit.
+    KeptBytes(u64),
     /// Comes with the socket of a peer that the worker has authenticated.
     Peer(Call),
 }
@@ -75,7 +77,7 @@ pub struct Resources {
     /// The limit for the worker and its executor together.
     pub memory_bytes: u64,
     pub scratch: PathBuf,
-    /// The most that the executor may have on scratch.
+    /// The most that the worker and its executor may have on scratch together.
     pub scratch_bytes: u64,
     pub build: Build,
 }

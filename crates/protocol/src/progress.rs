@@ -209,6 +209,8 @@ pub struct Share {
     /// What the executor has on scratch, now and at most.
     pub scratch_bytes: u64,
     pub peak_scratch_bytes: u64,
+    /// Checkpoints must leave the executor this much scratch space, which it would need to plan again.
+    pub reserved_scratch_bytes: u64,
     /// Time in this attempt's supersteps that was not spent waiting for peers.
     pub busy: Duration,
     /// What that time was spent on, in units of about one edge, comparable between members.

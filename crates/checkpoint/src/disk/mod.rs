@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -34,6 +34,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const ORPHAN_DELAY: Duration = Duration::from_secs(2);
 
 const MOST_WAITING_NOTES: usize = 64;
+
+const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 
 type Chore = Box<dyn FnOnce() + Send>;
 
@@ -60,7 +62,8 @@ impl Files {
         start_thread("disk", move || queue.iter().for_each(|chore| chore()))?;
         let (space, (notes, to_note)) = (Space::new(location), mpsc::sync_channel(MOST_WAITING_NOTES));
         let files = Arc::new(Files { space: space.clone(), index: Mutex::default(), chores, notes, tell });
-        start_thread("note", move || to_note.iter().for_each(|reached| space.note(reached)))?;
+        let watched = Arc::downgrade(&files);
+        start_thread("note", move || note_and_measure(&space, &to_note, &watched))?;
         let scanner = files.clone();
         start_thread("scan", move || scanner.scan())?;
         Ok(files)
@@ -188,9 +191,28 @@ impl Files {
         self.space.memory_bytes.load(Relaxed)
     }
 
+    pub fn disk_bytes(&self) -> u64 {
+        self.space.disk_bytes.load(Relaxed)
+    }
+
     pub fn allow(&self, room: Room) {
         self.space.disk_limit_bytes.store(room.disk_bytes, Relaxed);
         self.space.memory_limit_bytes.store(room.memory_bytes, Relaxed);
+    }
+}
+
+/// Writes the `notes`, and measures the disk between them, for as long as the `files` last.
+fn note_and_measure(space: &Space, notes: &Receiver<Reached>, files: &Weak<Files>) {
+    loop {
+        space.measure().zip(files.upgrade()).inspect(|(disk, files)| (files.tell)(Event::Measured(*disk)));
+        let due = Instant::now() + MEASURING_INTERVAL;
+        while let Some(time_left) = due.checked_duration_since(Instant::now()) {
+            match notes.recv_timeout(time_left) {
+                Ok(reached) => space.note(reached),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
     }
 }
 

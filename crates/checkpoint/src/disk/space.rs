@@ -6,15 +6,15 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::Reached;
+use lockstep_protocol::{Reached, ScratchDisk};
 use parking_lot::Mutex;
-use rustix::fs::{MemfdFlags, fstatvfs, memfd_create};
+use rustix::fs::{MemfdFlags, fstatvfs, memfd_create, statvfs};
 
 use super::directory::{Directory, Location};
 
@@ -36,7 +36,7 @@ pub struct Space {
     directory: Mutex<Weak<Directory>>,
     /// The deadline of each call that is under way, by a number that only tells them apart.
     calls: Mutex<BTreeMap<u64, Instant>>,
-    disk_bytes: AtomicU64,
+    pub disk_bytes: AtomicU64,
     pub disk_limit_bytes: AtomicU64,
     pub memory_bytes: AtomicU64,
     pub memory_limit_bytes: AtomicU64,
@@ -90,6 +90,16 @@ impl Space {
     pub fn note(&self, reached: Reached) {
         let directory = self.directory.lock().upgrade();
         directory.map(|directory| self.call(0, || directory.write_note(reached)));
+    }
+
+    /// Returns `None` for a disk that does not tell its size.
+    pub fn measure(&self) -> Option<ScratchDisk> {
+        let disk = statvfs(&self.location.scratch).ok().filter(|disk| disk.f_blocks > 0)?;
+        Some(ScratchDisk {
+            device: fs::metadata(&self.location.scratch).ok()?.dev(),
+            free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
+            own_bytes: self.disk_bytes.load(Relaxed),
+        })
     }
 
     fn create_on_disk(&self, stem: &str) -> io::Result<(Place, Arc<File>)> {

@@ -46,7 +46,10 @@ impl Worker {
         let scratch = folder.path().join("scratch");
         fs::create_dir(&scratch).unwrap();
         prepare(&scratch);
-        let tell = move |event| drop(sender.send(event));
+        let tell = move |event| match event {
+            Event::Measured(_) => {}
+            event => drop(sender.send(event)),
+        };
         let service = Service::start(locate(scratch), store.clone(), "worker".into(), tell).unwrap();
         let (listener, server) = (TcpListener::bind("127.0.0.1:0").unwrap(), service.clone());
         let address = listener.local_addr().unwrap().to_string();

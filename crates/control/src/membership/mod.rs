@@ -12,6 +12,7 @@
 
 mod builds;
 mod directives;
+mod disks;
 mod machines;
 mod register;
 
@@ -20,10 +21,11 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, Build, CoordinatorId, Duty, FileOrders, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles,
-    LogEnd, Report, StoreId, Term, WorkerInfo,
+    LogEnd, Report, ScratchDisk, StoreId, Term, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
+use self::disks::Disks;
 use self::machines::Machines;
 use self::register::Register;
 use crate::action::{Action, Outbox};
@@ -91,6 +93,7 @@ pub(crate) struct Membership {
     /// The workers that speak another protocol, by name, with their build and the time of their last call.
     refused: BTreeMap<String, (Build, Tick)>,
     machines: Machines,
+    disks: Disks,
     register: Register,
 }
 
@@ -117,6 +120,7 @@ struct Contact {
     only_job: Option<JobId>,
     working_on: Option<JobKey>,
     zone: Option<String>,
+    disk: Option<ScratchDisk>,
     /// As of its last report to this leader.
     files: KeptFiles,
     told: Option<Told>,
@@ -162,6 +166,7 @@ impl Membership {
             most_workers: 0,
             refused: BTreeMap::new(),
             machines: Machines::default(),
+            disks: Disks::default(),
             register: Register::default(),
         }
     }
@@ -237,6 +242,7 @@ impl Membership {
                 only_job: None,
                 working_on: None,
                 zone: None,
+                disk: None,
                 // Its files are unknown until it reports them.
                 files: KeptFiles { is_scanning: true, ..KeptFiles::default() },
                 told: None,
@@ -291,7 +297,7 @@ impl Membership {
         if report.is_leaving && !std::mem::replace(&mut contact.is_leaving, true) {
             self.io.step_shortly();
         }
-        contact.notice = report.notice;
+        (contact.notice, contact.disk) = (report.notice, report.disk);
         contact.zone.clone_from(&report.zone);
         if let Some(files) = report.files.as_deref().filter(|&files| *files != contact.files) {
             contact.files.clone_from(files);
@@ -319,6 +325,12 @@ impl Membership {
     pub fn is_given_up(&self, worker: Incarnation) -> bool {
         let contact = self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection));
         contact.is_some_and(|contact| contact.given_up_at.is_some())
+    }
+
+    /// Returns the scratch space that a worker can count on just now, in a job of so many `members`.
+    pub fn scratch_room_bytes(&self, worker: &WorkerInfo, members: u32) -> u64 {
+        let disk = self.by_incarnation.get(&worker.incarnation).and_then(|it| self.contacts.get(it)?.disk);
+        disk.map_or(u64::MAX, |disk| self.disks.room_bytes(worker, disk, members)).min(worker.scratch_bytes)
     }
 
     pub fn has_just_died(&self, worker: Incarnation) -> bool {
@@ -350,6 +362,7 @@ impl Membership {
             outbox.push_back(Action::Close(connection));
         }
         self.forget_old_refusals();
+        self.disks.count(self.contacts.values().filter_map(|contact| Some((&contact.worker, contact.disk?))));
         self.machines.forget_old(self.io.now(), self.failure_timeout);
         if self.io.now() - self.took_lead_at > self.failure_timeout * ALOOF_TIMEOUTS {
             self.aloof.clear();

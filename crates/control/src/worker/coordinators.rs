@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, KeptFiles, Report, Term, ToCoordinator,
-    Work, WorkerInfo,
+    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, KeptFiles, Report, ScratchDisk, Term,
+    ToCoordinator, Work, WorkerInfo,
 };
 use lockstep_store::Error;
 
@@ -139,6 +139,11 @@ impl Coordinators {
     /// A large cluster has many fragments, so the news of several shares one report.
     pub fn report_files(&mut self) {
         self.has_file_news = true;
+    }
+
+    /// The next reports tell of this `disk`.
+    pub fn note_disk(&mut self, disk: ScratchDisk) {
+        self.common.disk = Some(disk);
     }
 
     pub fn announce_leaving(&mut self) {

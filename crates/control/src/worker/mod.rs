@@ -192,7 +192,7 @@ impl Worker {
             disk_bytes: self
                 .resources
                 .scratch_bytes
-                .saturating_sub(shares().map(|it| it.scratch_bytes).sum()),
+                .saturating_sub(shares().map(|it| it.scratch_bytes.max(it.reserved_scratch_bytes)).sum()),
             // The other half is left for the executor to grow into, as it does in a recovery.
             memory_bytes: self
                 .resources
@@ -323,6 +323,10 @@ impl Machine for Worker {
                 let now = self.io.clock().real;
                 self.leaves_at.get_or_insert(now + self.notice.saturating_sub(TIME_TO_EXIT));
                 self.coordinators.announce_leaving();
+            }
+            (Event::Files(keeper::Event::Measured(mut disk)), post) => {
+                disk.own_bytes += post.map_or(0, |post| post.share().scratch_bytes);
+                self.coordinators.note_disk(disk);
             }
             (Event::Files(event), _) => {
                 let (was_uploading, wants_room) =

@@ -238,6 +238,7 @@ impl Post {
         progress.trouble.take_if(|earlier| matches!(earlier, Trouble::Unreachable(_)));
         progress.trouble.get_or_insert(trouble);
         (progress.wants_permit, progress.waiting_for, progress.cannot_save) = (false, None, None);
+        progress.own.scratch_bytes = 0;
         (self.work.permit, self.has_news) = (None, true);
     }
 

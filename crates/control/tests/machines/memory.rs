@@ -170,6 +170,28 @@ fn a_job_pauses_while_the_scratch_space_of_the_survivors_cannot_hold_its_pages()
 }
 
 #[test]
+fn a_job_pauses_until_enough_is_free_on_the_disk_that_its_survivors_share() {
+    let mut world = World::with_workers(1);
+    let survivors = [(); 2].map(|()| world.add_worker_with(|config| config.machine = "shared".into()));
+    world.submit("job", spec("out", 3));
+    let need = Some(Footprint { page_bytes: 5 << 20, ..footprint(0, 1) });
+    world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = need);
+    world.advance_to(5);
+    let leave_free = |world: &mut World, mebibytes: u64| {
+        let disk = lockstep_protocol::ScratchDisk { device: 1, free_bytes: mebibytes << 20, own_bytes: 0 };
+        survivors.into_iter().for_each(|worker| world.measure_disk(worker, disk));
+        world.run(5 * SECOND);
+    };
+    // Each survivor needs 44 MiB for its 24 partitions.
+    leave_free(&mut world, 80);
+    world.kill_worker(0);
+    world.run(100 * SECOND);
+    world.assert_job(Paused, 1, "46 of 48 partitions");
+    leave_free(&mut world, 100);
+    world.assert_job(Running, 2, "");
+}
+
+#[test]
 fn the_slack_in_a_refusals_advice_leaves_out_no_worker_that_is_large_enough() {
     let mut world = World::with_workers(2);
     let small = world.add_worker_with(|config| config.memory_bytes = 50 << 20);

@@ -72,6 +72,7 @@ pub struct Pager {
     trim: OnceLock<fn()>,
     /// This much has been evicted since the heap was last trimmed.
     untrimmed_bytes: AtomicU64,
+    peak_scratch_bytes: AtomicU64,
     serials: AtomicU64,
     failed_reads: AtomicU64,
     /// The pages that are in memory, in the order in which they are evicted.
@@ -153,6 +154,7 @@ impl Pager {
             prefetcher: Arc::default(),
             trim: OnceLock::new(),
             untrimmed_bytes: 0.into(),
+            peak_scratch_bytes: 0.into(),
             serials: 0.into(),
             failed_reads: 0.into(),
             held: Mutex::default(),
@@ -199,6 +201,11 @@ impl Pager {
     /// Returns the size of the pages that are on scratch now.
     pub fn scratch_bytes(&self) -> u64 {
         self.files.iter().map(|files| files.bytes.load(Relaxed)).sum()
+    }
+
+    /// Returns the most that [`Self::scratch_bytes`] has been since this was last called.
+    pub fn take_peak_scratch_bytes(&self) -> u64 {
+        self.peak_scratch_bytes.swap(self.scratch_bytes(), Relaxed)
     }
 
     /// Takes so many `bytes` of the allowance, if that is possible by evicting pages of lower kinds.
@@ -258,6 +265,7 @@ impl Pager {
             .folder
             .write(&mut file, !kind.is_read_once(), own_bytes, |file| file.append_uncached(bytes))?;
         files.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.peak_scratch_bytes.fetch_max(self.scratch_bytes(), Relaxed);
         Ok(Place::Scratch(Arc::new(extent), self.failed_reads.load(Relaxed)))
     }
 

@@ -2,6 +2,7 @@
 //!
 //! The limit acts as a disk of that size would: a write beyond it fails as on a full disk, and the free space that
 //! callers see is no more than it leaves. So whatever gives way on a full disk gives way at the limit too.
+//! The worker's checkpoints count against the same limit.
 
 use std::io;
 use std::sync::atomic::AtomicU64;
@@ -13,6 +14,8 @@ pub static SCRATCH_USAGE: ScratchUsage = ScratchUsage::new();
 
 pub struct ScratchUsage {
     limit_bytes: AtomicU64,
+    kept_bytes: AtomicU64,
+    reserved_bytes: AtomicU64,
     bytes: AtomicU64,
     peak_bytes: AtomicU64,
     refusals: AtomicU64,
@@ -24,6 +27,8 @@ impl ScratchUsage {
         let limit_bytes = AtomicU64::new(u64::MAX);
         ScratchUsage {
             limit_bytes,
+            kept_bytes: AtomicU64::new(0),
+            reserved_bytes: AtomicU64::new(0),
             bytes: AtomicU64::new(0),
             peak_bytes: AtomicU64::new(0),
             refusals: AtomicU64::new(0),
@@ -35,8 +40,31 @@ impl ScratchUsage {
         self.limit_bytes.store(bytes, Relaxed);
     }
 
+    /// Sets how much of the limit the worker's checkpoints take.
+    pub fn set_kept(&self, bytes: u64) {
+        self.kept_bytes.store(bytes, Relaxed);
+    }
+
+    /// Sets how much of the limit the worker is asked to leave to this process, even while it uses less.
+    pub fn reserve(&self, bytes: u64) {
+        self.reserved_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn reserved_bytes(&self) -> u64 {
+        self.reserved_bytes.load(Relaxed)
+    }
+
+    fn own_limit_bytes(&self) -> u64 {
+        self.limit_bytes.load(Relaxed).saturating_sub(self.kept_bytes.load(Relaxed))
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
+    }
+
+    /// Returns what this process and the worker's checkpoints have on scratch together.
+    pub fn bytes_with_kept(&self) -> u64 {
+        self.bytes() + self.kept_bytes.load(Relaxed)
     }
 
     pub fn peak_bytes(&self) -> u64 {
@@ -56,7 +84,7 @@ impl ScratchUsage {
     /// Counts `bytes` that are about to be written, unless they would exceed the limit.
     pub fn charge(&self, bytes: u64) -> io::Result<()> {
         let limit_bytes = self.limit_bytes.load(Relaxed);
-        let add = |used: u64| Some(used + bytes).filter(|&used| used <= limit_bytes);
+        let add = |used: u64| Some(used + bytes).filter(|&used| used <= self.own_limit_bytes());
         let before = self.bytes.fetch_update(Relaxed, Relaxed, add).map_err(|_| {
             self.refusals.fetch_add(1, Relaxed);
             let why = format!("its --scratch-limit of {} MiB is used up", limit_bytes >> 20);
@@ -73,7 +101,7 @@ impl ScratchUsage {
     /// Lowers what is free on a disk, and its size, to what the limit allows.
     pub(super) fn within_limit(&self, (free_bytes, all_bytes): (u64, u64)) -> (u64, u64) {
         let limit_bytes = self.limit_bytes.load(Relaxed);
-        (free_bytes.min(limit_bytes.saturating_sub(self.bytes())), all_bytes.min(limit_bytes))
+        (free_bytes.min(self.own_limit_bytes().saturating_sub(self.bytes())), all_bytes.min(limit_bytes))
     }
 
     pub(super) fn wait_for<T>(&self, call: impl FnOnce() -> T) -> T {
@@ -97,5 +125,7 @@ mod tests {
         usage.refund(50);
         usage.charge(31).unwrap();
         assert_eq!((usage.bytes(), usage.peak_bytes()), (51, 70));
+        usage.set_kept(40);
+        assert!(usage.within_limit((1000, 2000)) == (9, 100) && usage.charge(10).is_err());
     }
 }

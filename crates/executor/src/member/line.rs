@@ -234,6 +234,7 @@ impl Line {
                 }
                 (ToExecutor::Begin(plan, rank), _) => self.begin(&mut state, job, plan, rank),
                 (ToExecutor::Orders(orders), _) => state.member.handle_orders(orders),
+                (ToExecutor::KeptBytes(bytes), _) => SCRATCH_USAGE.set_kept(bytes),
                 (ToExecutor::Peer(call), Some(socket)) => state.early_calls.push((call, socket.into())),
                 _ => {}
             }
@@ -307,6 +308,7 @@ impl Line {
             [progress.own.memory_bytes, progress.own.peak_memory_bytes] = memory::resident_and_peak_bytes();
             (progress.own.scratch_bytes, progress.own.peak_scratch_bytes) =
                 (SCRATCH_USAGE.bytes(), SCRATCH_USAGE.peak_bytes());
+            progress.own.reserved_scratch_bytes = SCRATCH_USAGE.reserved_bytes();
             let _writing = self.writing.lock();
             channel::send(worker, &progress)?;
             if last_words.is_some() {

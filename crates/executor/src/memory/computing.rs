@@ -4,7 +4,9 @@
 //! quiet supersteps are slower, then to the histories that compress values, then to the other pages, and then to addressed
 //! messages. A program that sends those as a rule keeps half for them.
 
-use lockstep_engine::{Compression, Counts, PagedPartition, Plan, PlanRoom, Result, wave_rows};
+use lockstep_engine::{
+    Compression, Counts, PagedPartition, Plan, PlanRoom, Result, SCRATCH_USAGE, wave_rows,
+};
 use lockstep_protocol::{Compress, Footprint};
 use lockstep_store::BUCKET_WRITER_BYTES;
 
@@ -48,6 +50,7 @@ impl Budget {
         survey: &Survey,
         partitions: impl Iterator<Item = &'a PagedPartition> + Clone,
     ) -> Result<PlanRoom> {
+        self.pager.take_peak_scratch_bytes();
         let estimate = self.estimate_from_partitions(assignment, survey, partitions);
         let counts = estimate.low;
         let computing = self.computing(counts);
@@ -77,6 +80,7 @@ impl Budget {
         plan: &Plan,
         wanted: Compression,
     ) -> Result<Room> {
+        SCRATCH_USAGE.reserve(self.pager.take_peak_scratch_bytes());
         let (mesh, counts) = (&assignment.mesh, Counts::of_plan(plan));
         let string_bytes =
             plan.shards.iter().map(|shard| shard.partition.strings.heap_bytes() as u64).sum::<u64>();

@@ -52,12 +52,13 @@ impl Budget {
         }
     }
 
-    /// The plan holds the vertices' ids.
+    /// The plan holds the vertices' ids. In a recovery its pages lie beside the checkpoints.
     pub(super) fn planning(&self, cuts: &Cuts, counts: Counts) -> Footprint {
         let need = self.engine_need(counts);
         let bytes = counts.resident_bytes;
         Footprint {
-            page_bytes: need.planning_page_bytes / counts.partitions,
+            page_bytes: (need.planning_page_bytes + self.snapshot_bytes(counts) * LEAST_KEPT_SNAPSHOTS)
+                / counts.partitions,
             ..Footprint::in_memory(
                 self.fixed_bytes() + self.builder_bytes(cuts) + need.hub_bytes,
                 bytes / counts.partitions,

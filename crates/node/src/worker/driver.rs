@@ -146,7 +146,12 @@ impl Driver<Worker> for WorkerDriver {
                 self.files.allow(worker.room_for_files(self.files.memory_bytes()));
                 match event {
                     Event::Closed(id) => self.outlets.close(id),
-                    Event::Progress(id, _) => self.update_credentials(id),
+                    Event::Progress(id, _) => {
+                        self.update_credentials(id);
+                        if let Some(executor) = self.executors.get_mut(&id) {
+                            executor.update_kept_bytes(self.files.disk_bytes());
+                        }
+                    }
                     _ => {}
                 }
                 Some(event)

@@ -24,6 +24,8 @@ pub(super) struct Executor {
     outlet: Sender<(ToExecutor, Option<OwnedFd>)>,
     /// The credentials that it was last sent.
     credentials: Option<Credentials>,
+    /// The size of the worker's checkpoints that it was last sent.
+    kept_bytes: u64,
 }
 
 impl Executor {
@@ -44,8 +46,12 @@ impl Executor {
             })
         };
         let (outlet, outgoing) = mpsc::channel();
-        let executor =
-            Executor { child: Arc::new(Mutex::new(Some(command.spawn()?))), outlet, credentials: None };
+        let executor = Executor {
+            child: Arc::new(Mutex::new(Some(command.spawn()?))),
+            outlet,
+            credentials: None,
+            kept_bytes: 0,
+        };
 
         let child = executor.child.clone();
         spawn("from-executor", move || {
@@ -78,6 +84,13 @@ impl Executor {
         if self.credentials.as_ref() != Some(credentials) {
             self.credentials = Some(credentials.clone());
             self.send(ToExecutor::Credentials(credentials.clone()), None);
+        }
+    }
+
+    /// Sends the size of the worker's checkpoints if that has changed.
+    pub fn update_kept_bytes(&mut self, bytes: u64) {
+        if std::mem::replace(&mut self.kept_bytes, bytes) != bytes {
+            self.send(ToExecutor::KeptBytes(bytes), None);
         }
     }
 

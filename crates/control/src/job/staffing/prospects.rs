@@ -23,7 +23,7 @@ pub(in crate::job) enum Staffing {
 }
 
 pub(in crate::job) fn first_roster(start: &Start, free: &[&WorkerInfo]) -> Roster {
-    let Ok(team) = team::assemble((start, false), None, &[], free.to_vec(), |_| true) else {
+    let Ok(team) = team::assemble((start, false), (None, &|_| u32::MAX), &[], free.to_vec(), |_| true) else {
         unreachable!("admission has counted the workers, and nothing is known of the job's memory")
     };
     let seat =
@@ -69,7 +69,12 @@ impl<'a> Prospects<'a> {
     /// Gives the most partitions that a move may leave a worker with. A move is optional, so it leaves some slack.
     pub fn room_of(&self, worker: &WorkerInfo) -> u32 {
         let memory_bytes = placement::usable_bytes(worker) - worker.memory_bytes / 10;
-        placement::capacity_within(self.footprint, memory_bytes, worker.scratch_bytes / 10 * 9)
+        placement::capacity_within(self.footprint, memory_bytes, self.scratch_bytes_of(worker) / 10 * 9)
+    }
+
+    /// Returns the scratch space that the job can count on at a worker just now.
+    pub(super) fn scratch_bytes_of(&self, worker: &WorkerInfo) -> u64 {
+        self.context.membership.scratch_room_bytes(worker, self.record.started().workers)
     }
 
     /// Gives a worker's seat in the next attempt.
@@ -112,9 +117,16 @@ impl<'a> Prospects<'a> {
     pub(super) fn team(&self, is_eligible: impl Fn(&WorkerInfo) -> bool) -> Result<Team<'a>, Shortage> {
         let (start, old_ranks) =
             (self.record.started(), team::old_ranks(self.record, self.attempt, self.context));
+        let capacity = |worker: &WorkerInfo| {
+            placement::capacity_within(
+                self.footprint,
+                placement::usable_bytes(worker),
+                self.scratch_bytes_of(worker),
+            )
+        };
         team::assemble(
             (start, self.may_grow()),
-            self.footprint,
+            (self.footprint, &capacity),
             &old_ranks,
             self.context.free.clone(),
             is_eligible,

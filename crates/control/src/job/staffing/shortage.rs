@@ -35,7 +35,10 @@ impl Shortage {
                 // The best team that the job could hope for, if those that it lacks are as large as the largest.
                 let most = if prospects.may_grow() { known.len().min(start.partitions as usize) } else { 0 };
                 known.resize(most.max(start.workers as usize), known[0]);
-                let need = describe_need(start, footprint, known[0]);
+                let scratch_bytes =
+                    context.membership.joined_for(record).map(|it| prospects.scratch_bytes_of(it)).max();
+                let scratch_bytes = scratch_bytes.unwrap_or(u64::MAX).min(known[0].scratch_bytes);
+                let need = describe_need(start, footprint, &WorkerInfo { scratch_bytes, ..known[0].clone() });
                 let capacities = known.iter().map(|worker| capacity(Some(footprint), worker));
                 if is_too_large && !are_enough(start, capacities) && !awaits_absentees {
                     return Staffing::Impossible(format!(

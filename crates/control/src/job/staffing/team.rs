@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_protocol::{Footprint, PartitionId, Rank, WorkerInfo};
 
-use super::placement::{self, Candidate, are_enough, capacity, usable_bytes};
+use super::placement::{self, Candidate, are_enough, usable_bytes};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
@@ -69,10 +69,13 @@ pub(super) fn old_ranks<'a>(
 /// In the order of the new ranks.
 pub(super) type Team<'a> = Vec<(&'a WorkerInfo, Candidate)>;
 
+/// Returns how many partitions a worker has room for just now.
+type Capacity<'a> = &'a dyn Fn(&WorkerInfo) -> u32;
+
 /// A job that `may_grow` gets more workers than it began with, if it needs their memory.
 pub(super) fn assemble<'a>(
     (start, may_grow): (&Start, bool),
-    footprint: Option<Footprint>,
+    (footprint, capacity): (Option<Footprint>, Capacity),
     old_ranks: &[OldRank<'a>],
     mut spares: Vec<&'a WorkerInfo>,
     is_eligible: impl Fn(&WorkerInfo) -> bool,
@@ -85,7 +88,7 @@ pub(super) fn assemble<'a>(
                 && worker.scratch_bytes >= old.worker.scratch_bytes
         });
         let proven = if is_proven { held.len() as u32 } else { 0 };
-        Candidate { held, copies: Vec::new(), capacity: capacity(footprint, worker).max(proven) }
+        Candidate { held, copies: Vec::new(), capacity: capacity(worker).max(proven) }
     };
     spares.retain(|spare| spare.build == start.build && is_eligible(spare));
     let mut namesakes: BTreeMap<&str, &WorkerInfo> =
@@ -119,7 +122,7 @@ pub(super) fn assemble<'a>(
     {
         team.push((spare, candidate(spare, None)));
     }
-    trade_up(start, footprint, &mut team, spares)?;
+    trade_up(start, (footprint, capacity), &mut team, spares)?;
     let mut team = close_ranks(team.into_iter().map(|member| (member.1.capacity > 0).then_some(member)));
     if team.len() == start.workers as usize {
         placement::restore_first_layout(start.partitions, &mut team);
@@ -206,14 +209,14 @@ pub(super) fn take_newcomers<'a>(
 /// Swaps the smallest members for larger spares until the graph fits. The spares come largest first.
 fn trade_up<'a>(
     start: &Start,
-    footprint: Option<Footprint>,
+    (footprint, capacity): (Option<Footprint>, Capacity),
     team: &mut Team<'a>,
     mut spares: VecDeque<&'a WorkerInfo>,
 ) -> Result<(), Shortage> {
     while !are_enough(start, team.iter().map(|(_, candidate)| candidate.capacity)) {
         let (worker, smallest) =
             team.iter_mut().min_by_key(|(_, candidate)| candidate.capacity).expect("not empty");
-        match spares.pop_front().map(|spare| (spare, capacity(footprint, spare))) {
+        match spares.pop_front().map(|spare| (spare, capacity(spare))) {
             Some((spare, capacity)) if capacity > smallest.capacity => {
                 (*worker, smallest.capacity) = (spare, capacity)
             }

@@ -147,6 +147,11 @@ impl World {
         self.close_links(|_, (coordinator, ..)| coordinator == index);
     }
 
+    pub fn measure_disk(&mut self, worker: usize, disk: lockstep_protocol::ScratchDisk) {
+        let event = lockstep_checkpoint::keeper::Event::Measured(disk);
+        self.workers[worker].inbox.push_back(worker::Event::Files(event));
+    }
+
     pub fn give_notice(&mut self, worker: usize) {
         self.workers[worker].inbox.push_back(worker::Event::Notice);
     }
