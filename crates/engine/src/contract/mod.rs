@@ -43,8 +43,8 @@ const WORK: u64 = 32;
 const MOST_JOINED_LINKS: u64 = 1 << 15;
 const VERTICES_A_JOINED_LINK: u64 = 256;
 
-/// What a vertex takes besides its id and its item: its parent and flags, its part of the index, and both ends of a request.
-pub const CONTRACTION_VERTEX_BYTES: u64 = 20;
+/// What a vertex takes besides its id and its item: its parent and flags, and its part of the index.
+pub const CONTRACTION_VERTEX_BYTES: u64 = 12;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Stage {
@@ -187,10 +187,7 @@ impl<C: ComponentProgram> Contracting<C> {
         })?;
         let by_shard = requests.into_iter().zip(delivery.batches.drain(..)).zip(&mut self.forests);
         parallel_map(by_shard, |(), ((requests, batches), forest)| {
-            requests
-                .responses(&batches, forest, role)?
-                .for_each(|(place, parent)| forest.climb(place, parent));
-            Ok(())
+            requests.take_responses(&batches, (forest, role), Forest::climb)
         })?;
         Ok((Delivery { cost: cost + delivery.cost, ..delivery }, climbers))
     }
@@ -228,7 +225,7 @@ impl<C: ComponentProgram> Contracting<C> {
 
     /// A leaf's parent is a label, and a label's is the root. So two rounds lead up, and two lead down.
     fn fold(&mut self, exchange: Exchange, note: &dyn Fn(u64) -> Note) -> Outcome {
-        let (shards, forests) = (&self.plan.shards, std::mem::take(&mut self.forests));
+        let (shards, mut forests) = (&self.plan.shards, std::mem::take(&mut self.forests));
         let program = &self.program.0;
         self.items =
             parallel_map(shards, |(), shard| Ok(shard.ids.iter().map(|id| program.item(id)).collect()))?;
@@ -243,10 +240,9 @@ impl<C: ComponentProgram> Contracting<C> {
                 Ok(note())
             })?;
             let by_shard =
-                requests.into_iter().zip(delivery.batches.drain(..)).zip(forests.iter().zip(&mut *items));
+                requests.into_iter().zip(delivery.batches.drain(..)).zip(forests.iter_mut().zip(&mut *items));
             parallel_map(by_shard, |(), ((requests, batches), (forest, items))| {
-                requests.responses(&batches, forest, role)?.for_each(|(place, fold)| items[place] = fold);
-                Ok(())
+                requests.take_responses(&batches, (forest, role), |_, place, fold| items[place] = fold)
             })?;
             Ok(delivery)
         };

@@ -15,21 +15,22 @@ use super::exchange::{Batches, Exchange};
 use super::forest::{Forest, Role};
 use crate::barrier::Note;
 use crate::cache::prefetch_past;
-use crate::{Error, Frames, Result, Shard, parallel_map};
+use crate::{Error, Frames, Page, PageBuffer, PageKind, ReadAhead, Result, Shard, parallel_map};
 
 /// Requests are combined within each run of this many vertices.
 const RUN_VERTICES: usize = 1 << 16;
+/// A page of received requests is closed once it has this many numbers.
+const PAGE_NUMBERS: usize = 1 << 16;
 
-/// What one partition remembers from the requests to the responses.
+/// What one partition remembers from the requests to the responses. It is in pages, so it needs no memory.
 #[derive(Default)]
 pub(super) struct Requests {
-    /// For each of its vertices that has the role, this is the number of the request that it shares.
-    numbers: Vec<u32>,
+    /// Each run that has any vertex with the role has an entry. Its page has the number of the request that each of those shares.
+    runs: Vec<(Range<usize>, Page)>,
     sent: usize,
-    /// For each batch that it has received: the partition that asked, and the numbers that the requests have there.
-    askers: Vec<(PartitionId, Range<u32>)>,
-    /// The vertices that those batches ask for, in order.
-    asked: Vec<u32>,
+    /// For each batch that it has received, these have the partition that asked, the number that the first request has there, the
+    /// count of requests, and the places of the vertices that they ask for.
+    asked: Vec<Page>,
 }
 
 /// Sends the requests of all vertices that have the `role`, and folds their `items` into their parents'. All members call this
@@ -52,7 +53,7 @@ pub(super) fn request<F: Fold>(
     let by_partition = all.iter_mut().zip(delivery.batches).zip(forests.iter().zip(items));
     parallel_map(by_partition, |(), ((requests, batches), (forest, items))| {
         exchange.mesh.interrupt().check()?;
-        requests.receive::<F>(&batches, forest, items)
+        requests.receive::<F>(exchange, &batches, forest, items)
     })?;
     Ok((all, delivery.cost))
 }
@@ -64,7 +65,7 @@ fn runs(vertices: usize) -> impl Iterator<Item = Range<usize>> {
 impl Requests {
     /// Returns how many of the partition's vertices have asked.
     pub fn count(&self) -> u64 {
-        self.numbers.len() as u64
+        self.runs.iter().map(|(_, numbers)| (numbers.len() / size_of::<u32>()) as u64).sum()
     }
 
     /// A batch has the asking partition, the number of its first request, the parents' ids, and the items.
@@ -79,7 +80,10 @@ impl Requests {
         let (mut places, mut parents, mut folded, mut batch) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for run in runs(items.len()) {
-            forest.select(role, run, &mut places);
+            forest.select(role, run.clone(), &mut places);
+            if places.is_empty() {
+                continue;
+            }
             parents.clear();
             parents.extend(places.iter().map(|&place| forest.parents[place as usize]));
             numbering.number_mostly_distinct(&parents);
@@ -102,33 +106,45 @@ impl Requests {
                 exchange.send(&mut frames, partition, count, &batch)?;
                 start += count;
             }
-            requests.numbers.extend(numbers.iter().map(|number| requests.sent as u32 + number));
+            let numbers = Vec::from_iter(numbers.iter().map(|number| requests.sent as u32 + number));
+            requests.runs.push((run, exchange.pager.keep(PageKind::Temporary, numbers)?));
             requests.sent += distinct.len();
         }
-        requests.numbers.shrink_to_fit();
         frames.finish().map(|_| requests)
     }
 
-    fn receive<F: Fold>(&mut self, batches: &Batches, forest: &Forest, items: &mut [F::Item]) -> Result<()> {
-        let mut ids = Vec::new();
+    fn receive<F: Fold>(
+        &mut self,
+        exchange: Exchange,
+        batches: &Batches,
+        forest: &Forest,
+        items: &mut [F::Item],
+    ) -> Result<()> {
+        let (mut ids, mut asked) = (Vec::new(), Vec::new());
         batches.for_each(|mut batch| {
+            if asked.len() >= PAGE_NUMBERS {
+                self.asked.push(exchange.pager.keep(PageKind::Temporary, asked.clone())?);
+                asked.clear();
+            }
             ids.clear();
             let input = &mut batch;
             let mut take =
                 || Some((take_count(input)?, take_count(input)?, Packed::take_ids(input, &mut ids)?));
             let (asker, first, ()) = take().ok_or_else(Error::malformed_frame)?;
-            self.askers.push((PartitionId(asker as u32), first as u32..(first as usize + ids.len()) as u32));
-            let earlier = self.asked.len();
-            forest.index.find_all(&ids, &mut self.asked)?;
-            for &place in &self.asked[earlier..] {
+            asked.extend([asker as u32, first as u32, ids.len() as u32]);
+            let earlier = asked.len();
+            forest.index.find_all(&ids, &mut asked)?;
+            for &place in &asked[earlier..] {
                 prefetch_past(items, place as usize * size_of::<F::Item>());
             }
-            for &place in &self.asked[earlier..] {
+            for &place in &asked[earlier..] {
                 F::fold(&mut items[place as usize], Datum::decode(input).ok_or_else(Error::malformed_frame)?);
             }
             Ok(())
         })?;
-        self.asked.shrink_to_fit();
+        if !asked.is_empty() {
+            self.asked.push(exchange.pager.keep(PageKind::Temporary, asked)?);
+        }
         Ok(())
     }
 
@@ -139,29 +155,34 @@ impl Requests {
         round: &Round<Error>,
         mut response: impl FnMut(usize) -> R,
     ) -> Result<()> {
-        let (mut frames, mut asked) = (Frames::new(round, exchange.mesh.members()), &self.asked[..]);
+        let mut frames = Frames::new(round, exchange.mesh.members());
+        let (ahead, mut buffer) = (ReadAhead::new(&self.asked), PageBuffer::default());
         let (mut responses, mut batch) = (Vec::new(), Vec::new());
-        for (asker, numbers) in &self.askers {
-            let places = asked.split_off(..numbers.len()).ok_or_else(Error::malformed_frame)?;
-            responses.clear();
-            responses.extend(places.iter().map(|&place| response(place as usize)));
-            batch.clear();
-            put_count(&mut batch, numbers.start.into());
-            R::encode_all(&responses, &mut batch);
-            exchange.send(&mut frames, *asker, places.len(), &batch)?;
+        for page in &self.asked {
+            let mut asked: &[u32] = bytemuck::cast_slice(ahead.read(page, &mut buffer)?);
+            while let Some((&[asker, first, count], rest)) = asked.split_first_chunk() {
+                let places;
+                (places, asked) = rest.split_at(count as usize);
+                responses.clear();
+                responses.extend(places.iter().map(|&place| response(place as usize)));
+                batch.clear();
+                put_count(&mut batch, first.into());
+                R::encode_all(&responses, &mut batch);
+                exchange.send(&mut frames, PartitionId(asker), places.len(), &batch)?;
+            }
         }
         frames.finish().map(drop)
     }
 
-    /// Returns the place of each vertex that has asked, with its response from the `batches`. No role may have changed since.
-    pub fn responses<R: Datum>(
+    /// Hands `take` the place of each vertex that has asked, with its response from the `batches`. No role may have changed since.
+    pub fn take_responses<R: Datum>(
         self,
         batches: &Batches,
-        forest: &Forest,
-        role: Role,
-    ) -> Result<impl Iterator<Item = (usize, R)> + use<R>> {
+        (forest, role): (&mut Forest, Role),
+        mut take: impl FnMut(&mut Forest, usize, R),
+    ) -> Result<()> {
         let (mut responses, mut received) = (vec![R::default(); self.sent], 0);
-        let mut take = |mut batch: &[u8]| {
+        let mut decode = |mut batch: &[u8]| {
             let mut number = take_count(&mut batch)? as usize;
             while !batch.is_empty() {
                 *responses.get_mut(number)? = R::decode(&mut batch)?;
@@ -169,15 +190,19 @@ impl Requests {
             }
             Some(())
         };
-        batches.for_each(|batch| take(batch).ok_or_else(Error::malformed_frame))?;
+        batches.for_each(|batch| decode(batch).ok_or_else(Error::malformed_frame))?;
         if received != self.sent {
             return Err(Error::broken(format!("{} requests have had {received} responses", self.sent)));
         }
-        let mut places = Vec::new();
-        if self.sent > 0 {
-            forest.select(role, 0..forest.parents.len(), &mut places);
+        let ahead = ReadAhead::new(self.runs.iter().map(|(_, numbers)| numbers));
+        let (mut places, mut buffer) = (Vec::new(), PageBuffer::default());
+        for (run, numbers) in &self.runs {
+            forest.select(role, run.clone(), &mut places);
+            let numbers: &[u32] = bytemuck::cast_slice(ahead.read(numbers, &mut buffer)?);
+            for (&place, &number) in places.iter().zip(numbers) {
+                take(forest, place as usize, responses[number as usize].clone());
+            }
         }
-        let askers = places.into_iter().zip(self.numbers);
-        Ok(askers.map(move |(place, number)| (place as usize, responses[number as usize].clone())))
+        Ok(())
     }
 }

@@ -32,8 +32,8 @@ impl Budget {
         };
         let vertex_bytes = CONTRACTION_VERTEX_BYTES + self.value_bytes;
         let state_bytes = counts.resident_bytes + counts.vertices * vertex_bytes;
-        // Each thread, and the one that saves the vertices, may hold a copy of one partition's state.
-        let copy_bytes = (self.threads + 1) * counts.largest_partition_vertices * CONTRACTION_VERTEX_BYTES;
+        // Each thread, and the one that saves the vertices, may hold a copy of one partition's state or responses.
+        let copy_bytes = (self.threads + 1) * counts.largest_partition_vertices * vertex_bytes;
         let upload_bytes = state_bytes.min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
         [
             in_memory(numbering_bytes(counts), counts.resident_bytes),
