@@ -24,7 +24,7 @@ def option_parser(description, scale=24, trials=3, has_one_graph=True):
     )
     add = parser.add_argument
     if has_one_graph:
-        add("--kind", default="web", choices=["web", "power-law", "road"], help="the graph (web)")
+        add("--kind", default="web", choices=["web", "power-law", "road", "duplicates"], help="the graph (web)")
         add("--input", help="use these edges instead of generating a graph")
     add("--scale", type=int, default=scale, help="about 2^SCALE vertices (%(default)s)")
     add("--seed", type=int, default=1, help="the graph's seed (1)")

@@ -1,4 +1,4 @@
-"""The other engines and the plotting library, in target/: a virtual environment, and the programs of one crate."""
+"""The other engines and the plotting library, in target/: a virtual environment, the programs of one crate, and two jars."""
 
 import shutil
 import sys
@@ -11,6 +11,8 @@ PYTHON = FOLDER / "bin" / "python"
 REQUIREMENTS = ENGINES / "requirements.txt"
 WEBGRAPH_VERSION = "0.5.0"
 WEBGRAPH_FOLDER = ROOT / "target" / "bench-webgraph"
+GRAPHFRAMES_VERSION = "0.12.3"
+GRAPHFRAMES_FOLDER = ROOT / "target" / "bench-graphframes"
 
 
 def install():
@@ -30,6 +32,19 @@ def install_webgraph():
     print(f"Installing webgraph-cli {WEBGRAPH_VERSION} into {WEBGRAPH_FOLDER}, unless it is there", file=sys.stderr)
     call("cargo", "install", "webgraph-cli", "--version", WEBGRAPH_VERSION, "--locked", "--root", WEBGRAPH_FOLDER)
     return WEBGRAPH_FOLDER / "bin"
+
+
+def install_graphframes():
+    """Returns GraphFrames' jars, which Maven fetches unless they are there."""
+    jars = {
+        name: GRAPHFRAMES_FOLDER / f"{name}-{GRAPHFRAMES_VERSION}.jar"
+        for name in ["graphframes-spark4_2.13", "graphframes-graphx-spark4_2.13"]
+    }
+    for name, jar in jars.items():
+        if not jar.exists():
+            artifact = f"io.graphframes:{name}:{GRAPHFRAMES_VERSION}"
+            call("mvn", "dependency:copy", f"-Dartifact={artifact}", f"-DoutputDirectory={GRAPHFRAMES_FOLDER}")
+    return list(jars.values())
 
 
 def version(package):

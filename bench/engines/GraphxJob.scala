@@ -14,20 +14,20 @@ object GraphxJob {
     val spark = SparkSession.builder().config(settings).getOrCreate()
     import spark.implicits._
 
-    val (graph, load) = timed {
+    val (graph, load) = Phases.timed {
       // GraphLoader would split each line with a regular expression.
       val lines = spark.sparkContext.textFile(input, partitions.toInt).coalesce(partitions.toInt)
       val graph = Graph.fromEdges(lines.map(parseEdge), defaultValue = 0)
       graph.vertices.count()
       graph
     }
-    val (ranks, compute) = timed {
+    val (ranks, compute) = Phases.timed {
       val ranks = graph.staticPageRank(iterations.toInt).vertices
       ranks.count()
       ranks
     }
-    val (_, write) = timed(ranks.toDF("id", "value").write.parquet(output))
-    println(s"""{"load": $load, "compute": $compute, "write": $write}""")
+    val (_, write) = Phases.timed(ranks.toDF("id", "value").write.parquet(output))
+    Phases.print(load, compute, write)
     spark.stop()
   }
 
@@ -35,11 +35,5 @@ object GraphxJob {
     val tab = line.indexOf('\t')
     def id(from: Int, until: Int) = java.lang.Long.parseLong(line, from, until, 10)
     Edge(id(0, tab), id(tab + 1, line.length), 0)
-  }
-
-  def timed[T](work: => T): (T, Double) = {
-    val began = System.nanoTime()
-    val result = work
-    (result, (System.nanoTime() - began) / 1e9)
   }
 }

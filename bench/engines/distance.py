@@ -10,11 +10,11 @@ import json
 import sys
 
 import numpy
-import polars
+from tables import read_answer
 
 
 def read(folder):
-    ranks = polars.read_parquet(f"{folder}/part-*.parquet").cast({"id": polars.UInt64}).sort("id")
+    ranks = read_answer(folder)
     return ranks["id"].to_numpy(), ranks["value"].to_numpy()
 
 

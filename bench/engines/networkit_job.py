@@ -14,6 +14,7 @@ import networkit
 import numpy
 import polars
 import scipy.sparse
+from tables import read_edges
 
 DANGLING = {
     "spread": networkit.centrality.SinkHandling.DistributeSinks,
@@ -23,8 +24,7 @@ DANGLING = {
 
 def load(folder):
     """Returns the graph, and the id of each of its nodes."""
-    schema = {"source": polars.UInt32, "target": polars.UInt32}
-    edges = polars.read_csv(f"{folder}/*.tsv", separator="\t", has_header=False, schema=schema)
+    edges = read_edges(folder)
     if not edges["source"].is_sorted():
         edges = edges.sort("source")
     sources, targets = edges["source"].to_numpy(), edges["target"].to_numpy()

@@ -1,40 +1,50 @@
-"""NetworKit's counterparts of three programs, from tab-separated edges to Parquet. Prints the seconds as JSON.
+"""NetworKit's counterparts of five programs, from tab-separated edges to Parquet. Prints its times.
 
-usage: networkit_structure.py scc|kcore|lcc INPUT OUTPUT_FILE
+usage: networkit_structure.py wcc|scc|kcore|lcc|triangles INPUT OUTPUT
+
+Building its graph from SciPy's matrix takes a fraction of the time that `Graph.addEdges` does.
 """
 
-import json
 import sys
-import time
 
 import networkit
+import numpy
 import polars
+from tables import adjacency_matrix, read_edges, run_timed
 
 
 def load(folder: str, *, directed: bool) -> networkit.Graph:
-    """Polars reads the edges in parallel, and makes an undirected graph simple."""
-    schema = {"a": polars.UInt64, "b": polars.UInt64}
-    edges = polars.read_csv(f"{folder}/*.tsv", separator="\t", has_header=False, schema=schema)
-    graph = networkit.Graph(max(edges.max().row(0)) + 1, directed=directed)
+    """Returns a graph without repeated edges or self-loops. An id that has only those is a node too."""
+    edges = read_edges(folder)
     if not directed:
-        ends = {"a": polars.min_horizontal("a", "b"), "b": polars.max_horizontal("a", "b")}
-        edges = edges.filter(polars.col("a") != polars.col("b")).select(**ends).unique().sort("a")
-    graph.addEdges((edges["a"].to_numpy(writable=True), edges["b"].to_numpy(writable=True)))
-    return graph
+        edges = edges.select(source=polars.min_horizontal("*"), target=polars.max_horizontal("*"))
+    matrix = adjacency_matrix(edges.filter(polars.col("source") != polars.col("target")))
+    matrix.resize(2 * (max(edges.max().row(0)) + 1,))
+    return networkit.graph.GraphFromCsr(matrix, directed=directed)
+
+
+def compute(program: str, graph: networkit.Graph) -> numpy.ndarray | polars.Series:
+    if program in ("wcc", "scc"):
+        components = networkit.components
+        search = (
+            components.StronglyConnectedComponents if program == "scc" else components.ConnectedComponents
+        )
+        return polars.Series(search(graph).run().getPartition().getVector())
+    if program == "kcore":
+        return scores(networkit.centrality.CoreDecomposition(graph))
+    coefficients = scores(networkit.centrality.LocalClusteringCoefficient(graph, turbo=True))
+    if program == "lcc":
+        return coefficients
+    degrees = scores(networkit.centrality.DegreeCentrality(graph))
+    return numpy.asarray(numpy.rint(coefficients * degrees * (degrees - 1) / 2))
+
+
+def scores(centrality: networkit.centrality.Centrality) -> numpy.ndarray:
+    return numpy.array(centrality.run().scores(asarray=True))
 
 
 def main(program: str, folder: str, output: str) -> None:
-    began = time.monotonic()
-    graph = load(folder, directed=program == "scc")
-    loaded = time.monotonic()
-    if program == "scc":
-        values = networkit.components.StronglyConnectedComponents(graph).run().getPartition().getVector()
-    elif program == "kcore":
-        values = networkit.centrality.CoreDecomposition(graph).run().scores()
-    else:
-        values = networkit.centrality.LocalClusteringCoefficient(graph, turbo=True).run().scores()
-    polars.DataFrame({"value": values}).with_row_index("id").write_parquet(output, compression="snappy")
-    print(json.dumps({"load": round(loaded - began, 2), "total": round(time.monotonic() - began, 2)}))
+    run_timed(lambda: load(folder, directed=program == "scc"), lambda graph: compute(program, graph), output)
 
 
 if __name__ == "__main__":

@@ -32,6 +32,11 @@ def rank(program, transpose, output, iterations, threshold):
     """Returns its log."""
     command = [program, "pagerank", transpose, "--output", output / "ranks.f64", "--fmt", "java", *THREADS]
     command += ["--max-iter", iterations, "--threshold", threshold]
+    return run_logged(command)
+
+
+def run_logged(command):
+    """Runs one of webgraph-cli's programs, and returns its log."""
     result = subprocess.run(command, env={**os.environ, "RUST_LOG": "info"}, stderr=subprocess.PIPE, text=True)
     sys.stderr.write(result.stderr)
     result.check_returncode()
