@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use parking_lot::Mutex;
 
 use crate::error::how_stopped;
-use crate::{Error, Plan, Result};
+use crate::{Error, Result};
 
 const NO_VERTEX: usize = usize::MAX;
 
@@ -155,12 +155,18 @@ pub(crate) enum Stint {
     /// Its vertices are numbered through the plan's shards, from the start of `first_shard`.
     Vertices {
         superstep: u64,
-        plan: Arc<Plan>,
+        plan: Arc<dyn OriginalIds>,
         first_shard: usize,
     },
     Master {
         superstep: u64,
     },
+}
+
+/// Finds the user's id of the vertex that a thread is computing.
+pub(crate) trait OriginalIds: Send + Sync {
+    /// `vertex` is counted through the shards, from the start of `first_shard`.
+    fn original_id(&self, first_shard: usize, vertex: usize) -> Option<i128>;
 }
 
 impl Stint {
@@ -240,15 +246,10 @@ impl Caller {
                 format!("the program's master step {deed} after superstep {superstep}")
             }
             Stint::Vertices { superstep, plan, first_shard } => {
-                let mut vertex = self.vertex.load(Relaxed);
-                for shard in &plan.shards[*first_shard..] {
-                    if vertex < shard.ids.len() {
-                        let id = plan.signedness.number(shard.names().get(vertex));
-                        return Some(format!("the program {deed} at vertex {id} in superstep {superstep}"));
-                    }
-                    vertex -= shard.ids.len();
+                match plan.original_id(*first_shard, self.vertex.load(Relaxed)) {
+                    Some(id) => format!("the program {deed} at vertex {id} in superstep {superstep}"),
+                    None => format!("the program {deed} in superstep {superstep}"),
                 }
-                format!("the program {deed} in superstep {superstep}")
             }
         })
     }

@@ -5,16 +5,12 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{
-    Declarations, Delivery, Edges, Fold, InEdges, NamedColumn, Output, Program, Properties, PropertyOwner,
-    Rows, VertexId, Weights,
+    Declarations, Delivery, Edges, InEdges, NamedColumn, Output, Program, Properties, PropertyOwner, Rows,
+    VertexId, Weights,
 };
 use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span, Summary};
 
-use crate::settle::Settling;
-use crate::snapshot::Rounding;
-use crate::strict::Strict;
-use crate::supersteps::{Engine, Supersteps};
-use crate::{Chore, Compression, InitialValues, Links, Plan, ReadPieces, Result, Spent, Spill, WritePieces};
+use crate::{Compression, InitialValues, Links, Plan, ReadPieces, Result, Spent, Spill, WritePieces};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -53,7 +49,7 @@ impl Traits {
         Traits::declared::<P>(Declarations::of::<P>())
     }
 
-    fn declared<P: Program>(declarations: Declarations) -> Traits {
+    pub(crate) fn declared<P: Program>(declarations: Declarations) -> Traits {
         let Declarations { edges, in_edges, weights, delivery, combines, sends_by_id, requests } =
             declarations;
         Traits {
@@ -172,36 +168,4 @@ pub struct Step {
     pub spent: Spent,
     /// In units of about one edge.
     pub work: u64,
-}
-
-pub fn erase<P: Program>(program: P) -> Arc<dyn AnyProgram> {
-    Arc::new(program)
-}
-
-impl<P: Program> AnyProgram for P {
-    fn traits(&self) -> Traits {
-        Chore::Building.run(|| Traits {
-            required_vertices: self.required_vertices(),
-            columns: self.rows(&[], &P::Aggregator::identity()).columns,
-            id_columns: self.id_columns(),
-            properties: self.properties(),
-            value_bytes: (size_of::<P::Value>() + self.heap_bytes().0) as u64,
-            message_bytes: (size_of::<P::Message>() + self.heap_bytes().1) as u64,
-            supersteps: self.supersteps(),
-            lumps_sinks_until: lockstep_program::host::lumps_sinks_until(self),
-            ..Traits::declared::<P>(self.declarations())
-        })
-    }
-
-    fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>> {
-        let (program, own_plan) = (self.clone(), plan.clone());
-        let rounding = Chore::Building.run(|| Rounding::new(&*self, settings.compression));
-        let engine: Box<dyn Engine<P>> = match P::DELIVERY {
-            Delivery::AnyOrder if settings.settle => {
-                Box::new(Settling::new(program, own_plan, settings.initial, settings.index.is_ok())?)
-            }
-            _ => Box::new(Strict::new(program, own_plan, settings)?),
-        };
-        Ok(Box::new(Supersteps::new(self, plan, engine, rounding)))
-    }
 }

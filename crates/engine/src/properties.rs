@@ -6,7 +6,6 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use lockstep_graph::Packed;
 use lockstep_graph::bytes::{put_array, put_count, take_array, take_count};
 use lockstep_net::{Mesh, Round};
 use lockstep_program::PropertyOwner;
@@ -15,31 +14,13 @@ use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::property_table::{PropertyTable, ShardRows};
 use crate::spill::sorter::{Merge, Sorter};
-use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Spill, paged_lists, parallel_map};
+use crate::{Error, PageBuffer, PageKind, Plan, Result, Spill, paged_lists, parallel_map};
 
 /// Pages are small, because a lone vertex has a whole one copied.
 const PAGE_WORDS: usize = 4 << 10;
 const BATCH_WORDS: usize = 64 << 10;
-
-/// One table's rows. Those of a vertex are in the order of their words.
-#[derive(Default)]
-pub struct PropertyTable {
-    row_words: usize,
-    /// It is empty if the program reads nothing of this table.
-    shards: Vec<ShardRows>,
-    /// These are the number of all members' rows, and a hash of them.
-    pub rows: u64,
-    pub(crate) digest: u64,
-    /// This is the least id that has several rows.
-    pub first_repeated: Option<u64>,
-}
-
-struct ShardRows {
-    /// For each vertex, how many rows those before it have. The last item is the total.
-    first_rows: Packed,
-    pages: Vec<Page>,
-}
 
 impl PropertyTable {
     /// Brings the rows that `read` finds in each of the `splits` to their vertices. All members call this together.

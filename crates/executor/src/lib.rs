@@ -16,15 +16,17 @@ mod load;
 mod member;
 mod memory;
 mod output;
+mod parameters;
 mod post;
 mod prepare;
 mod replicas;
 mod save;
 mod scratch;
+mod scratch_margin;
 mod storage;
 mod strings;
+mod threads;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -34,20 +36,17 @@ use std::sync::Arc;
 pub use lockstep_engine::{AnyProgram, Traits};
 use lockstep_engine::{Chore, Error, SCRATCH_USAGE, Watched, erase, erase_component_program};
 use lockstep_program::{ComponentProgram, Parameters, Program};
-use lockstep_protocol::{CodeKind, Ids, JobSetup, ProgramSpec, Resources, Trouble};
+use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
 pub use member::whereabouts::Whereabouts;
 pub use memory::never_keep_freed_memory;
+pub use parameters::with_stand_ins;
 
 use crate::attempt::Executor;
+use crate::code::binary::binary_of;
 use crate::code::{CodeFile, guard, succession};
 use crate::member::Line;
 use crate::prepare::Preparer;
 use crate::storage::probe;
-
-/// Returns a job's `parameters` as its program can take them before the graph is loaded.
-pub fn with_stand_ins(ids: Ids, parameters: &BTreeMap<String, String>) -> BTreeMap<String, String> {
-    if ids == Ids::Number { parameters.clone() } else { Parameters::with_string_ids(parameters.clone(), []) }
-}
 
 /// Builds program `P` from a job's options.
 pub fn build<P: Program>(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
@@ -92,7 +91,7 @@ pub fn serve(
     } else if let Some(layout) = job.spec.prepare {
         let mut preparer = Preparer::new(job.clone(), resources, layout);
         line.run_attempts(|assignment| preparer.as_mut().map_err(|error| error.clone())?.run(assignment))
-    } else if let Some(code) = succession::binary_of(&job).filter(|_| !is_users_binary) {
+    } else if let Some(code) = binary_of(&job).filter(|_| !is_users_binary) {
         succession::run(&line, &job, &resources, code)
     } else {
         if job.spec.program.code.is_some() {
@@ -100,11 +99,6 @@ pub fn serve(
         }
         run_program(&line, &job, &resources, find_program)
     }
-}
-
-/// A lack of threads is this machine's fault, and not the job's.
-fn unstarted(error: io::Error) -> Error {
-    Error::Trouble(Trouble::Unfit(lockstep_store::no_thread(error).to_string()))
 }
 
 fn run_program(

@@ -19,6 +19,8 @@ use crate::load::{SpoolMap, evict_spool};
 use crate::member::Assignment;
 use crate::memory::Budget;
 use crate::save::Segments;
+use crate::scratch_margin::margin_bytes;
+use crate::threads::unstarted;
 
 const POLL_GAP: Duration = Duration::from_millis(50);
 /// A spill waits this many polls for the other members on its disk to let go.
@@ -30,19 +32,6 @@ const FULL_SHARE: u64 = 1000;
 
 /// If the job's messages take less than one part in this many of a full disk, the fault is the disk's and not the job's.
 const BLAMELESS_SHARE: u64 = 10;
-
-/// Spools leave one part in this many of their disk free, or else so many bytes.
-const MARGIN_SHARE: u64 = 4;
-const MOST_MARGIN_BYTES: u64 = 1 << 30;
-
-fn margin_bytes(disk_bytes: u64) -> u64 {
-    MOST_MARGIN_BYTES.min(disk_bytes / MARGIN_SHARE)
-}
-
-/// A disk that does not tell its size has room until a write fails.
-pub fn has_room_for_spools(folder: &Path) -> bool {
-    !Scratch::disk_bytes(folder).is_ok_and(|(free, all)| free < margin_bytes(all))
-}
 
 /// Returns how much room the disk has for pages and checkpoints, unless they need `least_bytes` and that is more. All else
 /// that this process has there now can give way. A refusal advises what is `enough`.
@@ -132,7 +121,7 @@ impl Warden {
                 }
             }
         };
-        thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(crate::unstarted)
+        thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(unstarted)
     }
 
     /// From now on the job's checkpoints give way too.

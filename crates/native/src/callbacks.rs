@@ -7,7 +7,7 @@ use crate::Library;
 use crate::abi::{self, Callbacks, Word};
 use crate::program::Native;
 use crate::record::Record;
-use crate::shapes::Shape;
+use crate::shape::Shape;
 
 /// A call, followed by what its callbacks work on. The library sees only the call.
 #[repr(C)]

@@ -14,6 +14,7 @@ mod manifest;
 mod parameters;
 mod program;
 mod record;
+mod shape;
 mod shapes;
 mod wide;
 mod words;

@@ -3,21 +3,20 @@
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char};
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use libloading::os::unix::{self as loader, RTLD_LOCAL, RTLD_NOW};
-use lockstep_engine::AnyProgram;
 use lockstep_program::{Parameters, Signedness, Usage};
 
 use crate::manifest::Manifest;
 use crate::parameters::Arguments;
-use crate::{abi, arena, shapes};
+use crate::{abi, arena};
 
 /// Combiners, aggregators and values have no `self` through which to reach their program. An executor runs
 /// one job, so they find it here.
-static RUNNING: OnceLock<Library> = OnceLock::new();
+pub(crate) static RUNNING: OnceLock<Library> = OnceLock::new();
 
 pub struct Library {
     /// For unsigned ids and for signed ones. They differ only in the types and identities of ids.
@@ -57,13 +56,6 @@ impl Library {
     /// Refuses an option that is missing, unknown or bad.
     pub fn check(&self, options: BTreeMap<String, String>) -> Result<Usage, String> {
         Parameters::check(options, |options| self.arguments(options))
-    }
-
-    /// Makes this the one library that the process runs. It may be opened again, for other options.
-    pub fn into_program(self, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
-        let name = self.manifest().name.clone();
-        assert_eq!(RUNNING.get_or_init(|| self).name(), name, "a process runs one library");
-        shapes::build(Library::running().manifest(), options)
     }
 
     #[inline]

@@ -9,7 +9,6 @@ use serde::Deserialize;
 
 use crate::abi::{VERSION, Word};
 use crate::parameters::Parameter;
-use crate::wide::MOST_WIDE_WORDS;
 
 #[derive(Deserialize)]
 pub struct Manifest {
@@ -237,6 +236,9 @@ fn ignored() -> Weights {
 fn next_superstep() -> Delivery {
     Delivery::NextSuperstep
 }
+
+/// In a value, in a message, and in all aggregators together.
+pub const MOST_WIDE_WORDS: usize = 4096;
 
 #[cfg(test)]
 mod tests {

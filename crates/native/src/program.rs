@@ -14,7 +14,7 @@ use crate::abi::{self, Word};
 use crate::callbacks::{Extras, Frame};
 use crate::parameters::Arguments;
 use crate::record::Record;
-use crate::shapes::Shape;
+use crate::shape::Shape;
 use crate::words::Aggregators;
 
 pub struct Native<S: Shape> {

@@ -6,33 +6,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_engine::{AnyProgram, erase};
-use lockstep_program::{Datum, Delivery, Fold, Min, Output, Parameters, Sum};
+use lockstep_program::{Delivery, Min, Parameters, Sum};
 
 use crate::abi::Word;
+use crate::library::{Library, RUNNING};
 use crate::manifest::{Combiner, Field, Manifest, Number};
 use crate::program::Native;
 use crate::record::Record;
+use crate::shape::Shape;
 use crate::wide::{self, CombineWide, Wide};
 use crate::words::{Combine, MOST_WORDS, Words};
 
-/// How the engine holds a library's data, and combines its messages.
-pub trait Shape: Send + Sync + 'static {
-    type Value: Record + Output;
-    /// A message as the library sees it.
-    type Unpacked: Record;
-    type Message: Datum;
-    type Combiner: Fold<Item = Self::Message>;
-    type Aggregate: Record;
-
-    /// `AnyOrder` if the engine is compiled to settle it too.
-    const DELIVERY: Delivery;
-
-    fn of(manifest: &Manifest) -> Self;
-    fn pack(&self, words: Self::Unpacked) -> Self::Message;
-    fn unpack(&self, message: Self::Message) -> Self::Unpacked;
-}
-
-pub fn build(manifest: &Manifest, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
+fn build(manifest: &Manifest, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
     let sizes = (manifest.value_words, manifest.message_words);
     let build: fn(_) -> _ = match (sizes, manifest.combiner, manifest.message[0].number) {
         _ if sizes.0.max(sizes.1).max(manifest.aggregate_identity.len()) > MOST_WORDS => build_as::<Long>,
@@ -221,6 +206,15 @@ impl Shape for Long {
     #[inline]
     fn unpack(&self, message: Self::Message) -> Self::Unpacked {
         self.convert(message, |key, word| key.unpack(word).0[0])
+    }
+}
+
+impl Library {
+    /// Makes this the one library that the process runs. It may be opened again, for other options.
+    pub fn into_program(self, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
+        let name = self.manifest().name.clone();
+        assert_eq!(RUNNING.get_or_init(|| self).name(), name, "a process runs one library");
+        build(Library::running().manifest(), options)
     }
 }
 

@@ -11,11 +11,8 @@ use lockstep_program::{Datum, Fold, NamedColumn, Output};
 
 use crate::Library;
 use crate::abi::Word;
-use crate::manifest::Manifest;
+use crate::manifest::{MOST_WIDE_WORDS, Manifest};
 use crate::record::{self, Record};
-
-/// In a value, in a message, and in all aggregators together.
-pub const MOST_WIDE_WORDS: usize = 4096;
 
 static ZEROS: [Word; MOST_WIDE_WORDS] = [0; MOST_WIDE_WORDS];
 

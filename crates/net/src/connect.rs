@@ -18,7 +18,7 @@ use lockstep_security::{Connection, Handshake, Stream};
 use parking_lot::Mutex;
 
 use crate::Dialler;
-use crate::mesh::Shared;
+use crate::mesh_state::Shared;
 
 /// Few, since a thousand members may share a machine, and each call takes a thread at its other end too.
 const FIRST_DIALLERS: usize = 4;

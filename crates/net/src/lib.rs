@@ -10,12 +10,15 @@
 
 mod barrier;
 mod connect;
+mod cost;
 mod fair_share;
 mod frame;
 mod interrupt;
 mod link;
 mod loopback;
 mod mesh;
+mod mesh_state;
+mod receive;
 mod round;
 mod routes;
 mod shared_memory;
@@ -25,11 +28,14 @@ mod transport;
 use lockstep_protocol::Rank;
 
 pub use barrier::{Arrival, Barrier};
+pub use cost::Cost;
 pub use frame::{Frame, Header, Kind, Path};
 pub use interrupt::Interrupt;
 pub use link::{Budget, Demand, Dialler, Link, Timers, Wire};
-pub use mesh::{Mesh, MeshOptions, accusations};
-pub use round::{Cost, Crossing, Forward, Round};
+pub use mesh::{Mesh, accusations};
+pub use mesh_state::MeshOptions;
+pub use receive::Forward;
+pub use round::{Crossing, Round};
 pub use routes::{Leg, Routes};
 pub use shared_memory::{Loan, SharedMemory, Ticket};
 

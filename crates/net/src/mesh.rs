@@ -3,79 +3,28 @@
 //! The mesh connects, and keeps its links alive, on threads of its own. So a member that computes for long or
 //! waits for the store does not look dead to its peers, and its frames keep moving meanwhile.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::thread::{self, Thread};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, Call, CoordinatorId, JobKey, LinkUse, Rank, Wait};
+use lockstep_protocol::{Attempt, Call, LinkUse, Rank, Wait};
 use lockstep_security::{Identity, Stream};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::round::{Receive, RelayingReceive};
+use crate::mesh_state::{MeshOptions, Neighbour, Shared};
+use crate::receive::{Receive, RelayingReceive};
 use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
-use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect, fair_share};
+use crate::{Error, Interrupt, Round, Routes, Timers, connect, fair_share};
 
 const MOST_BUFFER_BYTES: u64 = 32 << 20;
 
-pub struct MeshOptions {
-    pub job: JobKey,
-    pub attempt: Attempt,
-    /// See [`lockstep_protocol::AttemptPlan::author`].
-    pub author: CoordinatorId,
-    pub rank: Rank,
-    /// The number of each member's machine, by rank.
-    pub machines: Arc<[u32]>,
-    /// Of each neighbour's worker.
-    pub addresses: BTreeMap<Rank, String>,
-    /// How many rows the members stand in. See [`Routes::choose`].
-    pub rows: u32,
-    pub failure_timeout: Duration,
-    pub identity: Identity,
-    /// A mesh that is not ready makes no links, and keeps its neighbours waiting for one that is.
-    pub is_ready: bool,
-    /// A checkup turns this off, because it is to name a connection that fails instead of getting round it.
-    pub replaces_connections: bool,
-}
-
 /// Dropping it abandons the attempt, and closes the links.
 pub struct Mesh(pub(crate) Arc<Shared>);
-
-pub(crate) struct Shared {
-    pub options: MeshOptions,
-    /// This is the identity in the options until the cluster's secret is replaced.
-    identity: Mutex<Identity>,
-    pub interrupt: Arc<Interrupt>,
-    pub routes: Routes,
-    /// Ascending.
-    pub neighbours: Vec<Neighbour>,
-    /// It has a peer for each neighbour, at the same index.
-    pub transport: Transport,
-    /// How many threads are dialling to replace a connection.
-    pub redials: AtomicUsize,
-    background: OnceLock<Thread>,
-    /// Whether the background thread is in a pause that is too long for bulk data.
-    is_background_idle: AtomicBool,
-    /// Held to wait for, or announce, a new link, a neighbour that is not ready, or the interrupt.
-    changing: Mutex<()>,
-    changed: Condvar,
-    pub rounds: AtomicU32,
-    pub sent_bytes: AtomicU64,
-    /// Set while this member can do nothing more in a round without its neighbours.
-    pub waiting_since: Mutex<Option<Instant>>,
-}
-
-pub(crate) struct Neighbour {
-    pub rank: Rank,
-    pub leg: Leg,
-    /// Whether this member needed something of it when it last looked at its links.
-    pub is_awaited: AtomicBool,
-}
 
 impl Mesh {
     /// Starts to connect, in the background.

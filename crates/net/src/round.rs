@@ -5,27 +5,16 @@
 //! the second opens too, every member has ended, and every frame for this one has arrived.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lockstep_protocol::Rank;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::mesh::Shared;
+use crate::cost::Cost;
+use crate::mesh_state::Shared;
+use crate::receive::Receive;
 use crate::traffic::Traffic;
 use crate::{Error, Leg};
-
-/// Queues a payload that stands for so many messages, for a member in another row whose relay this one is. It never
-/// waits. The queue stays bounded because a relay stops reading its row while the queue is full.
-pub type Forward<'a> = &'a dyn Fn(Rank, u64, Vec<u8>);
-
-pub(crate) type RelayingReceive<'a, E> = &'a (dyn Fn(Rank, u64, Vec<u8>, Forward) -> Result<(), E> + Sync);
-
-/// What is called with each frame's first sender, message count and payload.
-pub(crate) enum Receive<'a, E> {
-    Plain(&'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync)),
-    Relaying(RelayingReceive<'a, E>),
-}
 
 pub struct Round<'a, E> {
     mesh: &'a Shared,
@@ -34,35 +23,6 @@ pub struct Round<'a, E> {
 
 /// A round whose first leg is over.
 pub struct Crossing<'a, E>(Round<'a, E>);
-
-/// What a round took of one member.
-#[derive(Clone, Copy, Debug)]
-pub struct Cost {
-    /// With what was passed on for others.
-    pub sent_bytes: u64,
-    /// The part of those that went to other machines.
-    pub bytes_between_machines: u64,
-    /// The time spent with nothing to do but wait for peers.
-    pub waited: Duration,
-    /// The time spent writing and reading while there was more to send, added up over the threads.
-    pub sending: Duration,
-    /// The time spent writing and reading to end the legs, which one thread does.
-    pub ending: Duration,
-}
-
-impl std::ops::Add for Cost {
-    type Output = Cost;
-
-    fn add(self, other: Cost) -> Cost {
-        Cost {
-            sent_bytes: self.sent_bytes + other.sent_bytes,
-            bytes_between_machines: self.bytes_between_machines + other.bytes_between_machines,
-            waited: self.waited + other.waited,
-            sending: self.sending + other.sending,
-            ending: self.ending + other.ending,
-        }
-    }
-}
 
 impl<'a, E: From<Error>> Round<'a, E> {
     pub(crate) fn new(mesh: &'a Shared, receive: Receive<'a, E>) -> Self {

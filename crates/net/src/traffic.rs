@@ -13,8 +13,8 @@ use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 use crate::frame::{Frame, HEADER_BYTES, Path};
-use crate::mesh::{Neighbour, Shared};
-use crate::round::Receive;
+use crate::mesh_state::{Neighbour, Shared};
+use crate::receive::Receive;
 use crate::transport::Summary;
 use crate::{Arrival, Barrier, Cost, Error, Header, Leg, fair_share};
 

@@ -70,12 +70,8 @@ pub use properties::{
 };
 pub use random::{Random, split_mix};
 pub use serde_json::Value as Json;
-pub use signedness::{Signedness, parse_id};
+pub use signedness::{Signedness, VertexId, parse_id};
 pub use vertex::{Edge, InEdge, Messages, Vertex};
-
-/// The user's id modulo 2^64. A program that orders ids or computes with them asks [`Parameters::signedness`]
-/// whether the graph has negative ones.
-pub type VertexId = u64;
 
 /// What the vertices of program `P` add up in one superstep, and all read in the next.
 pub type Aggregate<P> = <<P as Program>::Aggregator as Fold>::Item;

@@ -2,8 +2,6 @@
 
 use std::num::ParseIntError;
 
-use crate::VertexId;
-
 /// A [`VertexId`] is the user's id modulo 2^64. No graph has both a negative id and one of 2^63 or more, so one
 /// choice for the whole graph tells what the ids with the top bit set are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,3 +52,7 @@ pub fn parse_id(text: &str) -> Result<i128, ParseIntError> {
         text.parse::<u64>().map(i128::from)
     }
 }
+
+/// The user's id modulo 2^64. A program that orders ids or computes with them asks [`Parameters::signedness`](crate::Parameters::signedness)
+/// whether the graph has negative ones.
+pub type VertexId = u64;

@@ -17,10 +17,10 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+pub use self::operation::*;
+pub(crate) use self::remote::Remote;
+pub(crate) use self::task::Task;
 use lockstep_store::Error;
-pub use operation::*;
-pub(crate) use remote::Remote;
-pub(crate) use task::Task;
 
 use self::silence::Silence;
 use crate::time::{Clock, Tick, WAKE_INTERVAL};

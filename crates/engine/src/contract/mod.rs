@@ -8,6 +8,7 @@
 //! has both, so a job that resumes needs neither the input nor any record of who read it.
 
 mod exchange;
+mod folding;
 mod forest;
 mod index;
 mod links;
@@ -17,6 +18,7 @@ mod union_find;
 
 use std::sync::Arc;
 
+use self::folding::Folding;
 use lockstep_net::Mesh;
 use lockstep_program::{ComponentProgram, Fold};
 use parking_lot::Mutex;
@@ -27,7 +29,6 @@ use self::exchange::{Batches, Delivery};
 use self::forest::{Forest, Role};
 use self::links::LinkSender;
 pub use self::links::Links;
-use self::program::Folding;
 pub use self::program::erase_component_program;
 use self::requests::{Requests, request};
 use self::union_find::UnionFind;

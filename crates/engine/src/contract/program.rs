@@ -2,42 +2,13 @@
 
 use std::sync::Arc;
 
-use lockstep_program::{
-    ComponentProgram, Edges, Fold, Messages, NoCombiner, Parameters, Program, Rows, Vertex,
-};
+use lockstep_program::ComponentProgram;
 
 use super::Contracting;
+use super::folding::Folding;
 use crate::snapshot::Rounding;
 use crate::supersteps::Supersteps;
 use crate::{AnyProgram, Computation, Plan, Result, Settings, Traits};
-
-/// The vertex program whose values are the folds of their components.
-pub(super) struct Folding<C>(pub C);
-
-impl<C: ComponentProgram> Program for Folding<C> {
-    type Value = <C::Fold as Fold>::Item;
-    type Message = ();
-    type Combiner = NoCombiner;
-    type Aggregator = ();
-
-    const EDGES: Edges = Edges::Both;
-
-    fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        C::new(parameters).map(Folding)
-    }
-
-    fn compute(&self, _: &mut Vertex<Self>, _: Messages<Self>) {
-        unreachable!("contraction calls no vertex")
-    }
-
-    fn id_columns(&self) -> Vec<&'static str> {
-        self.0.id_columns()
-    }
-
-    fn rows(&self, values: &[Self::Value], (): &()) -> Rows {
-        self.0.rows(values)
-    }
-}
 
 struct Erased<C>(Arc<Folding<C>>);
 

@@ -9,6 +9,7 @@ mod lanes;
 mod outline;
 pub(crate) mod shard;
 mod sinks;
+mod threads;
 mod tiling;
 pub(crate) mod vertices;
 
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use self::threads::threads_for;
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{Cuts, Packed};
 use lockstep_net::{Mesh, SharedMemory};
@@ -26,14 +28,12 @@ use parking_lot::Mutex;
 use self::outline::Placement;
 use self::shard::{Finding, Use};
 use self::tiling::Tiling;
+use crate::calls::OriginalIds;
 use crate::slots::inflow::SlotLists;
 use crate::slots::relay::{Junctions, Key};
 use crate::slots::stripe::{Stripe, by_relay, frame_bytes};
 use crate::slots::wave::Wave;
 use crate::{Error, PageKind, PagedPartition, Pager, PropertyTable, Result, Shard, frames, parallel_map_on};
-
-/// The working memory for each id that is numbered, at worst.
-const NUMBERING_BYTES: u64 = 56;
 
 /// A wave has up to this many rows for each of the member's senders. Each wave reads all messages once more, which at
 /// this size costs little beside writing and reading the bins.
@@ -326,11 +326,6 @@ fn named_ids(partition: &PagedPartition, lists: &SlotLists) -> u64 {
     (partition.sender_count + partition.listed_count + lists.ids()) as u64 + partition.hub_rows()
 }
 
-/// How many tasks can be worked on at once, if each numbers as many ids as the largest.
-fn threads_for(working_bytes: u64, ids_by_task: impl Iterator<Item = u64>) -> usize {
-    (working_bytes / (ids_by_task.max().unwrap_or(0) * NUMBERING_BYTES + 1)).max(1) as usize
-}
-
 /// By hub number, the degree of each hub that is this member's, from all members' counts of its edges.
 fn hub_degrees(&Placement { mesh, cuts, owners, own, .. }: &Placement) -> Result<Vec<u64>> {
     let hubs = cuts.hubs().ids();
@@ -358,4 +353,16 @@ fn hub_degrees(&Placement { mesh, cuts, owners, own, .. }: &Placement) -> Result
     }
     round.finish()?;
     Ok(degrees.into_inner())
+}
+
+impl OriginalIds for Plan {
+    fn original_id(&self, first_shard: usize, mut vertex: usize) -> Option<i128> {
+        for shard in &self.shards[first_shard..] {
+            if vertex < shard.ids.len() {
+                return Some(self.signedness.number(shard.names().get(vertex)));
+            }
+            vertex -= shard.ids.len();
+        }
+        None
+    }
 }

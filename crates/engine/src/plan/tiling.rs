@@ -10,7 +10,7 @@ use bytemuck::{Pod, Zeroable};
 use lockstep_graph::{Block, BlockView, Numbering, Packed, Rows, words};
 
 use super::outline::{Outline, Placement};
-use super::threads_for;
+use super::threads::threads_for;
 use crate::partition::BlockPage;
 use crate::slots::rows::{Piece, RowMap};
 use crate::slots::stripe::{Outflow, Stripe, Tile};

@@ -12,6 +12,7 @@ use lockstep_protocol::{PartitionId, Rank};
 
 use super::outline::Placement;
 use super::shard::{Finding, Use};
+use super::threads::threads_for;
 use super::{Slots, exchange_slots};
 use crate::{PagedPartition, Pager, Plan, PlanRoom, Result, Shard, parallel_map, parallel_map_on};
 
@@ -68,7 +69,7 @@ impl Plan {
             |(id, partition)| (id, partition, lists.remove(&(mesh.rank(), id)).unwrap_or_default());
         let partitions = Vec::from_iter(partitions.into_iter().map(with_lists));
         let named_ids = partitions.iter().map(|(_, partition, lists)| super::named_ids(partition, lists));
-        let threads = super::threads_for(room.working_bytes, named_ids);
+        let threads = threads_for(room.working_bytes, named_ids);
         let hub_degrees = &vec![0; cuts.hubs().ids().len()];
         let finding = Finding { cuts: &cuts, hub_degrees, pager: &room.pager, purpose: Use::OnlyVertices };
         let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {

@@ -9,6 +9,7 @@
 pub mod bins;
 pub mod inflow;
 pub mod lane;
+pub mod outgoing;
 pub mod relay;
 pub mod rows;
 pub mod stripe;

@@ -9,28 +9,12 @@ use lockstep_program::{Combiner, Program};
 use lockstep_protocol::PartitionId;
 
 use super::totals::{Pass, Source};
-use crate::bits::Set;
 use crate::cache::prefetch_all;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
 /// Rows are totalled so many at a time, and then folded into their slots. Two short loops overlap more of their
 /// loads than one long one does.
 const CHUNK_ROWS: usize = 256;
-
-/// The messages to all neighbours of one superstep, by sender.
-pub struct Broadcast<M> {
-    pub messages: Vec<M>,
-    /// Which of them were sent; empty for none. Not kept up in a superstep in which all were.
-    pub mask: Vec<bool>,
-    /// A shard's vertices, or the hubs' numbers.
-    pub senders: Set,
-}
-
-impl<M: Clone + Default> Broadcast<M> {
-    pub fn new(vertices: usize, places: usize) -> Self {
-        Broadcast { messages: vec![M::default(); places], mask: Vec::new(), senders: Set::none(vertices) }
-    }
-}
 
 /// Returns a block's rows in ascending runs, each of one class and with the partition of its targets.
 pub fn by_partition(block: BlockView, cuts: &Cuts) -> impl Iterator<Item = (PartitionId, Rows)> {

@@ -12,7 +12,7 @@ use lockstep_net::{Round, SharedMemory};
 use lockstep_program::{Datum, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
-use super::rows::Broadcast;
+use super::outgoing::Broadcast;
 use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{BY_SLOT, LENT, Lane, put_parcel};

@@ -11,7 +11,7 @@ use std::ops::Range;
 use lockstep_graph::{BLOCK_SENDERS, BlockView, RowShape, Rows};
 use lockstep_program::{Combiner, Datum, Fold, Program, Weights};
 
-use super::rows::Broadcast;
+use super::outgoing::Broadcast;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 
 /// A block with what its senders sent. The fields are private because unchecked indexing relies on their agreeing.

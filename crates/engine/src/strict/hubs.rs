@@ -6,11 +6,12 @@
 use lockstep_graph::{BLOCK_SENDERS, EdgeOrder, OutEdges, Sender};
 use lockstep_program::{Combiner, Datum, Program};
 
-use super::inbox::Received;
+use super::received::Received;
 use crate::bits::Set;
 use crate::partition::BlockPage;
 use crate::plan::shard::Shard;
-use crate::slots::rows::{Broadcast, RowMap};
+use crate::slots::outgoing::Broadcast;
+use crate::slots::rows::RowMap;
 use crate::slots::totals::{All, Masked, Pass, Source, along};
 use crate::{Error, Page, PageBuffer, Result};
 

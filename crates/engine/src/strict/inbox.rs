@@ -5,7 +5,6 @@
 //! They stay as they came until the inbox is opened, just before its shard computes, so that combined
 //! messages are written and read in a core's cache and never go out to memory.
 
-use std::ops::AddAssign;
 use std::sync::Arc;
 
 use lockstep_net::Forward;
@@ -13,9 +12,10 @@ use lockstep_program::{Combiner, Datum, Program, combine_all, host};
 use lockstep_protocol::Rank;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::UnknownIds;
 use super::hubs::FromHubs;
+use super::received::Received;
 use super::requests::Asked;
+use super::unknown_ids::UnknownIds;
 use crate::bits::Set;
 use crate::coding::Encoder;
 use crate::frames::{self, BY_SLOT, LANES, LENT, REQUESTS};
@@ -43,21 +43,6 @@ pub(super) enum Waiting<M> {
 
 /// The messages that a member holds once for all its shards, each of which spreads them along its own edges.
 type Shared<'a, M> = (&'a FromHubs<M>, Option<&'a MirrorMessages<M>>);
-
-/// Of opening an inbox.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Received {
-    /// As they were before combining.
-    pub messages: u64,
-    /// For those from hubs and mirrors, in edges.
-    pub work: u64,
-}
-
-impl AddAssign for Received {
-    fn add_assign(&mut self, more: Received) {
-        *self = Received { messages: self.messages + more.messages, work: self.work + more.work };
-    }
-}
 
 /// Arrays of the combiner's identity, which shards take turns to use.
 #[derive(Default)]

@@ -22,21 +22,27 @@ mod hubs;
 mod inbox;
 mod neighbours;
 mod outbox;
+mod received;
 mod requests;
 mod resend;
+mod respond;
 mod saved;
 mod sinks;
 mod state;
+mod unknown_ids;
 
 use std::sync::Arc;
 
+use self::received::Received;
+use self::respond::respond;
+use self::unknown_ids::UnknownIds;
 use lockstep_net::{Cost, Forward, Mesh, Round};
 use lockstep_program::host::{Superstep, lumps_sinks_until};
 use lockstep_program::{Datum, Edges, Fold, InEdges, Program};
 
 use self::computed::Computed;
 use self::hubs::FromHubs;
-use self::inbox::{Arrivals, Received, Trays};
+use self::inbox::{Arrivals, Trays};
 use self::outbox::{Outbox, Sent};
 use self::resend::Rule;
 use self::sinks::Schedule;
@@ -48,7 +54,7 @@ use crate::frames::TO_MIRRORS;
 use crate::in_edges::{InEdgeIndex, InEdgeOutbox, MirrorFrames, MirrorMessages};
 use crate::plan::shard::{HUB, Outlet};
 use crate::slots::bins::Bins;
-use crate::slots::rows::Broadcast;
+use crate::slots::outgoing::Broadcast;
 use crate::slots::stripe::Sending;
 use crate::slots::totals::{All, Masked};
 use crate::slots::wave;
@@ -82,13 +88,6 @@ pub(crate) struct Strict<P: Program> {
     lumping: Schedule,
     /// Whether the `broadcasts` hold all that this member sent in the last superstep.
     only_broadcast: bool,
-}
-
-/// What becomes of a message or a request for an id that is no vertex.
-#[derive(Clone, Copy, PartialEq)]
-enum UnknownIds {
-    Drop,
-    Fail { superstep: u64 },
 }
 
 /// Of computing one shard.
@@ -265,8 +264,7 @@ impl<P: Program> Strict<P> {
         arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
         let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
         if rows.iter().any(|row| row.any_requests) {
-            let more =
-                requests::respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
+            let more = respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
             cost = cost + more;
         }
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_inner().into_shards()?) {

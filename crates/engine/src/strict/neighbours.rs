@@ -10,7 +10,7 @@ use lockstep_program::Program;
 
 use super::outbox::Outbox;
 use crate::plan::shard::{HUB, Outlet, Shard};
-use crate::slots::rows::Broadcast;
+use crate::slots::outgoing::Broadcast;
 use crate::{Plan, Settings};
 
 /// Addressing a message costs about as much as passing over this many edges or slots.

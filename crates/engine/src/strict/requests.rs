@@ -10,17 +10,14 @@ use std::sync::Arc;
 
 use lockstep_graph::Numbering;
 use lockstep_graph::bytes::{put_count, take_count};
-use lockstep_net::{Cost, Mesh, Round};
-use lockstep_program::{Datum, Program, VertexId, host};
+use lockstep_net::Round;
+use lockstep_program::{Datum, VertexId};
 use lockstep_protocol::PartitionId;
-use parking_lot::Mutex;
 
-use super::UnknownIds;
-use super::state::State;
 use crate::frames::{self, ReturnAddress};
 use crate::snapshot::Writer;
 use crate::spill::sorter::Pile;
-use crate::{Caller, Chore, Error, Plan, Result, Shard, Spill, parallel_chores};
+use crate::{Caller, Error, Plan, Result, Shard, Spill};
 
 /// Those that one shard's vertices make in a superstep.
 #[derive(Default)]
@@ -54,7 +51,7 @@ impl Asked {
         Ok(())
     }
 
-    fn read(self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    pub(super) fn read(self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         self.frames.into_iter().try_for_each(|frame| take(&frame))?;
         self.excess.read(take)
     }
@@ -67,7 +64,7 @@ pub(super) struct Responses<V> {
     askers: Vec<u32>,
     /// For each asker, an index into `values`.
     places: Vec<u32>,
-    values: Vec<V>,
+    pub(super) values: Vec<V>,
 }
 
 /// Reads responses for ascending vertices.
@@ -124,7 +121,7 @@ impl<V: Datum> Responses<V> {
     }
 
     /// Forgets the askers of the ids at these places, which are no vertices.
-    fn strike_off(&mut self, mut unknown: Vec<u32>) {
+    pub(super) fn strike_off(&mut self, mut unknown: Vec<u32>) {
         if unknown.is_empty() {
             return;
         }
@@ -171,65 +168,4 @@ impl<V> Reader<V> {
         }
         (askers[next] == vertex).then(|| &values[places[next] as usize])
     }
-}
-
-/// The second round. Answers the `requests` that came for each shard in the first, and fills in the
-/// responses that this member's shards wait for. If unknown ids are dropped, a flag says whether each has a value.
-pub(super) fn respond<P: Program>(
-    mesh: &Mesh,
-    plan: &Plan,
-    requests: Vec<Asked>,
-    unknown_ids: UnknownIds,
-    states: &mut [State<P>],
-) -> Result<Cost> {
-    let (values, awaited): (Vec<&[P::Value]>, Vec<_>) = states
-        .iter_mut()
-        .map(|state| (&state.values[..], Mutex::new((&mut state.responses, Vec::new()))))
-        .unzip();
-    let is_flagged = unknown_ids == UnknownIds::Drop;
-    let fill = |frame: &[u8], count: usize| {
-        let (to, mut input) = frames::open_responses(frame)?;
-        let (responses, unknown) = &mut *awaited[plan.shard_index(to.partition)?].lock();
-        for (value, place) in
-            responses.values.get_mut(to.first..)?.get_mut(..count)?.iter_mut().zip(to.first..)
-        {
-            if is_flagged && !bool::decode(&mut input)? {
-                unknown.push(place as u32);
-            } else {
-                *value = Datum::decode(&mut input)?;
-            }
-        }
-        Some(())
-    };
-    let receive = |_, count, frame: Vec<u8>| {
-        Chore::Data.run(|| fill(&frame, count as usize)).ok_or_else(Error::malformed_frame)
-    };
-    let round = mesh.round(&receive);
-    // A shard at a time, so that its ids and values stay in cache.
-    parallel_chores(plan.shards.iter().zip(values).zip(requests), |(), ((shard, values), requests)| {
-        requests.read(|frame| {
-            let (from, ids) = frames::open_requests(frame).ok_or_else(Error::malformed_frame)?;
-            let (mut frame, mut vertex) = (frames::responses(from, ids.len() * size_of::<P::Value>()), 0);
-            for id in ids.iter() {
-                let found = shard.ids.find(vertex, id);
-                if is_flagged {
-                    found.is_some().encode(&mut frame);
-                }
-                if let Some(found) = found {
-                    vertex = found;
-                    values[vertex].encode(&mut frame);
-                } else if let UnknownIds::Fail { superstep } = unknown_ids {
-                    return Err(Error::fatal(host::unknown_requested(plan.signedness.number(id), superstep)));
-                }
-            }
-            let asker = plan.owners.get(from.partition.index()).ok_or_else(Error::malformed_frame)?;
-            Caller::waiting(|| round.send(*asker, ids.len() as u64, frame))
-        })
-    })?;
-    let (crossing, _) = round.turn(())?;
-    let cost = crossing.finish(())?.1;
-    for (responses, unknown) in awaited.into_iter().map(Mutex::into_inner) {
-        responses.strike_off(unknown);
-    }
-    Ok(cost)
 }

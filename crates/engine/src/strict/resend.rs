@@ -12,7 +12,7 @@ use lockstep_program::Datum;
 
 use crate::bits::{self, Set};
 use crate::plan::shard::{Outlet, Shard};
-use crate::slots::rows::Broadcast;
+use crate::slots::outgoing::Broadcast;
 
 /// Fields are looked for in so many of a value's first bytes.
 const SEARCHED_VALUE_BYTES: usize = 64;

@@ -12,7 +12,7 @@ use super::resend::Rule;
 use super::state::State;
 use crate::bits::{self, Set};
 use crate::plan::shard::Outlet;
-use crate::slots::rows::Broadcast;
+use crate::slots::outgoing::Broadcast;
 use crate::snapshot::{Writer, read_shard, take_values};
 use crate::spill::sorter::{Run, Sorter};
 use crate::{Chore, Plan, ReadPieces, Result, Shard, Spill, parallel_map};

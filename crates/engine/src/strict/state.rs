@@ -14,7 +14,7 @@ use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::in_edges::InEdgeOutbox;
 use crate::partition::EdgeReader;
 use crate::plan::shard::{HUB, Shard};
-use crate::slots::rows::Broadcast;
+use crate::slots::outgoing::Broadcast;
 use crate::spill::sorter::Merge;
 use crate::{Caller, Result, bits};
 

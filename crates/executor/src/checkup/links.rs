@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_protocol::{Rank, Times};
 
+use super::findings::{noise, note, note_if_first};
 use super::watchdog::Watchdog;
-use super::{noise, note, note_if_first};
 use crate::member::Assignment;
 
 /// More than a packet on any network, to find a path that loses only large ones.

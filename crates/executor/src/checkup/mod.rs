@@ -3,15 +3,17 @@
 //! A member only tells what it finds; the coordinator puts that together and names who is at fault.
 //! Invariant: a member finishes, reports trouble or stops at the time limit, whatever its links and its store do.
 
+mod findings;
 mod links;
 mod store;
 mod watchdog;
 
 use std::thread;
 
+use self::findings::note_if_first;
 use lockstep_engine::Result;
 use lockstep_protocol::{
-    CheckupPosition, CheckupSpec, CheckupStep, ExchangeTimes, Findings, JobSetup, Measurements, Phase, Rank,
+    CheckupPosition, CheckupSpec, CheckupStep, ExchangeTimes, JobSetup, Measurements, Phase,
 };
 
 use self::links::Stopwatch;
@@ -19,6 +21,7 @@ use self::store::StoreTrial;
 use self::watchdog::Watchdog;
 use crate::member::Assignment;
 use crate::memory;
+use crate::threads::unstarted;
 
 pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_url: &str) -> Result<()> {
     let mesh = &assignment.mesh;
@@ -29,7 +32,7 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
         // Side by side, so that neither kind of fault hides the other.
         let mut store = thread::scope(|scope| {
             let reach = || StoreTrial::reach(assignment, job, store_url);
-            let store = thread::Builder::new().spawn_scoped(scope, reach).map_err(crate::unstarted)?;
+            let store = thread::Builder::new().spawn_scoped(scope, reach).map_err(unstarted)?;
             let linked = links::try_each(assignment, watchdog);
             watchdog.expect("waiting for all workers to try the store", StoreTrial::patience(job));
             linked.and(Ok(store.join().expect("a store does not panic")))
@@ -79,22 +82,4 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
     })?;
     assignment.announce(|progress| progress.phase = Phase::Finished);
     Ok(())
-}
-
-fn note(assignment: &Assignment, change: impl FnOnce(&mut Findings)) {
-    assignment.report(|progress| change(progress.findings.get_or_insert_default()));
-}
-
-/// For findings that all members share, which the coordinator needs only once.
-fn note_if_first(assignment: &Assignment, change: impl FnOnce(&mut Findings)) {
-    if assignment.mesh.rank() == Rank(0) {
-        note(assignment, change);
-    }
-}
-
-/// Bytes that nothing on the way can compress.
-fn noise(bytes: usize) -> Vec<u8> {
-    let mut noise = vec![0; bytes];
-    fastrand::Rng::with_seed(0).fill(&mut noise);
-    noise
 }

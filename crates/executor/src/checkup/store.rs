@@ -11,8 +11,8 @@ use lockstep_protocol::{Bandwidth, JobSetup, StoreTimes, Times};
 use lockstep_store::bundle::{BundleReader, BundleWriter};
 use lockstep_store::{Pace, Store, start_thread};
 
+use super::findings::{noise, note};
 use super::watchdog::Watchdog;
-use super::{noise, note};
 use crate::member::Assignment;
 
 /// So few time small requests that they do not queue behind each other.

@@ -14,6 +14,7 @@ use lockstep_engine::Result;
 use lockstep_protocol::Trouble;
 
 use crate::member::Assignment;
+use crate::threads::unstarted;
 
 /// What any step may take beyond its allowance.
 const SLACK_TIMEOUTS: u32 = 3;
@@ -51,7 +52,7 @@ impl Watchdog {
             assignment.mesh.abandon();
         };
         thread::scope(|scope| {
-            thread::Builder::new().spawn_scoped(scope, watch).map_err(crate::unstarted)?;
+            thread::Builder::new().spawn_scoped(scope, watch).map_err(unstarted)?;
             work(&Watchdog(sender))
         })
     }

@@ -2,6 +2,7 @@
 //!
 //! The file lives in memory and has no name, so it needs no tidying, and no folder that allows execution.
 
+pub mod binary;
 pub mod guard;
 pub mod succession;
 mod vet;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::{env, io};
 
 use lockstep_engine::{Error, Result};
-use lockstep_protocol::{Code, CodeKind, JobSetup, Resources, Succession, channel};
+use lockstep_protocol::{Code, JobSetup, Resources, Succession, channel};
 use rustix::io::{FdFlags, fcntl_setfd};
 
 use super::{CodeFile, in_memory};
@@ -21,11 +21,6 @@ use crate::member::{Assignment, Line};
 
 /// Holds the number of an open file with the [`Succession`] in it.
 const VARIABLE: &str = "LOCKSTEP_HANDOVER";
-
-/// The binary that is to take the place of the job's executors, if any.
-pub fn binary_of(job: &JobSetup) -> Option<Code> {
-    job.spec.program.code.filter(|code| code.kind == CodeKind::Executable)
-}
 
 /// Tries in each attempt, until the binary runs. Call this on the main thread, which alone is killed with the worker.
 pub fn run(line: &Line, job: &Arc<JobSetup>, resources: &Resources, code: Code) -> ! {

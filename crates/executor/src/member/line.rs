@@ -24,7 +24,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 
 use super::data::Member;
 use super::{Assignment, Event, whereabouts};
-use crate::code::succession;
+use crate::code::binary::binary_of;
 use crate::memory;
 use crate::storage::watch::Watch;
 
@@ -272,7 +272,7 @@ impl Line {
             failure_timeout: job.failure_timeout,
             identity: state.identity().clone(),
             replaces_connections: job.spec.checkup.is_none(),
-            is_ready: state.is_successor || succession::binary_of(job).is_none(),
+            is_ready: state.is_successor || binary_of(job).is_none(),
         };
         match Mesh::start(options) {
             Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),

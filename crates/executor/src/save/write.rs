@@ -15,6 +15,7 @@ use super::HEADER_KEY;
 use crate::load::Survey;
 use crate::member::{Assignment, Event, Need, Upload};
 use crate::storage::failure;
+use crate::threads::unstarted;
 
 struct Uploads {
     assignment: Arc<Assignment>,
@@ -37,7 +38,7 @@ pub fn start_uploads(assignment: Arc<Assignment>, store: Store, survey: Arc<Surv
             uploads.assignment.tell(Event::GaveUp(trouble));
         }
     });
-    spawned.map(drop).map_err(crate::unstarted)
+    spawned.map(drop).map_err(unstarted)
 }
 
 impl Uploads {

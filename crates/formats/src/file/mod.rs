@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
+pub(crate) use self::read_ahead::{BUCKET_READ_BYTES, GLANCE_BYTES};
 use lockstep_store::{Object, Store};
-pub(crate) use read_ahead::{BUCKET_READ_BYTES, GLANCE_BYTES};
 
 use self::encoding::Encoding;
 use crate::{Error, ReadAhead, Result, Room};

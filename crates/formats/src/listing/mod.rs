@@ -14,10 +14,10 @@ mod stamp;
 
 use std::collections::BTreeMap;
 
+use self::preview::Look;
 use lockstep_generate::{Graph, GraphSpec, Lift};
 use lockstep_protocol::{PreparedGraph, Reading, VertexTable};
 use lockstep_store::Object;
-use preview::Look;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

@@ -15,7 +15,7 @@ mod shuffled;
 
 use std::io::{self, Write};
 
-pub use column::{Column, ColumnKind};
+pub use self::column::{Column, ColumnKind};
 use lockstep_protocol::OutputFormat;
 
 use self::delimited::DelimitedWriter;

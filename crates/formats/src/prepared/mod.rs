@@ -20,11 +20,11 @@ mod partitions;
 mod strings;
 mod write;
 
+pub use self::manifest::File;
+use self::manifest::Manifest;
 use lockstep_protocol::{InputFault, PreparedGraph};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Object, Store};
-pub use manifest::File;
-use manifest::Manifest;
 use serde::{Deserialize, Serialize};
 
 pub use self::partitions::PartitionReader;

@@ -20,9 +20,9 @@ mod top;
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
-pub(crate) use lines::BYTE_ORDER_MARK;
+pub(crate) use self::lines::BYTE_ORDER_MARK;
+use self::problem::{BadLine, Problem, excerpt};
 use lockstep_program::Number;
-use problem::{BadLine, Problem, excerpt};
 
 use self::grammar::{Grammar, parse_each_line, parse_id};
 use self::lines::{Lines, Stop, starting_by};

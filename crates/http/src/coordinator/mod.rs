@@ -12,7 +12,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use handle::{Coordinator, Role};
+pub use self::handle::{Coordinator, Role};
 use hyper::header::{HeaderValue, LOCATION};
 use hyper::{Method, StatusCode};
 use lockstep_page::{Asset, Charts};

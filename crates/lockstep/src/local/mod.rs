@@ -13,11 +13,11 @@ use std::num::NonZero;
 use std::sync::mpsc::Sender;
 use std::thread;
 
+pub use self::supervisor::Alarm;
 use anyhow::Result;
 use lockstep_protocol::JobId;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-pub use supervisor::Alarm;
 
 use self::supervisor::{Lineup, Supervisor};
 pub use self::sweeper::sweep;

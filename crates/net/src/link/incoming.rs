@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 
 use super::segment::{SEGMENT_HEADER_BYTES, Segment};
-use super::{Wire, unless_blocked};
+use super::wire::{Wire, unless_blocked};
 use crate::frame::{Frame, HEADER_BYTES, Header};
 
 /// Small frames, of which a relay sees many, share a system call up to this size.

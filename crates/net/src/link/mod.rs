@@ -19,11 +19,14 @@ mod segment;
 mod stopwatch;
 #[cfg(test)]
 mod tests;
+mod wire;
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use self::wire::unless_blocked;
+pub use self::wire::{Pulse, Wire};
 use lockstep_protocol::Transit;
 
 pub use self::credit::{Budget, Demand};
@@ -44,28 +47,6 @@ const RECORD_TIMEOUT_GROWTH: u32 = 8;
 
 /// On top of its timeouts a connection is given this many round trips, which TCP may need to repair a loss.
 const ROUND_TRIPS_TO_REPAIR: u32 = 4;
-
-/// What the kernel knows of a connection. It sees the packets of a record that cannot be read yet.
-#[derive(Clone, Copy, Debug)]
-pub struct Pulse {
-    /// For how long no packet with data has arrived.
-    pub quiet_for: Duration,
-    pub round_trip: Duration,
-}
-
-/// A connection that does not block. Each call fails with [`ErrorKind::WouldBlock`] if it can do nothing now.
-pub trait Wire {
-    /// Adds up to `most_bytes` to `buffer`, and returns their number, which is 0 at the end of the connection.
-    fn read_onto(&mut self, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize>;
-
-    /// Returns whether a read could succeed although nothing more arrives.
-    fn is_ahead(&self) -> bool;
-
-    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize>;
-
-    /// Passes on whatever earlier writes have left in a buffer.
-    fn flush(&mut self) -> io::Result<()>;
-}
 
 /// The periods of a link, which all follow from the cluster's failure timeout.
 #[derive(Clone, Copy, Debug)]
@@ -451,15 +432,5 @@ impl Link {
         self.measure(now);
         [(self.outgoing.acknowledged, self.to_peer.read()), (self.incoming.received, self.from_peer.read())]
             .map(|(bytes, time)| Transit { bytes, micros: time.as_micros() as u64 })
-    }
-}
-
-/// Returns `None` if the call should be tried later. A call that moves no bytes means that the peer has closed.
-pub(crate) fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
-    match result {
-        Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
-        Ok(bytes) => Ok(Some(bytes)),
-        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
-        Err(error) => Err(error),
     }
 }

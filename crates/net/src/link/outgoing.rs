@@ -5,7 +5,7 @@ use std::io::{self, IoSlice};
 use std::sync::Arc;
 
 use super::segment::Segment;
-use super::{Wire, unless_blocked};
+use super::wire::{Wire, unless_blocked};
 use crate::frame::HEADER_BYTES;
 
 /// Acknowledgements and credit wait behind one segment at most.

@@ -1,5 +1,6 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::io::{ErrorKind, IoSlice};
 use std::rc::Rc;
 
 use fastrand::Rng;

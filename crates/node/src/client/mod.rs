@@ -13,13 +13,13 @@ use std::io;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
+use self::timeouts::{CHANGE_PATIENCE, STATUS_PATIENCE};
 use lockstep_protocol::{
     Beacon, Build, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId,
     JobSpec, JobState, JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
 use lockstep_store::{Bytes, Store, cluster, code};
-use timeouts::{CHANGE_PATIENCE, STATUS_PATIENCE};
 
 use self::finder::Finder;
 use self::log_check::LogCheck;

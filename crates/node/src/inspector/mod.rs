@@ -10,12 +10,12 @@ use std::io;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use self::report::{Finding, Report};
 use lockstep_control::io::{Answer, Outcome};
 use lockstep_formats::{Listing, find_files, input_bytes_read, with_strict_versions};
 use lockstep_protocol::{InputFault, InputSpec, PinnedInput, abridged, channel};
 use lockstep_store::Error;
 use parking_lot::Mutex;
-use report::{Finding, Report};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 

@@ -6,6 +6,7 @@ mod deal;
 mod digest;
 mod input;
 mod spool;
+mod spooled_strings;
 mod string_ids;
 
 pub use self::adopted::Adopted;

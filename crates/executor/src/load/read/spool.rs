@@ -23,11 +23,11 @@ use serde::{Deserialize, Serialize};
 use super::adopted::{Adopted, SpooledChunk, free_unshared};
 use super::deal;
 use super::input::{Input, UseChunk};
-use super::string_ids::SpooledStrings;
+use super::spooled_strings::SpooledStrings;
 use crate::load::progress::{READING, Stretch};
 use crate::member::{Assignment, Need};
 use crate::memory::Budget;
-use crate::scratch::has_room_for_spools;
+use crate::scratch_margin::has_room_for_spools;
 use crate::storage::overlap;
 
 /// Before the size of the input is known, a member samples no more than the greater of these. A good guess gives at most 1,536

@@ -5,37 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_engine::{Extent, Page, PageBuffer, Result, Scratch};
+use lockstep_engine::{Page, PageBuffer, Result};
 use lockstep_graph::{Chunk, Packed, Strings};
 use lockstep_protocol::PartitionId;
 
 use super::Spools;
 use crate::member::Assignment;
 use crate::memory::Budget;
-use crate::strings::{self, Sorted, Table};
-
-/// The distinct strings of one split.
-#[derive(Default)]
-pub struct SpooledStrings {
-    /// As [`Sorted`], unless scratch ran out.
-    extent: Option<Extent>,
-    count: u64,
-}
-
-impl SpooledStrings {
-    pub fn new(table: Table, scratch: Option<&mut Scratch>) -> SpooledStrings {
-        let (sorted, mut bytes) = (table.into_sorted(), Vec::new());
-        sorted.put(&mut bytes);
-        let extent = scratch.and_then(|scratch| scratch.append(&bytes).ok());
-        SpooledStrings { extent, count: sorted.places.len() as u64 }
-    }
-
-    fn read(&self) -> Option<Sorted> {
-        let mut bytes = Vec::new();
-        self.extent.as_ref()?.read(&mut bytes).ok()?;
-        Sorted::take(&mut &bytes[..])
-    }
-}
+use crate::strings::{self, Table};
 
 /// By split, the job's number for each number in its spool. `None` if the input's ids are numbers already.
 pub struct StringNumbers(Option<BTreeMap<usize, Page>>);

@@ -3,32 +3,20 @@
 //! Invariant: nothing of this is kept. Every attempt that starts at superstep 0 reads the same versions of the
 //! files again, and any other has a checkpoint that no longer needs them.
 
+mod context;
 mod join;
 mod properties;
 mod rows;
 
-use lockstep_engine::{Error, InitialValues, Plan, Result};
-use lockstep_formats::IdType;
-use lockstep_protocol::{JobSetup, MissingIds, VertexTable};
-use lockstep_store::Store;
+pub use self::context::Tables;
+use lockstep_engine::{Error, InitialValues, Result};
+use lockstep_protocol::{MissingIds, VertexTable};
 
 use self::join::{Joined, Matches, join};
 use self::rows::Rows;
-use crate::member::Assignment;
-use crate::memory::{self, Asker, Budget};
+use crate::memory::{self, Asker};
 use crate::post::{Outbox, Post, Stop};
 use crate::strings;
-
-/// All members call each method together.
-#[derive(Clone, Copy)]
-pub struct Tables<'a> {
-    pub assignment: &'a Assignment,
-    pub job: &'a JobSetup,
-    pub store: &'a Store,
-    pub budget: &'a Budget,
-    pub plan: &'a Plan,
-    pub ids: IdType,
-}
 
 /// The vertices of each shard that are seeds, with their weights.
 type Seeds = Vec<Vec<(u32, f64)>>;

@@ -14,7 +14,7 @@ use lockstep_program::{Properties, PropertyOwner};
 use lockstep_protocol::Ids;
 use parking_lot::Mutex;
 
-use super::Tables;
+use super::context::Tables;
 use super::rows::own_splits;
 use crate::load::read::read_listing;
 use crate::member::Need;

@@ -11,7 +11,7 @@ use lockstep_protocol::{MissingIds, VertexTable};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Tables;
+use super::context::Tables;
 use crate::load::read::{read_listing, splits_for};
 use crate::member::{Assignment, Need};
 use crate::memory::Decoders;

@@ -13,9 +13,9 @@ mod role;
 mod shards;
 mod tables;
 
+pub(super) use self::role::Role;
 use lockstep_protocol::InputSpec;
 use lockstep_store::Object;
-pub(super) use role::Role;
 
 use super::find::FileSet;
 use crate::Result;

@@ -13,9 +13,9 @@ mod syntax;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
+use self::syntax::{Entry, Sizes, Syntax, skip_lines_while};
+pub(crate) use self::syntax::{Wanted, whole_number, words};
 use memchr::memchr;
-use syntax::{Entry, Sizes, Syntax, skip_lines_while};
-pub(crate) use syntax::{Wanted, whole_number, words};
 
 use self::problem::Problem;
 use super::lines::{BYTE_ORDER_MARK, Lines, Stop};

@@ -15,12 +15,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use self::examination::{Examination, LONGEST_RESERVE, Stop, TIDYING_PATIENCE, WATCH_INTERVAL, within};
+use self::report::StoreReport;
 use anyhow::{Result, anyhow, bail};
-use examination::{Examination, LONGEST_RESERVE, Stop, TIDYING_PATIENCE, WATCH_INTERVAL, within};
 use lockstep_protocol::{JobId, Times};
 use lockstep_store::{Store, start_thread};
 use parking_lot::Mutex;
-use report::StoreReport;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::progress::Progress;

@@ -8,17 +8,14 @@ mod links;
 mod propagation;
 mod prospect;
 
+use self::propagation::{Label, first_label};
+
 pub use self::prospect::would_pay;
 use super::directory::{Directory, Questions};
 use super::index::Index;
 use super::level::Level;
 use crate::load::Share;
-use crate::post::{Post, Stop, hash};
-
-/// A vertex's first label is a hash of its name, so it is never 0 and seldom that of another community.
-type Label = u32;
-
-const LABEL_SALT: u64 = 5;
+use crate::post::{Post, Stop};
 
 /// All members call this together. `edges` counts those of all members' shares.
 pub fn find(post: &Post, share: Share, edges: u64) -> Result<(Directory, Questions), Stop> {
@@ -28,10 +25,6 @@ pub fn find(post: &Post, share: Share, edges: u64) -> Result<(Directory, Questio
     let questions = Questions::ask(post, share, &mut indexes)?;
     let ids = number(post, &indexes, labels)?;
     Ok((Directory::new(post, indexes, ids)?, questions))
-}
-
-fn first_label(name: u64) -> Label {
-    (hash(name, LABEL_SALT) as Label).max(1)
 }
 
 /// Gives the new id of each vertex, by home. Vertices beyond the end of their home's `labels` have their first.

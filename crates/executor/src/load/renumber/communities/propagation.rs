@@ -12,7 +12,6 @@ use lockstep_graph::Packed;
 use multiversion::multiversion;
 
 use super::links::{self, MOST_LINKS};
-use super::{Label, first_label};
 use crate::load::renumber::index::Index;
 use crate::post::{Outbox, Parcels, Post, Stop, hash};
 
@@ -215,4 +214,13 @@ fn follow_voters(answers: &Parcels<2>, labels: &mut [Label]) -> Result<()> {
         *labels.get_mut((pair >> Label::BITS) as usize).ok_or_else(Error::malformed_frame)? = pair as Label;
     }
     Ok(())
+}
+
+/// A vertex's first label is a hash of its name, so it is never 0 and seldom that of another community.
+pub(super) type Label = u32;
+
+const LABEL_SALT: u64 = 5;
+
+pub(super) fn first_label(name: u64) -> Label {
+    (hash(name, LABEL_SALT) as Label).max(1)
 }

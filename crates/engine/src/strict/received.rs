@@ -1,0 +1,18 @@
+//! Counts the messages that a partition receives in a superstep, and the work of delivering them.
+
+use std::ops::AddAssign;
+
+/// Of opening an inbox.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Received {
+    /// As they were before combining.
+    pub messages: u64,
+    /// For those from hubs and mirrors, in edges.
+    pub work: u64,
+}
+
+impl AddAssign for Received {
+    fn add_assign(&mut self, more: Received) {
+        *self = Received { messages: self.messages + more.messages, work: self.work + more.work };
+    }
+}
