@@ -14,7 +14,7 @@ changed listing of the output with its files' hashes, and `verify`'s verdict. A 
 
 ## The promises, and the check of each
 
-The first table is checked for every job, in the campaign and in the fixed tests (`support/network_rig/promises.rs`).
+The first table is checked for every job, in the campaign and in the fixed tests (`support/promises.rs`).
 
 | Promise | Check on the record |
 |---|---|

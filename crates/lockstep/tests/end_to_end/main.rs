@@ -12,8 +12,8 @@
 //! | kill, freeze or part processes at an exact place in a job | `NetworkRig`: a job moves only when told to |
 //! | make storage or a clock fail under a job | `StorageRig`: a job runs by itself, but slowly |
 //!
-//! The rigs are two because their jobs must differ. One that stands still cannot outrun a fault, but only one
-//! that moves shows that checkpoints and outages hold up no superstep. The [`campaign`] deals random faults on
+//! The last two wrap a `Cluster`, and record and judge their jobs alike. They differ in pace: a job that stands still
+//! cannot outrun a fault, but only one that moves shows that outages hold up no superstep. The [`campaign`] deals random faults on
 //! a `NetworkRig`. `scripts/test recovery` runs one folder, and `audit/tests.md` says what each test protects.
 
 mod builds;

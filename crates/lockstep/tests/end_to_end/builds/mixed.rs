@@ -41,7 +41,7 @@ fn site_with_edges() -> Site {
 /// Kills any earlier worker of this name.
 fn add_worker_from(cluster: &mut Cluster, binary: &Path, name: &str) {
     let line = format!("worker --store store --threads 1 --name {name}");
-    cluster.workers.insert(name.into(), spawn(cluster.site, binary, &line));
+    cluster.workers.insert(name.into(), spawn(&cluster.site, binary, &line));
 }
 
 #[track_caller]

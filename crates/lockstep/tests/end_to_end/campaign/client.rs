@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::plan::{Input, PlannedJob};
-use crate::support::network_rig::promises::{CleanRun, Record};
 use crate::support::network_rig::{Job, Order, Place};
+use crate::support::promises::{CleanRun, Record};
 use crate::support::{graphs, own_programs};
 
 /// In a planned question, each of these stands for another vertex with an out-edge.

@@ -13,7 +13,7 @@ use super::fault::{Fault, Kind, Repair};
 use super::plan::{FAILURE_TIMEOUT, Plan, PlannedJob, Suite, Trigger};
 use crate::support::StatusRecorder;
 use crate::support::network_rig::NetworkRig;
-use crate::support::network_rig::promises::{self, Record};
+use crate::support::promises::{self, Record};
 
 /// All that happened in a round.
 #[derive(Serialize)]

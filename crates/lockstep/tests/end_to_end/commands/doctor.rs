@@ -267,7 +267,7 @@ fn start_slow_exchange(cluster: &Cluster, fronts: &[Proxy; 2]) -> Process {
             signal(doctor.pid(), Signal::INT);
         }
         doctor.finish();
-        await_no_job(cluster.site);
+        await_no_job(&cluster.site);
     }
     panic!("no doctor has come to the exchange");
 }

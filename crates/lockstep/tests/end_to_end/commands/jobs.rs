@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::support::{Cluster, ENDLESS, Site, graphs};
 
-fn start(site: &Site, workers: usize) -> Cluster<'_> {
+fn start(site: &Site, workers: usize) -> Cluster {
     site.write("edges.tsv", graphs::random(500, 4_000).tsv());
     Cluster::start(site, workers)
 }

@@ -11,7 +11,7 @@ use crate::support::{Cluster, ENDLESS, Site};
 const JOB: &str = "checksum --iterations 3 --input edges --output out --output-format tsv --workers 2";
 const EARLIER: &str = "job nightly is an earlier job, which was already submitted at 20";
 
-fn with_finished_job(site: &Site) -> Cluster<'_> {
+fn with_finished_job(site: &Site) -> Cluster {
     site.write("edges/a.tsv", "1\t2\n2\t3\n3\t4\n");
     let cluster = Cluster::start(site, 2);
     let first = cluster.lockstep(&format!("submit {JOB} --job-id nightly")).succeeded();

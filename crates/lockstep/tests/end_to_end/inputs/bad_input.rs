@@ -13,7 +13,7 @@ fn good_edges() -> String {
     graphs::random(1_000, 20_000).tsv()
 }
 
-fn start(site: &Site) -> Cluster<'_> {
+fn start(site: &Site) -> Cluster {
     site.write("good.tsv", good_edges());
     Cluster::start(site, 3)
 }

@@ -21,7 +21,7 @@ fn site() -> Site {
 
 fn submit(cluster: &Cluster, options: &str) -> String {
     let line = format!("submit --store store --input edges.tsv --output out --at 19439 {options}");
-    spawn(cluster.site, &binary("faulty"), &line).finish().succeeded().stdout.trim().into()
+    spawn(&cluster.site, &binary("faulty"), &line).finish().succeeded().stdout.trim().into()
 }
 
 /// Gives the executor that has come to the vertex.
@@ -34,7 +34,7 @@ fn await_lingering(site: &Site) -> Pid {
 }
 
 /// One in which a pause of some seconds costs no worker.
-fn patient_cluster(site: &Site, workers: usize) -> Cluster<'_> {
+fn patient_cluster(site: &Site, workers: usize) -> Cluster {
     let mut cluster = Cluster::new(site, "store");
     cluster.add_coordinator("--failure-timeout 60s");
     (0..workers).for_each(|number| cluster.add_worker(&format!("w{number}"), "--threads 1"));

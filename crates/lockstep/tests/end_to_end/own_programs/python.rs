@@ -66,7 +66,7 @@ fn arrays_and_random_numbers_are_the_same_after_a_worker_is_killed() {
 const WAYS: [&str; 3] = ["", "--strict", "--no-combiner"];
 
 /// The star's centre, 20000, is a hub, whose edges are spread over the workers.
-fn start_with_a_hub(site: &Site) -> Cluster<'_> {
+fn start_with_a_hub(site: &Site) -> Cluster {
     site.write("edges.tsv", graphs::random(3_000, 9_000).and(graphs::star(40_000)).tsv());
     Cluster::start(site, 3)
 }

@@ -5,7 +5,7 @@ use std::fs;
 use crate::support::{Cluster, Limits, Site, graphs};
 
 /// Starts a worker on each of these `machines`.
-fn start<'a>(site: &'a Site, store: &str, machines: &[&str], options: &str) -> Cluster<'a> {
+fn start(site: &Site, store: &str, machines: &[&str], options: &str) -> Cluster {
     let mut cluster = Cluster::new(site, store);
     cluster.add_coordinator("");
     for (number, machine) in machines.iter().enumerate() {
@@ -23,7 +23,7 @@ struct Run {
 
 /// The graph is so small that its links are never judged slow, however busy the machine is.
 fn pagerank(cluster: &Cluster, how: &str) -> Run {
-    let site = cluster.site;
+    let site = &cluster.site;
     site.write("edges.tsv", graphs::random(10_000, 80_000).tsv());
     let report = cluster.check_into("ranks", "pagerank --iterations 50 --input edges.tsv", how);
     let read = |name| fs::read(site.path("ranks").join(name)).unwrap();

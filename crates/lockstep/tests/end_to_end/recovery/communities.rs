@@ -14,7 +14,7 @@ fn hashed_crawl() -> Graph {
     graphs::crawl(PAGES).renamed(scramble)
 }
 
-fn on_three_machines(site: &Site) -> Cluster<'_> {
+fn on_three_machines(site: &Site) -> Cluster {
     let mut cluster = Cluster::new(site, "store");
     cluster.add_coordinator("");
     ["a", "b", "c"]

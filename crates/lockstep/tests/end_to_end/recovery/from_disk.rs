@@ -12,10 +12,10 @@ const QUESTION: &str = "pagerank --iterations 12 --input generated:web?scale=16&
 
 /// Returns what is advised for so many workers, but with hardly more scratch space than admits the job.
 fn with_least_scratch(rig: &StorageRig, workers: usize) -> Limits {
-    let advice = Limits::TINY.advice_for(rig.cluster.site, QUESTION, workers);
+    let advice = Limits::TINY.advice_for(&rig.cluster.site, QUESTION, workers);
     let with = |mebibytes| Limits { scratch_mebibytes: Some(mebibytes), ..advice };
     let is_enough = |&mebibytes: &u64| {
-        let cluster = with(mebibytes).start(rig.cluster.site, &format!("store-{mebibytes}"), workers);
+        let cluster = with(mebibytes).start(&rig.cluster.site, &format!("store-{mebibytes}"), workers);
         let job = cluster.submit(&format!("{QUESTION} --output trial --workers {workers}"));
         cluster.await_status(&job, |status| status.state.has_ended()).state == JobState::Done
     };
@@ -30,7 +30,7 @@ fn add_machine(rig: &mut StorageRig, number: usize, limits: Limits) {
 fn a_quarter_of_the_machines_is_spread_over_the_rest_or_waited_for_if_their_disks_are_too_small() {
     in_each_case([(FOLDER, true), (FOLDER, false)], |rig, survivors_have_room| {
         let limits = match survivors_have_room {
-            true => Limits::TINY.advice_for(rig.cluster.site, QUESTION, MACHINES - 2),
+            true => Limits::TINY.advice_for(&rig.cluster.site, QUESTION, MACHINES - 2),
             false => with_least_scratch(rig, MACHINES),
         };
         rig.set_brake(Duration::from_millis(100));

@@ -229,6 +229,23 @@ fn a_member_whose_own_files_are_damaged_takes_its_state_from_the_fragments() {
 }
 
 #[test]
+fn a_member_that_can_exchange_no_files_costs_no_checkpoint_when_another_is_lost() {
+    side_by_side([(4, 2), (6, 4)], |(machines, min_workers)| {
+        let mut fleet = Fleet::start(machines, false);
+        let (mut job, before) = fleet.run(CHECKSUM, [min_workers, 4], "");
+        let [blocked, lost] = [0, 1].map(|rank| &before.workers[rank].name);
+        for other in (0..machines).map(name).filter(|other| other != blocked) {
+            fleet.rig.network().block_files(blocked, &other);
+            fleet.rig.network().block_files(&other, blocked);
+        }
+        let later = job.advance_until(|status| status.superstep > before.superstep + 20);
+        assert_eq!(later.attempt, before.attempt);
+        fleet.rig.lose_with_disks(&[lost]);
+        finish_from(&mut job, later.peer_checkpoint_superstep.max(before.peer_checkpoint_superstep));
+    });
+}
+
+#[test]
 fn workers_whose_scratch_folders_have_vanished_keep_checkpoints_in_memory() {
     let mut fleet = Fleet::start(4, false);
     let (mut job, before) = fleet.run(CHECKSUM, [2, 4], "");

@@ -8,7 +8,7 @@ use lockstep_protocol::{Attempt, Exchange, JobStatus};
 use crate::support::{Cluster, Signal, Site, eventually, graphs};
 
 /// Starts so many workers on each of the machines `a`, `b` and so on. They are named `a0`, `a1` and so on.
-fn start<'a>(site: &'a Site, store: &str, sizes: &[usize]) -> Cluster<'a> {
+fn start(site: &Site, store: &str, sizes: &[usize]) -> Cluster {
     let mut cluster = Cluster::new(site, store);
     cluster.add_coordinator("");
     for (machine, &size) in ('a'..).zip(sizes) {

@@ -1,5 +1,6 @@
 //! Workers keep checkpoints among themselves, and go back to the store's only when those are lost too.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
@@ -281,20 +282,29 @@ fn the_store_gets_a_checkpoint_even_if_no_attempt_lasts_long_enough_to_upload_on
     // From now on one more worker gets its segment through in each attempt, and no attempt takes a checkpoint.
     let (store, third_at_most) = (rig.place.store("store"), status.superstep);
     assert_eq!(status.checkpoint_superstep, None);
+    let mut first_upload = None;
     for (nth, writer) in workers.into_iter().enumerate() {
         rig.store_proxy(writer).heal();
-        eventually(|| {
+        let path = eventually(|| {
             let files = store.list("jobs/job/checkpoints").unwrap();
-            (files.len() > nth).then_some(()).ok_or(format!("the store has only {files:?}"))
+            files.get(nth).map(|file| file.path.clone()).ok_or(format!("the store has only {files:?}"))
         });
+        first_upload.get_or_insert((rig.count_writes("w0", &path), path));
         if writer != "w2" {
             status = end_attempt(&mut rig, &status);
         }
     }
     let stored = job.until(|next| next.checkpoint_superstep.is_some());
     assert!(stored.attempt == Attempt(6) && stored.checkpoint_superstep <= Some(third_at_most), "{stored:?}");
+    // The upload that began two attempts ago was carried on. A request that was held for long may have been sent again.
+    let (writes, path) = first_upload.unwrap();
+    let files = store.list(path.rsplit_once('/').unwrap().0).unwrap();
+    let segments = BTreeSet::from_iter(files.iter().map(|file| file.path.split('.').next()));
+    assert_eq!(segments.len(), workers.len(), "{files:?}");
+    assert!(rig.count_writes("w0", &path) <= writes + 1);
     rig.lose_with_disks(&workers);
-    let last = job.until(|next| next.state == JobState::Paused).checkpoint_superstep;
+    job.until(|next| next.state == JobState::Paused);
     workers.iter().for_each(|name| rig.launch(name));
-    assert!(finish(&mut job).1.last().copied() >= last);
+    let last = job.until(|next| next.attempt > stored.attempt).checkpoint_superstep;
+    assert_eq!(finish(&mut job).1.last().copied(), last);
 }

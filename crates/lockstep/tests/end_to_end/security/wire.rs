@@ -71,12 +71,7 @@ impl Wiretap {
     }
 }
 
-fn tapped_cluster<'a>(
-    site: &'a Site,
-    control: &Wiretap,
-    links: &Wiretap,
-    worker_options: [&str; 2],
-) -> Cluster<'a> {
+fn tapped_cluster(site: &Site, control: &Wiretap, links: &Wiretap, worker_options: [&str; 2]) -> Cluster {
     let mut cluster = Cluster::new(site, "store");
     cluster.add_coordinator(&control.address_options());
     for (name, options) in ["w0", "w1"].into_iter().zip(worker_options) {

@@ -5,7 +5,7 @@ use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{JobState, JobStatus};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::support::Cluster;
@@ -14,11 +14,14 @@ use crate::support::{ENDLESS, Process, Signal, Site, eventually, signal};
 
 const COMPANIONS: &str = "results/.out.lockstep";
 
+fn missing_token(status: &JobStatus) -> Option<&Path> {
+    Some(Path::new(status.reason.as_ref()?.split_once("make the empty file ")?.1))
+}
+
 /// Waits until the job says that it lacks its token, and makes that as its status advises.
 fn make_missing_token(cluster: &Cluster, job: &str) {
-    let advice = "make the empty file ";
-    let status = cluster.await_status(job, |it| it.reason.as_ref().is_some_and(|it| it.contains(advice)));
-    let token = Path::new(status.reason.as_ref().unwrap().split_once(advice).unwrap().1);
+    let status = cluster.await_status(job, |it| missing_token(it).is_some());
+    let token = missing_token(&status).unwrap();
     assert!(!token.with_file_name(".out.lockstep").exists());
     fs::create_dir_all(token.parent().unwrap()).unwrap();
     fs::write(token, "").unwrap();
@@ -224,6 +227,50 @@ fn no_command_succeeds_if_another_program_has_replaced_a_part_during_the_markers
     });
 }
 
+/// Returns a cluster without processes, on a copy of the rig's store.
+fn adopt_a_copy(rig: &StorageRig) -> Cluster {
+    for folder in ["log", "jobs"] {
+        for path in rig.paths_in(&format!("store/{folder}")) {
+            let content = rig.volume.get(&format!("store/{folder}/{path}")).unwrap();
+            rig.volume.put(&format!("copy/{folder}/{path}"), content).unwrap();
+        }
+    }
+    let drill = Cluster::new(&rig.cluster.site, &format!("{}/copy", rig.volume.url()));
+    drill.lockstep("store adopt").succeeded();
+    drill
+}
+
+#[test]
+fn a_job_and_its_resumed_copy_that_publish_at_once_never_mark_a_mixture_of_their_parts() {
+    in_each_case(on_each_storage(["part-00000", "part-00016", "_SUCCESS"]), |rig, copy_is_held_at| {
+        let [live_file, copys_file] = ["part-00000", copy_is_held_at].map(|name| format!("{OUTPUT}{name}"));
+        rig.start("", 2);
+        let job = rig.submit("--checkpoint-every 0 --workers 3 --min-workers 2");
+        job.until_state(JobState::Running);
+        let (mut copy, copys_tap) = (adopt_a_copy(rig), Tap::new(rig.storage));
+        rig.coordinator_tap.hold_writes(&live_file);
+        rig.release_brake();
+        rig.coordinator_tap.await_struck(&live_file);
+        // The copy has one more worker, so none of its parts has the same rows as one of the live job's.
+        copys_tap.hold_writes(&copys_file);
+        copy.add_coordinator_in("c0", "", &copys_tap.env());
+        (0..3).for_each(|number| copy.add_worker(&format!("x{number}"), "--threads 1"));
+        copy.await_workers(3);
+        copy.lockstep(&format!("resume {}", job.id)).succeeded();
+        copys_tap.await_struck(&copys_file);
+        [&rig.coordinator_tap, &copys_tap].into_iter().for_each(Tap::heal);
+
+        // The two jobs share their token, so the one that fails may take it from the other.
+        eventually(|| {
+            let statuses = [&rig.cluster, &copy].map(|cluster| cluster.status(&job.id));
+            statuses.iter().filter_map(missing_token).for_each(|token| fs::write(token, "").unwrap());
+            statuses.iter().any(|it| it.state == JobState::Done).then_some(()).ok_or(format!("{statuses:?}"))
+        });
+        rig.cluster.site.lockstep(&format!("verify {}", rig.question("out"))).succeeded();
+        job.output.assert_sound();
+    });
+}
+
 #[test]
 fn a_running_job_is_done_although_a_cluster_on_a_copy_of_the_store_finishes_its_output_first() {
     in_each([FOLDER, BUCKET], |rig| {
@@ -231,15 +278,7 @@ fn a_running_job_is_done_although_a_cluster_on_a_copy_of_the_store_finishes_its_
         let job = rig.submit("--checkpoint-every 0");
         job.until_state(JobState::Running);
         rig.set_brake(Duration::from_secs(1));
-        for folder in ["log", "jobs"] {
-            for path in rig.paths_in(&format!("store/{folder}")) {
-                let content = rig.volume.get(&format!("store/{folder}/{path}")).unwrap();
-                rig.volume.put(&format!("copy/{folder}/{path}"), content).unwrap();
-            }
-        }
-        let drill = Cluster::new(rig.cluster.site, &format!("{}/copy", rig.volume.url()));
-        drill.lockstep("store adopt").succeeded();
-        let drill = drill.with_processes(2, "");
+        let drill = adopt_a_copy(rig).with_processes(2, "");
         drill.lockstep(&format!("resume {}", job.id)).succeeded();
         drill.await_done(&job.id);
         let written = rig.volume.list("results/out").unwrap();
@@ -366,7 +405,7 @@ fn a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job() {
     in_each_case(
         ["results/out", "link.tsv", "elsewhere.tsv"].map(|victim| (FOLDER, victim)),
         |rig, victim| {
-            let (url, site) = (rig.volume.url().to_owned(), rig.cluster.site);
+            let (url, site) = (rig.volume.url().to_owned(), &rig.cluster.site);
             rig.volume.put("elsewhere.tsv", "1\t2\n".into()).unwrap();
             symlink("../elsewhere.tsv", site.path("volume/input/link.tsv")).unwrap();
             rig.start("", 2);
@@ -407,7 +446,7 @@ fn a_job_that_has_its_answer_waits_while_its_leader_may_not_look_at_the_input() 
 #[test]
 fn a_run_that_is_interrupted_after_its_commit_finishes_the_job() {
     in_each([FOLDER], |rig| {
-        let site = rig.cluster.site;
+        let site = &rig.cluster.site;
         let mut command =
             site.command(&format!("run {} --workers 2 --report report.json", rig.question("out")));
         rig.coordinator_tap.attach(&mut command);

@@ -32,7 +32,7 @@ impl Disk {
 
     /// For a test in which the disk's size matters, since an imitated one has none.
     fn mounted(rig: &StorageRig, name: &str, mib: u64) -> Result<Disk, String> {
-        let (site, folder) = (rig.cluster.site, format!("/volume/{name}"));
+        let (site, folder) = (&rig.cluster.site, format!("/volume/{name}"));
         fs::create_dir(site.path("mount")).unwrap();
         let mut unshare = site.program("sh");
         let script =

@@ -98,7 +98,7 @@ fn a_job_waits_while_the_cluster_has_another_folder_than_its_submitter_saw() {
 #[test]
 fn nothing_is_written_inside_a_finished_or_a_claimed_output() {
     on_each_storage(|cluster, root| {
-        let (site, input) = (cluster.site, format!("--input {root}/edges.tsv"));
+        let (site, input) = (&cluster.site, format!("--input {root}/edges.tsv"));
         cluster.check_into(&format!("{root}/done"), &format!("wcc {input}"), "");
         let holder = cluster.submit(&format!("{ENDLESS} {input} --output {root}/above/busy"));
         cluster.await_status(&holder, |status| status.state == JobState::Running);
@@ -193,7 +193,7 @@ fn an_output_is_refused_where_the_input_or_the_cluster_would_take_it_in() {
 #[test]
 fn a_users_files_in_a_jobs_folder_outlast_the_job() {
     on_each_storage(|cluster, root| {
-        let (site, folder) = (cluster.site, format!("{root}/store/jobs/nightly"));
+        let (site, folder) = (&cluster.site, format!("{root}/store/jobs/nightly"));
         site.store(&folder).put("in/edges.tsv", EDGES.into()).unwrap();
         let mut output = format!("{folder}/out");
         if site.store(root).is_local() {
@@ -225,7 +225,7 @@ fn a_users_files_outlast_a_job_even_if_they_are_named_like_its_own() {
         submit("monday", "wcc --checkpoint-every 1").succeeded();
         cluster.await_done("monday");
         eventually(|| {
-            let left = files_in(cluster.site, &format!("{}/jobs/monday", cluster.store));
+            let left = files_in(&cluster.site, &format!("{}/jobs/monday", cluster.store));
             if left == theirs { Ok(()) } else { Err(format!("{left:?}")) }
         });
         theirs.iter().for_each(|name| assert_eq!(store.get(&format!("jobs/monday/{name}")).unwrap(), EDGES));

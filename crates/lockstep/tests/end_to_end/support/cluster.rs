@@ -1,35 +1,51 @@
-//! A cluster as an operator runs one: each process started on its own, and nothing to restart it.
+//! The one owner of a test's coordinators and workers. As for an operator, each process is started on its own, and
+//! nothing restarts it.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use lockstep_node::Client;
 use lockstep_protocol::{JobHistory, JobId, JobState, JobStatus};
+use rustix::process::{self, Pid, Signal};
 
-use super::{Outcome, Process, Site, eventually};
+use super::process::{Outcome, Process};
+use super::site::Site;
+use super::waiting::eventually;
 
 /// Dropping one of its processes, or the cluster, is SIGKILL.
-pub struct Cluster<'a> {
-    pub site: &'a Site,
-    pub store: String,
+pub struct Cluster {
     pub coordinators: Vec<Process>,
     pub workers: BTreeMap<String, Process>,
+    /// The processes that were killed or have exited, which are kept for their logs.
+    ended: Vec<Process>,
+    pub site: Site,
+    pub store: String,
     outputs_used: Cell<u32>,
 }
 
-impl<'a> Cluster<'a> {
+/// Which of a node's processes a signal goes to.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Target {
+    /// The worker or coordinator itself.
+    Parent,
+    Executor,
+    Both,
+}
+
+/// Starting processes.
+impl Cluster {
     /// A cluster that has no processes yet.
-    pub fn new(site: &'a Site, store: &str) -> Cluster<'a> {
-        let (coordinators, workers) = Default::default();
-        Cluster { site, store: store.into(), coordinators, workers, outputs_used: Cell::new(0) }
+    pub fn new(site: &Site, store: &str) -> Cluster {
+        let (coordinators, workers, ended, outputs_used) = Default::default();
+        Cluster { site: site.clone(), store: store.into(), coordinators, workers, ended, outputs_used }
     }
 
     /// One coordinator, and workers `w0`, `w1`... of one thread, on a folder. All have joined.
-    pub fn start(site: &'a Site, workers: usize) -> Cluster<'a> {
+    pub fn start(site: &Site, workers: usize) -> Cluster {
         Cluster::new(site, "store").with_processes(workers, "--threads 1")
     }
 
-    pub fn with_processes(mut self, workers: usize, worker_options: &str) -> Cluster<'a> {
+    pub fn with_processes(mut self, workers: usize, worker_options: &str) -> Cluster {
         self.add_coordinator("");
         (0..workers).for_each(|number| self.add_worker(&format!("w{number}"), worker_options));
         self.await_workers(workers);
@@ -37,22 +53,136 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn add_coordinator(&mut self, options: &str) {
-        self.coordinators.push(self.spawn(&format!("coordinator {options}")));
+        self.add_coordinator_in(&format!("c{}", self.coordinators.len()), options, &[]);
     }
 
     /// Kills any earlier worker of this name.
     pub fn add_worker(&mut self, name: &str, options: &str) {
-        self.workers.insert(name.into(), self.spawn(&format!("worker --name {name} {options}")));
+        self.add_worker_in(name, options, &[]);
+    }
+
+    /// Only the test knows a coordinator by its name.
+    pub fn add_coordinator_in(&mut self, name: &str, options: &str, env: &[(String, String)]) {
+        self.coordinators.push(self.spawn_in(&format!("coordinator {options}"), env).named(name));
+    }
+
+    pub fn add_worker_in(&mut self, name: &str, options: &str, env: &[(String, String)]) {
+        let worker = self.spawn_in(&format!("worker --name {name} {options}"), env);
+        self.workers.insert(name.into(), worker.named(name));
     }
 
     #[track_caller]
     pub fn await_workers(&self, count: usize) {
         self.site.await_cluster(&self.store, |status| (status.workers.len() == count).then_some(()));
     }
+}
 
+/// Finding and signalling a node, which is a coordinator or a worker, by its name.
+impl Cluster {
+    fn living(&self) -> impl Iterator<Item = &Process> {
+        self.coordinators.iter().chain(self.workers.values())
+    }
+
+    fn process(&self, name: &str) -> Option<&Process> {
+        self.workers.get(name).or(self.coordinators.iter().find(|it| it.name == name))
+    }
+
+    pub fn is_running(&self, name: &str) -> bool {
+        self.process(name).is_some()
+    }
+
+    pub fn pid(&self, name: &str) -> Pid {
+        self.process(name).expect("it is running").pid()
+    }
+
+    pub fn executor(&self, name: &str) -> Option<Pid> {
+        let worker = self.process(name)?.pid();
+        let mut executors = self.site.processes_running("execute").into_iter().map(|it| it.pid);
+        executors.find(|&pid| process::getpgid(Some(pid)) == Ok(worker))
+    }
+
+    /// Returns whether there was such a process.
+    pub fn signal(&self, name: &str, target: Target, signal: Signal) -> bool {
+        let Some(process) = self.process(name) else { return false };
+        match target {
+            Target::Parent => process::kill_process(process.pid(), signal).is_ok(),
+            Target::Executor => {
+                self.executor(name).is_some_and(|pid| process::kill_process(pid, signal).is_ok())
+            }
+            Target::Both => process::kill_process_group(process.pid(), signal).is_ok(),
+        }
+    }
+
+    /// An executor is killed wherever the kernel happens to find it. The others are dead on return.
+    #[track_caller]
+    pub fn kill(&mut self, name: &str, target: Target) {
+        assert!(self.signal(name, target, Signal::KILL), "{name} has no {target:?} to kill");
+        if target != Target::Executor {
+            self.retire(name).reap();
+        }
+    }
+
+    /// Waits for a node that has been told to end.
+    #[track_caller]
+    pub fn await_exit(&mut self, name: &str) -> Outcome {
+        self.retire(name).await_exit()
+    }
+
+    fn retire(&mut self, name: &str) -> &mut Process {
+        let coordinator = self.coordinators.extract_if(.., |it| it.name == name).next();
+        self.ended.push_mut(coordinator.or_else(|| self.workers.remove(name)).expect("it is running"))
+    }
+
+    /// Waits until the node's present process has logged a phrase.
+    #[track_caller]
+    pub fn await_log(&self, name: &str, phrase: &str) {
+        self.process(name).expect("it is running").await_log(phrase);
+    }
+
+    /// Returns each node's log, over all its restarts.
+    pub fn logs(&self) -> BTreeMap<String, String> {
+        let mut logs = BTreeMap::<_, String>::new();
+        for process in self.ended.iter().chain(self.living()) {
+            *logs.entry(process.name.clone()).or_default() += &process.log();
+        }
+        logs
+    }
+
+    /// Returns the living coordinator that has led in the highest term.
+    pub fn leader(&self) -> Option<String> {
+        let term =
+            |log: String| log.rsplit_once("leading in term ")?.1.split_once(',')?.0.parse::<u64>().ok();
+        Some(self.coordinators.iter().filter_map(|it| Some((term(it.log())?, &it.name))).max()?.1.clone())
+    }
+
+    /// Asserts that no node has ever panicked, and that none has exited without the test's knowledge.
+    #[track_caller]
+    pub fn assert_no_crashes(&mut self) {
+        for process in self.coordinators.iter_mut().chain(self.workers.values_mut()) {
+            assert!(!process.has_exited(), "{} has exited unbidden", process.name);
+        }
+        self.assert_no_panics();
+    }
+
+    #[track_caller]
+    pub fn assert_no_panics(&self) {
+        for (name, log) in self.logs() {
+            assert!(!log.contains("panicked at"), "{name} has panicked");
+        }
+    }
+}
+
+/// Acting as a client.
+impl Cluster {
     /// Starts a command with this cluster's `--store`.
     pub fn spawn(&self, line: &str) -> Process {
-        self.site.spawn(&format!("{line} --store {}", self.store))
+        self.spawn_in(line, &[])
+    }
+
+    pub fn spawn_in(&self, line: &str, env: &[(String, String)]) -> Process {
+        let mut command = self.site.command(&format!("{line} --store {}", self.store));
+        command.envs(env.iter().cloned());
+        Process::spawn(command)
     }
 
     #[track_caller]

@@ -29,7 +29,7 @@ impl Limits {
     }
 
     /// Starts a cluster whose workers have one thread each, these limits, and a machine of their own.
-    pub fn start<'a>(self, site: &'a Site, store: &str, workers: usize) -> Cluster<'a> {
+    pub fn start(self, site: &Site, store: &str, workers: usize) -> Cluster {
         let mut cluster = Cluster::new(site, store);
         cluster.add_coordinator("");
         (0..workers).for_each(|number| self.add_worker(&mut cluster, number));

@@ -19,6 +19,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 /// It leads a process group, as a shell's job does, and is killed when this is dropped. A failing test
 /// prints its log.
 pub struct Process {
+    /// It is empty unless the process is a node of a cluster.
+    pub name: String,
     child: Child,
     description: String,
     stdout: File,
@@ -38,7 +40,18 @@ impl Process {
         let (stdout, stderr) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
         command.stdin(Stdio::null()).stdout(stdout.try_clone().unwrap()).stderr(stderr.try_clone().unwrap());
         let description = format!("{:?}", command.get_args().collect::<Vec<_>>()).replace("\", \"", " ");
-        Process { child: command.process_group(0).spawn().unwrap(), description, stdout, stderr }
+        Process {
+            name: String::new(),
+            child: command.process_group(0).spawn().unwrap(),
+            description,
+            stdout,
+            stderr,
+        }
+    }
+
+    pub fn named(mut self, name: &str) -> Process {
+        self.name = name.into();
+        self
     }
 
     pub fn pid(&self) -> Pid {

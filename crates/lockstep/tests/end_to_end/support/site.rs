@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 
 use lockstep_protocol::{ClusterStatus, JobStatus};
 use lockstep_store::Store;
@@ -14,10 +15,15 @@ use super::{Outcome, Process, eventually};
 
 /// Commands run in the site's folder, so tests name files by relative paths. Their temporary folder is
 /// `tmp` within it, which also marks every descendant process as this site's.
+///
+/// When the last clone is dropped, those processes are killed and the folder is removed.
+#[derive(Clone)]
 pub struct Site {
-    folder: TempDir,
+    folder: Arc<Folder>,
     env: Vec<(String, String)>,
 }
+
+struct Folder(TempDir);
 
 /// A living process of a site, whoever started it.
 #[derive(Debug)]
@@ -33,13 +39,13 @@ impl Site {
     }
 
     pub fn with_env(env: Vec<(String, String)>) -> Site {
-        let site = Site { folder: tempfile::tempdir().unwrap(), env };
+        let site = Site { folder: Folder(tempfile::tempdir().unwrap()).into(), env };
         fs::create_dir(site.path("tmp")).unwrap();
         site
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.folder.path().join(name)
+        self.folder.0.path().join(name)
     }
 
     /// Opens a bucket's URL, or a folder of the site, as the site's commands would.
@@ -71,7 +77,7 @@ impl Site {
         // Asking for that in `pre_exec` would take a fork, which stalls every proxy in this process.
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]).arg(executable);
-        command.current_dir(self.folder.path()).envs(self.env.clone()).env("TMPDIR", self.path("tmp"));
+        command.current_dir(self.folder.0.path()).envs(self.env.clone()).env("TMPDIR", self.path("tmp"));
         // Tests already fill the cores, so `verify` and `generate` should not each take them all.
         command.env("RAYON_NUM_THREADS", "2");
         command
@@ -104,7 +110,21 @@ impl Site {
     }
 
     pub fn processes(&self) -> Vec<Running> {
-        let mark = format!("TMPDIR={}", self.path("tmp").display());
+        self.folder.processes()
+    }
+
+    /// Those that run a given command, such as `worker` or `execute`.
+    pub fn processes_running(&self, command: &str) -> Vec<Running> {
+        self.processes()
+            .into_iter()
+            .filter(|it| it.words.first().is_some_and(|word| word == command))
+            .collect()
+    }
+}
+
+impl Folder {
+    fn processes(&self) -> Vec<Running> {
+        let mark = format!("TMPDIR={}", self.0.path().join("tmp").display());
         let strings = |path: PathBuf| -> Option<Vec<String>> {
             Some(
                 String::from_utf8_lossy(&fs::read(path).ok()?)
@@ -120,17 +140,9 @@ impl Site {
         };
         fs::read_dir("/proc").unwrap().flatten().filter_map(ours).collect()
     }
-
-    /// Those that run a given command, such as `worker` or `execute`.
-    pub fn processes_running(&self, command: &str) -> Vec<Running> {
-        self.processes()
-            .into_iter()
-            .filter(|it| it.words.first().is_some_and(|word| word == command))
-            .collect()
-    }
 }
 
-impl Drop for Site {
+impl Drop for Folder {
     fn drop(&mut self) {
         for running in self.processes() {
             let _ = process::kill_process(running.pid, Signal::KILL);

@@ -1,16 +1,18 @@
-//! A job as its client sees it: submitted, waited for, watched and verified, with all of that recorded.
+//! A recorded job that advances only when the test lets it, and can be compared with a run without faults.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_node::Client;
-use lockstep_protocol::{Engine, JobHistory, JobId, JobState, JobStatus};
+use lockstep_protocol::{Engine, JobId, JobState, JobStatus};
 
-use super::promises::{self, CleanRun, Record};
 use super::{Place, rows};
 use crate::support::graphs::{self, Graph};
-use crate::support::{OutputWatcher, Process, Site, StatusRecorder, eventually, own_programs};
+use crate::support::promises::{self, CleanRun, Record};
+use crate::support::recorded_job::RecordedJob;
+use crate::support::{OutputWatcher, Process, Site, eventually, own_programs};
 
 /// Every program but those for components takes about this many on the rig's graph.
 pub const SUPERSTEPS: u64 = 300;
@@ -49,8 +51,7 @@ pub struct Order {
 }
 
 pub struct Job {
-    pub statuses: StatusRecorder,
-    pub output: OutputWatcher,
+    recorded: RecordedJob,
     place: Arc<Place>,
     order: Order,
     replies_to_submit: Vec<String>,
@@ -132,12 +133,20 @@ impl Order {
     }
 }
 
+impl Deref for Job {
+    type Target = RecordedJob;
+
+    fn deref(&self) -> &RecordedJob {
+        &self.recorded
+    }
+}
+
 impl Job {
     /// Submits twice, as a client does that has missed the first reply.
     pub fn submit(place: &Arc<Place>, order: Order) -> Job {
         let (id, output_url) = (&order.id, place.url(&order.output));
         let output = OutputWatcher::start(&place.site, &output_url);
-        let statuses = StatusRecorder::of(place.store("store"), id);
+        let recorded = RecordedJob::start(&place.site, &place.url("store"), id, output);
         let line = format!("{} --job-id {id}", order.line(&output_url));
         let options = format!("--job-id {id} --store {}", place.url("store"));
         let submit =
@@ -148,13 +157,7 @@ impl Job {
             false => ([(); 2].map(submit).into(), format!("wait {id}")),
         };
         let wait = Some(place.spawn(&format!("{wait} --report {id}.json")));
-        Job { statuses, output, place: place.clone(), order, replies_to_submit, wait }
-    }
-
-    /// Waits for a status while the job stands still.
-    #[track_caller]
-    pub fn until(&self, wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
-        self.statuses.until(wanted)
+        Job { recorded, place: place.clone(), order, replies_to_submit, wait }
     }
 
     /// Lets the job go on until a status is seen. That may be ten or twenty supersteps after it was true.
@@ -269,67 +272,36 @@ impl Job {
     #[track_caller]
     fn finish_beside(&mut self, clean: Option<CleanRun>, must_keep_bits: bool) -> JobStatus {
         self.place.network.set_gate_open(true);
-        let record = Record { must_keep_bits, clean, ..self.record() };
-        let broken = promises::check(&record);
-        assert!(broken.is_empty(), "{broken:#?}\n{}", record.history());
-        record.report.unwrap()
+        Record { must_keep_bits, clean, ..self.record() }.assert_kept()
     }
 
     /// Waits for the job's end.
     pub fn record(&mut self) -> Record {
-        let (site, Order { id, question, output, min_workers, .. }) = (&self.place.site, &self.order);
-        let waited = self.wait.take().expect("a job ends once").finish();
-        let listing_at_end = self.output.now();
-        let report = site.path(&format!("{id}.json")).exists().then(|| site.report(&format!("{id}.json")));
+        let (site, Order { question, output, min_workers, .. }) = (&self.place.site, &self.order);
         // A prepared graph is judged by the answers of the jobs that take it.
         let answer = (!self.order.prepares()).then(|| self.place.url(output));
         // A compiled program is held to the reference of the built-in one whose name it has.
         let question = question.replacen(".so ", " ", 1);
         let question =
             question.strip_prefix(PLAIN_WCC.0).map_or(question.clone(), |rest| format!("wcc{rest}"));
-        let verified = answer
-            .as_ref()
-            .filter(|_| self.order.has_a_reference())
-            .map(|url| site.lockstep(&format!("verify {question} --output {url}")));
-        self.statuses.until(|status| status.state.has_ended());
+        let verified = answer.as_ref().filter(|_| self.order.has_a_reference());
+        let to_verify = verified.map(|url| format!("{question} --output {url}"));
+        let end = self.recorded.record_end(self.wait.take().expect("a job ends once"), to_verify.as_deref());
         Record {
-            id: id.clone(),
             submitted: self.order.line(&self.place.url(output)),
             prepares: self.order.prepares(),
             min_workers: *min_workers,
             replies_to_submit: self.replies_to_submit.clone(),
-            statuses: self.statuses.statuses(),
-            wait_code: waited.code,
-            report,
-            listing_at_end,
-            listings: self.output.listings(),
-            verify_complaint: verified.filter(|it| it.code != Some(0)).map(|it| it.stderr),
             rows: answer.and_then(|url| self.order.digest(site, &url)),
             has_settled: self.has_settled(),
             has_contracted: self.order.program() == WCC.0,
-            clean: None,
-            must_keep_bits: false,
+            ..end
         }
-    }
-
-    /// Gives the superstep from which each attempt after the first has resumed, by the job's history.
-    pub fn resumed_supersteps(&self) -> Vec<u64> {
-        self.history().events.iter().filter_map(|event| event.to_superstep).collect()
-    }
-
-    pub fn history(&self) -> JobHistory {
-        let (mut client, id) = (Client::of(self.place.store("store")), JobId(self.order.id.clone()));
-        eventually(|| client.history(&id).map_err(|error| error.to_string()))
     }
 
     /// Where the graph has too little locality, a job that may settle runs strictly.
     fn has_settled(&self) -> bool {
         self.order.may_settle() && self.history().engine != Some(Engine::Strict)
-    }
-
-    /// Adds what has been seen since the job's end.
-    pub fn update(&self, record: &mut Record) {
-        (record.statuses, record.listings) = (self.statuses.statuses(), self.output.listings());
     }
 
     /// Empties the output folder, as whoever means to use it again does.

@@ -1,17 +1,16 @@
 //! A cluster wired for faults: each process has its own place on a [`Network`] and, with a bucket, its
-//! own proxy to the store. Its [`Job`]s are recorded, and held to the [`promises`].
+//! own [`Tap`] on the store. Its [`Job`]s are recorded, and held to the [promises](super::promises).
 //!
 //! Coordinators are named `c0`, `c1`..., and workers `w0`, `w1`... A job stands still unless the test
 //! advances it, so it cannot end before its fault has landed, however fast or slow the machine.
 
 mod job;
 mod network;
-pub mod promises;
-mod promises_tests;
 mod rows;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -21,25 +20,17 @@ use lockstep_node::Client;
 use lockstep_protocol::ClusterStatus;
 use lockstep_security::Secret;
 use lockstep_store::Store;
-use lockstep_testkit::{Direction, Proxy, S3Server};
-use rustix::process::{self, Pid};
+use lockstep_testkit::Proxy;
 
 pub use self::job::{
     CHECKSUM, CHECKSUM_UNCOMBINED, Job, OFTEN, Order, PAGERANK, PLAIN_WCC, SSSP, SUPERSTEPS, WCC,
 };
 pub use self::network::{CLIENT, Mishap, Network, Stall};
-use crate::support::{Outcome, Process, Signal, Site, Storage, eventually, kept_files, private_address};
+pub use super::cluster::Target;
+use super::tap::{Outage, Tap};
+use crate::support::{Cluster, Process, Signal, Site, Storage, eventually, kept_files, private_address};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Which of a node's processes a signal goes to.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Target {
-    /// The worker or coordinator itself.
-    Parent,
-    Executor,
-    Both,
-}
 
 /// What clients need, on any thread.
 pub struct Place {
@@ -48,7 +39,9 @@ pub struct Place {
     root: String,
 }
 
+/// It is also its [`Cluster`], which kills and signals the nodes.
 pub struct NetworkRig {
+    cluster: Cluster,
     nodes: BTreeMap<String, Node>,
     failure_timeout: String,
     most_threads: u32,
@@ -60,10 +53,7 @@ pub struct NetworkRig {
 struct Node {
     port: SocketAddr,
     addresses: String,
-    store_proxy: Option<Proxy>,
-    process: Option<Process>,
-    /// Its earlier processes, kept for their logs.
-    dead: Vec<Process>,
+    tap: Tap,
 }
 
 impl Place {
@@ -143,7 +133,9 @@ impl NetworkRig {
         let root = bucket.map(|url| url + "/").unwrap_or_default();
         let secret = Secret::read_or_create(&site.store(&format!("{root}store"))).unwrap();
         let place = Arc::new(Place { site, network: Network::new(&secret).into(), root });
-        let mut rig = NetworkRig { nodes: BTreeMap::new(), failure_timeout, most_threads, storage, place };
+        let cluster = Cluster::new(&place.site, &place.url("store"));
+        let mut rig =
+            NetworkRig { cluster, nodes: BTreeMap::new(), failure_timeout, most_threads, storage, place };
         rig.launch("c0");
         (0..workers).for_each(|number| rig.launch(&format!("w{number}")));
         rig.await_workers(workers);
@@ -172,28 +164,21 @@ impl NetworkRig {
             Node {
                 port: listen,
                 addresses: format!("--listen {listen} --advertise {front}"),
-                store_proxy: self.storage.proxy(),
-                process: None,
-                dead: Vec::new(),
+                tap: Tap::new(self.storage),
             }
         });
-        let role = match is_coordinator {
-            true => format!("coordinator --failure-timeout {}", self.failure_timeout),
-            false => {
-                let threads = 1 + name[1..].parse::<u32>().unwrap() % self.most_threads;
-                format!("worker --name {name} --threads {threads} --scratch scratch-{name}")
-            }
-        };
-        let mut command = place.site.command(&format!(
-            "{role} {options} {} --store {}",
-            node.addresses,
-            place.url("store")
-        ));
-        command.envs(env.iter().copied());
-        if let Some(proxy) = &node.store_proxy {
-            command.envs(S3Server::shared().env_through(proxy.address()));
+        assert!(!self.cluster.is_running(name), "{name} is running already");
+        let options = format!("{options} {}", node.addresses);
+        let given = env.iter().map(|&(name, value)| (name.into(), value.into()));
+        let env = Vec::from_iter(given.chain(node.tap.bucket_env()));
+        if is_coordinator {
+            let options = format!("--failure-timeout {} {options}", self.failure_timeout);
+            self.cluster.add_coordinator_in(name, &options, &env);
+        } else {
+            let threads = 1 + name[1..].parse::<u32>().unwrap() % self.most_threads;
+            let options = format!("--threads {threads} --scratch scratch-{name} {options}");
+            self.cluster.add_worker_in(name, &options, &env);
         }
-        assert!(node.process.replace(Process::spawn(command)).is_none(), "{name} is running already");
     }
 
     /// Starts `c1`, and waits until it stands by.
@@ -202,61 +187,9 @@ impl NetworkRig {
         self.await_log("c1", "standing by");
     }
 
-    /// An executor is killed wherever the kernel happens to find it. The others are dead on return.
-    #[track_caller]
-    pub fn kill(&mut self, name: &str, target: Target) {
-        assert!(self.signal(name, target, Signal::KILL), "{name} has no {target:?} to kill");
-        if target != Target::Executor {
-            let node = self.nodes.get_mut(name).unwrap();
-            node.dead.push_mut(node.process.take().unwrap()).reap();
-        }
-    }
-
-    /// For a node that has been told to end.
-    #[track_caller]
-    pub fn await_exit(&mut self, name: &str) -> Outcome {
-        let node = self.nodes.get_mut(name).unwrap();
-        node.dead.push_mut(node.process.take().unwrap()).await_exit()
-    }
-
-    /// Says whether there was such a process.
-    pub fn signal(&self, name: &str, target: Target, signal: Signal) -> bool {
-        let Some(process) = &self.nodes[name].process else { return false };
-        match target {
-            Target::Parent => process::kill_process(process.pid(), signal).is_ok(),
-            Target::Executor => {
-                self.executor(name).is_some_and(|pid| process::kill_process(pid, signal).is_ok())
-            }
-            Target::Both => process::kill_process_group(process.pid(), signal).is_ok(),
-        }
-    }
-
     /// Where a node itself listens, behind its front.
     pub fn port(&self, name: &str) -> SocketAddr {
         self.nodes[name].port
-    }
-
-    pub fn pid(&self, name: &str) -> Pid {
-        self.nodes[name].process.as_ref().expect("it is running").pid()
-    }
-
-    pub fn executor(&self, name: &str) -> Option<Pid> {
-        let worker = self.nodes[name].process.as_ref()?.pid();
-        let mut executors = self.place.site.processes_running("execute").into_iter().map(|it| it.pid);
-        executors.find(|&pid| process::getpgid(Some(pid)) == Ok(worker))
-    }
-
-    pub fn is_running(&self, name: &str) -> bool {
-        self.nodes[name].process.is_some()
-    }
-
-    /// The living coordinator that has led in the highest term.
-    pub fn leader(&self) -> Option<String> {
-        let term = |node: &Node| {
-            let log = node.process.as_ref()?.log();
-            log.rsplit_once("leading in term ")?.1.split_once(',')?.0.parse::<u64>().ok()
-        };
-        Some(self.nodes.iter().filter_map(|(name, node)| Some((term(node)?, name))).max()?.1.clone())
     }
 
     pub fn scratch(&self, name: &str) -> PathBuf {
@@ -277,12 +210,6 @@ impl NetworkRig {
         }
     }
 
-    /// Of each node, over all its restarts.
-    pub fn logs(&self) -> BTreeMap<String, String> {
-        let log = |node: &Node| node.dead.iter().chain(&node.process).map(Process::log).collect();
-        self.nodes.iter().map(|(name, node)| (name.clone(), log(node))).collect()
-    }
-
     pub fn names(&self) -> Vec<String> {
         self.nodes.keys().cloned().collect()
     }
@@ -296,38 +223,28 @@ impl NetworkRig {
     /// From every other process for good, and from the store too if that is across the network.
     pub fn cut_off(&self, name: &str) {
         self.routes_of(name).iter().for_each(|[from, to]| self.network().block(from, to));
-        self.nodes[name].store_proxy.iter().for_each(|proxy| proxy.black_hole(Direction::Both));
+        self.nodes[name].tap.take_down(Outage::Silent);
     }
 
     /// What lies between a node and the bucket.
     pub fn store_proxy(&self, name: &str) -> &Proxy {
-        self.nodes[name].store_proxy.as_ref().expect("the store is a bucket")
+        self.nodes[name].tap.proxy()
     }
 
     /// Keeps a node's writes to paths that contain `part` from the bucket, until its proxy is healed.
-    pub fn hold_writes(&self, name: &str, part: &'static str) {
-        self.store_proxy(name).hold_requests(move |line| is_write(line, part));
+    pub fn hold_writes(&self, name: &str, part: &str) {
+        assert_eq!(self.storage, Storage::Bucket);
+        self.nodes[name].tap.hold_writes(part);
     }
 
     /// Of a node's writes to paths that contain `part`, held or not.
     pub fn count_writes(&self, name: &str, part: &str) -> usize {
-        self.store_proxy(name).requests().iter().filter(|line| is_write(line, part)).count()
+        self.nodes[name].tap.count_writes(part)
     }
 
     #[track_caller]
     pub fn await_write(&self, name: &str, part: &str) {
         eventually(|| (self.count_writes(name, part) > 0).then_some(()).ok_or(format!("no write to {part}")));
-    }
-
-    #[track_caller]
-    pub fn await_workers(&self, count: usize) {
-        self.place.await_cluster(|status| status.workers.len() == count);
-    }
-
-    /// Waits until the node's present process has logged a phrase.
-    #[track_caller]
-    pub fn await_log(&self, name: &str, phrase: &str) {
-        self.nodes[name].process.as_ref().unwrap().await_log(phrase);
     }
 
     /// Runs a program on the rig's graph, into the folder `out`. `how` is more options.
@@ -342,19 +259,25 @@ impl NetworkRig {
     }
 }
 
-impl Drop for NetworkRig {
-    fn drop(&mut self) {
-        let living = self.nodes.values_mut().filter_map(|node| node.process.as_mut());
-        let casualties = living.map(Process::has_exited).filter(|has_exited| *has_exited).count();
-        let panics = self.logs().values().filter(|log| log.contains("panicked at")).count();
-        self.place.network.dismantle();
-        assert!(
-            thread::panicking() || (casualties, panics) == (0, 0),
-            "a process panicked, or exited unbidden"
-        );
+impl Deref for NetworkRig {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
     }
 }
 
-fn is_write(request_line: &str, part: &str) -> bool {
-    ["PUT", "POST"].iter().any(|method| request_line.starts_with(method)) && request_line.contains(part)
+impl DerefMut for NetworkRig {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for NetworkRig {
+    fn drop(&mut self) {
+        if !thread::panicking() {
+            self.assert_no_crashes();
+        }
+        self.place.network.dismantle();
+    }
 }

@@ -1,47 +1,31 @@
-//! A job on a rig, whose statuses and output folder are watched from before its submission.
+//! A recorded job that the brake and the taps can hold in any of its phases.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 
 use lockstep_protocol::{JobState, JobStatus};
-use rustix::process::{getpgid, kill_process};
 
 use super::{CHECKPOINTS, GRAPH, INPUT, OUTPUT, STAGING, StorageRig};
+use crate::support::promises::Record;
+use crate::support::recorded_job::RecordedJob;
 use crate::support::watcher::SUCCESS;
-use crate::support::{OutputWatcher, Process, Signal, StatusRecorder, Storage, eventually};
+use crate::support::{OutputWatcher, Process, Signal, Storage, eventually, signal};
 
 pub struct Job {
-    pub id: String,
-    pub statuses: StatusRecorder,
-    pub output: OutputWatcher,
+    recorded: RecordedJob,
     /// The options that `submit` and `verify` share.
     question: String,
 }
 
-impl Job {
-    #[track_caller]
-    pub fn until_state(&self, state: JobState) -> JobStatus {
-        self.statuses.until(|status| status.state == state)
-    }
+impl Deref for Job {
+    type Target = RecordedJob;
 
-    #[track_caller]
-    pub fn until_checkpoint(&self) -> JobStatus {
-        self.statuses
-            .until(|status| status.state == JobState::Running && status.checkpoint_superstep.is_some())
-    }
-
-    #[track_caller]
-    pub fn until_running_after(&self, earlier: &JobStatus) -> JobStatus {
-        self.statuses.until(|status| status.state == JobState::Running && status.attempt > earlier.attempt)
-    }
-
-    #[track_caller]
-    pub fn until_reason(&self, state: JobState, phrase: &str) -> JobStatus {
-        let says_it = |status: &JobStatus| status.reason.as_ref().is_some_and(|it| it.contains(phrase));
-        self.statuses.until(|status| status.state == state && says_it(status))
+    fn deref(&self) -> &RecordedJob {
+        &self.recorded
     }
 }
 
-impl StorageRig<'_> {
+impl StorageRig {
     /// The program and the input, with an output of this name.
     pub fn question(&self, output: &str) -> String {
         format!("{} --input {1}/{INPUT} --output {1}/results/{output}", self.program, self.volume.url())
@@ -56,9 +40,9 @@ impl StorageRig<'_> {
     pub fn submit_as(&self, id: &str, output: &str, options: &str) -> Job {
         let question = self.question(output);
         let output =
-            OutputWatcher::start(self.cluster.site, &format!("{}/results/{output}", self.volume.url()));
+            OutputWatcher::start(&self.cluster.site, &format!("{}/results/{output}", self.volume.url()));
         let id = self.cluster.submit(&format!("{question} --job-id {id} {options}"));
-        Job { statuses: StatusRecorder::start(&self.cluster, &id), id, output, question }
+        Job { recorded: RecordedJob::start(&self.cluster.site, &self.cluster.store, &id, output), question }
     }
 
     /// Submits the job, holds the listing of its input, and calls `meanwhile` with the submitter. Unless
@@ -66,7 +50,7 @@ impl StorageRig<'_> {
     #[track_caller]
     pub fn submit_held(&self, submitter_lists: bool, meanwhile: impl FnOnce(&Process)) -> Job {
         let (question, tap, id) = (self.question("out"), super::Tap::new(self.storage), "job".to_owned());
-        let output = OutputWatcher::start(self.cluster.site, &format!("{}/results/out", self.volume.url()));
+        let output = OutputWatcher::start(&self.cluster.site, &format!("{}/results/out", self.volume.url()));
         // The submitter follows the links in a URL itself, but only its inspector touches the files in a folder.
         let question = question.replace(INPUT, INPUT.rsplit_once('/').unwrap().0);
         let held = if submitter_lists { &tap } else { &self.coordinator_tap };
@@ -79,7 +63,7 @@ impl StorageRig<'_> {
         meanwhile(&submitter);
         held.heal();
         submitter.finish().succeeded();
-        Job { statuses: StatusRecorder::start(&self.cluster, &id), id, output, question }
+        Job { recorded: RecordedJob::start(&self.cluster.site, &self.cluster.store, &id, output), question }
     }
 
     /// Holds all further uploads of checkpoints, once two are complete. Gives the supersteps of those two.
@@ -103,13 +87,11 @@ impl StorageRig<'_> {
         let members = job.until_checkpoint().workers;
         let graph = format!("{GRAPH}1-");
         self.worker_tap.hold_reads(&graph);
-        let holder = Some(self.cluster.workers[&members[1].name].pid());
-        let mut executors = self.cluster.site.processes_running("execute").into_iter().map(|it| it.pid);
-        let executor = executors.find(|&pid| getpgid(Some(pid)).ok() == holder).unwrap();
+        let executor = self.cluster.executor(&members[1].name).unwrap();
         // The coordinator is stopped meanwhile, so that no attempt can begin between the two deaths.
         self.cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::STOP));
         self.kill_worker(&members[0].name);
-        kill_process(executor, Signal::KILL).unwrap();
+        signal(executor, Signal::KILL);
         self.cluster.workers[&members[1].name].await_log("gives the attempt up");
         self.cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::CONT));
         self.worker_tap.await_struck(&graph);
@@ -143,8 +125,9 @@ impl StorageRig<'_> {
         self.release_brake();
         job.until_state(JobState::Done);
         assert!(job.output.now().contains_key(SUCCESS));
-        let report = self.cluster.await_done(&job.id);
-        self.cluster.site.lockstep(&format!("verify {}", job.question)).succeeded();
+        let waiter = self.cluster.spawn(&format!("wait {0} --report {0}.json", job.id));
+        let record = job.record_end(waiter, Some(&job.question));
+        let report = Record { may_lose_checkpoints: true, ..record }.assert_kept();
         self.assert_nothing_left(job);
         job.output.assert_sound();
         report

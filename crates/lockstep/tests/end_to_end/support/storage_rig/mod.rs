@@ -5,7 +5,6 @@
 //! workers have a *brake*, a delay that makes a job last a minute at almost no cost until it is released.
 
 mod job;
-mod tap;
 
 use std::fmt::Debug;
 use std::time::Duration;
@@ -14,7 +13,8 @@ use lockstep_store::Store;
 use lockstep_testkit::Proxy;
 
 pub use self::job::Job;
-pub use self::tap::{Outage, Tap, build_shim};
+use super::cluster::Target;
+pub use super::tap::{Outage, STAGING, Tap, build_shim};
 use crate::support::graphs::{self, Graph};
 use crate::support::{self, Cluster, Process, Storage, private_address};
 
@@ -25,7 +25,6 @@ pub const INPUT: &str = "input/edges.tsv";
 /// Fragments of paths in the volume.
 pub const GRAPH: &str = "/graph/";
 pub const CHECKPOINTS: &str = "/checkpoints/";
-pub const STAGING: &str = "/staging-";
 pub const OUTPUT: &str = "/results/out/";
 
 /// A kind of storage and a program.
@@ -36,8 +35,8 @@ pub const BUCKET: Setting = (Storage::Bucket, "checksum");
 pub const SETTINGS: [Setting; 4] =
     [FOLDER, BUCKET, (Storage::Folder, "pagerank"), (Storage::Bucket, "pagerank")];
 
-pub struct StorageRig<'a> {
-    pub cluster: Cluster<'a>,
+pub struct StorageRig {
+    pub cluster: Cluster,
     pub volume: Store,
     pub coordinator_tap: Tap,
     pub worker_tap: Tap,
@@ -68,6 +67,7 @@ pub fn in_each_case<Case: Debug + Send>(
         };
         rig.put_input(&graphs::random(700, 3_000));
         test(&mut rig, case);
+        rig.cluster.assert_no_panics();
     });
 }
 
@@ -81,23 +81,22 @@ pub fn on_each_storage<Case: Copy>(cases: impl IntoIterator<Item = Case>) -> Vec
     turns.zip(cases).flat_map(|(settings, case)| settings.map(|setting| (setting, case))).collect()
 }
 
-impl StorageRig<'_> {
+impl StorageRig {
     pub fn put_input(&self, graph: &Graph) {
         self.volume.put(INPUT, graph.tsv().into()).unwrap();
     }
 
     /// Adds a coordinator with these options, and workers `w0`, `w1`...
     pub fn start(&mut self, policy: &str, workers: usize) {
-        let coordinator = self.spawn(&format!("coordinator {policy}"), &self.coordinator_tap);
-        self.cluster.coordinators.push(coordinator);
+        let name = format!("c{}", self.cluster.coordinators.len());
+        self.cluster.add_coordinator_in(&name, policy, &self.coordinator_tap.env());
         (0..workers).for_each(|number| self.add_worker(&format!("w{number}"), ""));
         self.cluster.await_workers(workers);
     }
 
     /// Kills any earlier worker of this name.
     pub fn add_worker(&mut self, name: &str, options: &str) {
-        let line = self.worker_line(name, options);
-        self.cluster.workers.insert(name.into(), self.spawn(&line, &self.worker_tap));
+        self.add_braked_worker(name, options, &self.worker_tap.env());
     }
 
     pub fn add_worker_through(&mut self, tap: &Tap, name: &str) {
@@ -105,27 +104,23 @@ impl StorageRig<'_> {
     }
 
     pub fn add_worker_through_with(&mut self, tap: &Tap, name: &str, options: &str) {
-        let line = self.worker_line(name, options);
-        self.cluster.workers.insert(name.into(), self.spawn(&line, tap));
+        self.add_braked_worker(name, options, &tap.env());
     }
 
-    fn worker_line(&mut self, name: &str, options: &str) -> String {
+    fn add_braked_worker(&mut self, name: &str, options: &str, env: &[(String, String)]) {
         let address = private_address();
-        let link = Proxy::to(address);
+        let link = self.links.push_mut(Proxy::to(address));
         link.delay(self.brake);
-        let line = format!("worker --name {name} --listen {address} --advertise {}", link.address());
-        self.links.push(link);
-        format!("{line} --threads 1 {options}")
+        let options = format!("--listen {address} --advertise {} --threads 1 {options}", link.address());
+        self.cluster.add_worker_in(name, &options, env);
     }
 
     pub fn spawn(&self, line: &str, tap: &Tap) -> Process {
-        let mut command = self.cluster.site.command(&format!("{line} --store {}", self.cluster.store));
-        tap.attach(&mut command);
-        Process::spawn(command)
+        self.cluster.spawn_in(line, &tap.env())
     }
 
     pub fn kill_worker(&mut self, name: &str) {
-        self.cluster.workers.remove(name).unwrap();
+        self.cluster.kill(name, Target::Both);
     }
 
     pub fn kill_everything(&mut self) {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
+use super::network_rig::{CHECKSUM, NetworkRig, SUPERSTEPS, Target};
 use super::promises::{CleanRun, PROMISES, Record, check};
-use super::{CHECKSUM, NetworkRig, SUPERSTEPS, Target};
 use crate::support::Storage;
 use crate::support::watcher::{File, SUCCESS};
 
@@ -22,6 +22,7 @@ fn real_record() -> Record {
     let (strict_messages, listing) = (record.report.as_ref().unwrap().messages_sent, job.output.now());
     Record {
         clean: Some(CleanRun { strict_messages, supersteps: SUPERSTEPS, listing, strict_rows: record.rows }),
+        may_lose_checkpoints: false,
         must_keep_bits: true,
         ..record
     }

@@ -13,10 +13,14 @@ use lockstep_testkit::{Direction, Proxy, S3Server};
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempDir};
 
-use super::STAGING;
-use crate::support::{Storage, eventually};
+use super::storage::Storage;
+use super::waiting::eventually;
 
-static SHIM: LazyLock<PathBuf> = LazyLock::new(|| build_shim("support/storage_rig/shim.c"));
+/// A fragment of the path of every staged part.
+pub const STAGING: &str = "/staging-";
+const WRITES: &[&str] = &["PUT", "POST"];
+
+static SHIM: LazyLock<PathBuf> = LazyLock::new(|| build_shim("support/shim.c"));
 
 /// Makes a library to preload from a C file among these tests.
 pub fn build_shim(name: &str) -> PathBuf {
@@ -52,11 +56,29 @@ impl Tap {
         Tap { folder: tempfile::tempdir().unwrap(), proxy: storage.proxy(), struck_requests: Arc::default() }
     }
 
-    /// Sends a command and its children through this tap.
+    /// Returns the environment that sends a process and its children through this tap.
+    pub fn env(&self) -> Vec<(String, String)> {
+        let paths = [
+            ("LD_PRELOAD", &*SHIM),
+            ("FAULT_RULES", &self.file("rules")),
+            ("FAULT_LOG", &self.file("struck")),
+        ];
+        [paths.map(|(name, path)| (name.into(), path.display().to_string())).into(), self.bucket_env()]
+            .concat()
+    }
+
+    /// Like [`Tap::env`], but leaves the process its own folders and clock.
+    pub fn bucket_env(&self) -> Vec<(String, String)> {
+        self.proxy.iter().flat_map(|proxy| S3Server::shared().env_through(proxy.address())).collect()
+    }
+
     pub fn attach(&self, command: &mut Command) {
-        command.env("LD_PRELOAD", &*SHIM);
-        command.env("FAULT_RULES", self.file("rules")).env("FAULT_LOG", self.file("struck"));
-        command.envs(self.proxy.iter().flat_map(|proxy| S3Server::shared().env_through(proxy.address())));
+        command.envs(self.env());
+    }
+
+    /// Counts the writes to paths in the bucket that have this fragment, whether or not they were held.
+    pub fn count_writes(&self, fragment: &str) -> usize {
+        self.proxy().requests().iter().filter(|line| is_request(line, WRITES, fragment)).count()
     }
 
     pub fn proxy(&self) -> &Proxy {
@@ -70,7 +92,7 @@ impl Tap {
 
     /// Replaces any other hold.
     pub fn hold_writes(&self, fragment: &str) {
-        self.hold("hold-writes", &["PUT", "POST"], fragment);
+        self.hold("hold-writes", WRITES, fragment);
     }
 
     /// Of a folder. It adds to the other holds.
@@ -84,7 +106,7 @@ impl Tap {
         };
         let (struck, fragment) = (self.struck_requests.clone(), fragment.to_owned());
         proxy.hold_requests(move |line| {
-            let is_held = methods.iter().any(|method| line.starts_with(method)) && line.contains(&fragment);
+            let is_held = is_request(line, methods, &fragment);
             struck.lock().extend(is_held.then(|| line.to_owned()));
             is_held
         });
@@ -207,4 +229,8 @@ impl Tap {
     fn file(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
+}
+
+fn is_request(line: &str, methods: &[&str], fragment: &str) -> bool {
+    methods.iter().any(|method| line.starts_with(method)) && line.contains(fragment)
 }

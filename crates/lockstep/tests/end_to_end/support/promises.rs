@@ -10,7 +10,7 @@ use crate::support::watcher::{Listing, SUCCESS, check_listings, check_listings_o
 /// Reports that were on their way when a job paused may still arrive for this long.
 const PAUSE_SETTLING_SECONDS: f64 = 1.0;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Record {
     pub id: String,
     /// The arguments of `lockstep submit`.
@@ -37,6 +37,8 @@ pub struct Record {
     pub clean: Option<CleanRun>,
     /// Whether lost workers could only be replaced one for one.
     pub must_keep_bits: bool,
+    /// Whether faults may have harmed the store's checkpoints, so that one gives way to the one before.
+    pub may_lose_checkpoints: bool,
 }
 
 /// The same job without faults.
@@ -74,6 +76,14 @@ pub fn check(record: &Record) -> Vec<(&'static str, String)> {
 }
 
 impl Record {
+    /// Asserts every promise, and returns the job's report.
+    #[track_caller]
+    pub fn assert_kept(self) -> JobStatus {
+        let broken = check(&self);
+        assert!(broken.is_empty(), "{broken:#?}\n{}", self.history());
+        self.report.unwrap()
+    }
+
     /// A line for each status.
     pub fn history(&self) -> String {
         self.statuses.iter().map(|status| brief(status) + "\n").collect()
@@ -152,8 +162,9 @@ fn keeps_bits(record: &Record) -> Verdict {
 
 fn resumes_from_checkpoint(record: &Record) -> Verdict {
     each_change(record, |before, after| {
-        before.checkpoint_superstep <= after.checkpoint_superstep
-            && before.checkpoint_superstep <= Some(after.superstep)
+        record.may_lose_checkpoints
+            || (before.checkpoint_superstep <= after.checkpoint_superstep
+                && before.checkpoint_superstep <= Some(after.superstep))
     })
 }
 
