@@ -68,6 +68,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::Wide(workers) => format!(" --workers {workers}"),
         Scale::WideSharing(workers) => format!(" --workers {workers} --sharing"),
         Scale::Disks => " --disks".to_owned(),
+        Scale::Upgrade => " --upgrade".to_owned(),
         Scale::Divide => " --divide".to_owned(),
         Scale::Unled => " --unled".to_owned(),
         Scale::HungWrite => " --hung-write".to_owned(),

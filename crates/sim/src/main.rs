@@ -22,65 +22,68 @@ struct Options {
     #[arg(long, default_value_t = 100_000)]
     seeds: u64,
     /// Run one job on this many workers in each seed, and bound the load on the coordinator and the store
-    #[arg(long, value_parser = clap::value_parser!(u32).range(100..))]
+    #[arg(long, group = "suite", value_parser = clap::value_parser!(u32).range(100..))]
     workers: Option<u32>,
     /// Put those workers on machines of up to eight each
     #[arg(long, requires = "workers")]
     sharing: bool,
     /// Race two jobs for one output in each seed, through a link or for a folder inside it
-    #[arg(long, conflicts_with = "workers")]
+    #[arg(long, group = "suite")]
     overlapping: bool,
     /// Only stall and reset the connections between workers and coordinators, which must cost no attempt
-    #[arg(long, conflicts_with_all = ["workers", "overlapping"])]
+    #[arg(long, group = "suite")]
     bad_control_connections: bool,
     /// Run one longer job in each seed, with faults that aim at its copies on peers and at its moves
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence"])]
+    #[arg(long, group = "suite")]
     peers: bool,
     /// Only silence one member, which must be noticed soon if nobody hears it, and otherwise cost no attempt
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections"])]
+    #[arg(long, group = "suite")]
     silence: bool,
     /// Only take the whole network down for a while, which must not cost the checkpoint on the peers
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "peers", "silence"])]
+    #[arg(long, group = "suite")]
     outage: bool,
     /// Put the store back to an earlier copy in the middle of one job
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage"])]
+    #[arg(long, group = "suite")]
     restore: bool,
     /// Cut each coordinator off from some workers, which must leave the lead with the one that reaches most
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore"])]
+    #[arg(long, group = "suite")]
     divide: bool,
     /// Also lose or damage a file of the output after its commit
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide"])]
+    #[arg(long, group = "suite")]
     lost_parts: bool,
     /// Hang one member's write of its part and kill its holder, which must not cost the checkpoint on the peers
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts"])]
+    #[arg(long, group = "suite")]
     hung_write: bool,
     /// Kill a member and fill the scratch disks of the others, which must not cost that checkpoint either
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write"])]
+    #[arg(long, group = "suite")]
     full_disks: bool,
     /// Have four jobs that can spare no member compete for the workers
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts"])]
+    #[arg(long, group = "suite")]
     crowd: bool,
     /// Have workers return with all of a checkpoint that the job has given up, which it must not resume from
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd"])]
+    #[arg(long, group = "suite")]
     abandonment: bool,
     /// Take a member from each of several jobs for long, so that the younger must save their checkpoints and yield
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment"])]
+    #[arg(long, group = "suite")]
     rivals: bool,
     /// Freeze the leader as it drops members that load, which must still hand on what they compute without it
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals"])]
+    #[arg(long, group = "suite")]
     unled: bool,
     /// As --rivals, but all jobs except the first have workers of their own, which no other job may get
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled"])]
+    #[arg(long, group = "suite")]
     runs: bool,
     /// Give notice to all workers of paused jobs, which must save their checkpoints before they leave
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled", "runs"])]
+    #[arg(long, group = "suite")]
     exodus: bool,
     /// Lose machines or a zone with their disks, or every process, which must not cost the checkpoint that is called safe
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled", "runs", "exodus"])]
+    #[arg(long, group = "suite")]
     disks: bool,
     /// Have five jobs of different priorities and sizes compete, so that they backfill and preempt each other
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore", "divide", "lost_parts", "hung_write", "full_disks", "crowd", "abandonment", "rivals", "unled", "runs", "exodus", "disks"])]
+    #[arg(long, group = "suite")]
     priorities: bool,
+    /// Restart the processes one by one with another build, and go back, while a job must keep to its own
+    #[arg(long, group = "suite")]
+    upgrade: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -110,6 +113,7 @@ fn main() -> ExitCode {
         Options { runs: true, .. } => Scale::Runs,
         Options { exodus: true, .. } => Scale::Exodus,
         Options { disks: true, .. } => Scale::Disks,
+        Options { upgrade: true, .. } => Scale::Upgrade,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

@@ -47,6 +47,8 @@ pub enum Scale {
     Peers,
     /// One job with a store too slow to help, which loses machines or a zone with their disks, or every process.
     Disks,
+    /// As disks, but the only fault is a rolling upgrade to another build, which is then taken back.
+    Upgrade,
     /// As peers, but the only fault is an outage of the whole network.
     Outage,
     /// As peers, but the store is put back to an earlier copy in the middle of the job.
@@ -127,6 +129,8 @@ pub enum Theme {
     Outage,
     /// See [`Scale::Disks`].
     Disks,
+    /// See [`Scale::Upgrade`].
+    Upgrade,
     /// See [`Scale::Divide`].
     Divide,
     /// See [`Scale::HungWrite`].
@@ -226,6 +230,7 @@ impl Scenario {
                 scenario
             }
             Scale::Disks => Scenario::disks(dice),
+            Scale::Upgrade => Scenario { theme: Theme::Upgrade, ..Scenario::disks(dice) },
             Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
             Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
             Scale::HungWrite => Scenario::eviction(dice, Theme::HungWrite),

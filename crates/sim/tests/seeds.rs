@@ -186,6 +186,18 @@ fn a_job_keeps_its_checkpoint_when_machines_or_a_zone_go_with_their_disks_or_eve
 }
 
 #[test]
+fn a_job_keeps_its_build_through_a_rolling_upgrade_and_ends_once_that_is_taken_back() {
+    let summary = run_all(0..100, Scale::Upgrade);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(
+        [Seen::Paused, Seen::Done].iter().all(|&it| summary.coverage.count(it) > 50),
+        "{}",
+        summary.coverage
+    );
+}
+
+#[test]
 fn a_worker_that_is_stuck_in_a_write_as_its_holder_dies_still_hands_its_copies_on() {
     check_that_no_holder_is_left_out(Scale::HungWrite);
 }

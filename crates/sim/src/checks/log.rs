@@ -272,6 +272,11 @@ fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
     ensure!(roster.owners.len() as u32 == start.partitions, "not every partition has an owner");
     let names: BTreeSet<_> = roster.seats.iter().map(|seat| &seat.worker.name).collect();
     ensure!(names.len() == roster.seats.len(), "a worker has two ranks");
+    let build = job.attempts.first().map_or(roster, |first| &first.roster).seats[0].worker.build;
+    ensure!(
+        roster.seats.iter().all(|it| it.worker.build == build),
+        "a member has another build than the job"
+    );
     Ok(())
 }
 

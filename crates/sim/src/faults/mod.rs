@@ -12,6 +12,7 @@ mod peers;
 mod restore;
 mod rivals;
 mod silences;
+mod upgrade;
 mod wide;
 
 use std::rc::Rc;
@@ -74,6 +75,7 @@ impl Saboteur {
             | Theme::Moves
             | Theme::Outage
             | Theme::Disks
+            | Theme::Upgrade
             | Theme::Divide
             | Theme::HungWrite
             | Theme::FullDisks
@@ -108,6 +110,7 @@ impl Saboteur {
             Theme::Rift => self.open_rift().await,
             Theme::Divide => self.divide_coordinators().await,
             Theme::Disks => self.lose_disks().await,
+            Theme::Upgrade => self.upgrade_and_go_back().await,
             Theme::Outage => self.cause_outage().await,
             Theme::HungWrite => self.hang_a_write().await,
             Theme::FullDisks => self.fill_disks().await,

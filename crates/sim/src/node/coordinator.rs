@@ -36,7 +36,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         store_url: node.store_url.to_owned(),
         url: format!("http://{address}"),
         address,
-        build: Default::default(),
+        build: node.build.get(),
         failure_timeout: world.scenario.failure_timeout,
         suspicion_timeout: world.scenario.failure_timeout / 5,
         protocol: lockstep_protocol::VERSION,

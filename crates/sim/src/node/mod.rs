@@ -12,6 +12,7 @@ use std::time::Duration;
 use lockstep_checkpoint::keeper;
 use lockstep_control::io::{Operation, OperationId, Outcome};
 use lockstep_control::{GRACE, Tick};
+use lockstep_protocol::Build;
 
 use self::disk::Files;
 pub use self::disk::{Directory, Disk};
@@ -23,6 +24,8 @@ pub struct Node {
     pub name: String,
     pub host: Host,
     pub role: Role,
+    /// The build that its next process will have.
+    pub build: Cell<Build>,
     store_url: &'static str,
     process: RefCell<Option<Rc<Process>>>,
     /// The newest on this host.
@@ -60,6 +63,7 @@ pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<
         name: format!("{}{host}", if role == Role::Coordinator { "coordinator" } else { "worker" }),
         host: Host(host),
         role,
+        build: Cell::default(),
         store_url: plan.store_url,
         process: RefCell::default(),
         executor: RefCell::default(),

@@ -54,7 +54,7 @@ pub fn start(node: &Rc<Node>, disk: Rc<Disk>, address: String, memory_bytes: u64
     let (world, clock) = (&process.world, Clock::draw(process));
     let listener = world.network.workers.listen(process, &address);
     let (store_url, name) = (node.store_url.to_owned(), node.name.clone());
-    let (scratch, build) = Default::default();
+    let (scratch, build) = (Default::default(), node.build.get());
     let machine = format!("machine{machine}");
     let only_job = world.scenario.only_job_on(&machine).cloned();
     let config = Config {
