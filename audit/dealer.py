@@ -9,7 +9,7 @@ import storage
 from client import now
 
 PHASES = ["loading", "running", "running", "running", "running", "recovering", "writing"]
-AIM_SECONDS = 1
+AIM_SECONDS, LONG_AIM_SECONDS = 1, 15
 # A fault that lasts is undone after this many failure timeouts, even if its job has not ended.
 LASTING_TIMEOUTS = 24
 
@@ -38,9 +38,9 @@ class Dealer:
                 return name, view
         return None, {"jobs": [], "workers": []}
 
-    def aim(self, random, phase):
+    def aim(self, random, phase, seconds=AIM_SECONDS):
         """At a job in that phase, or failing that at any job that has workers."""
-        deadline = time.monotonic() + AIM_SECONDS
+        deadline = time.monotonic() + seconds
         while True:
             leader, view = self.look()
             is_late = time.monotonic() > deadline
@@ -79,6 +79,11 @@ class Dealer:
             return self.aim_at_commit(random)
         if self.theme == "uploads":
             return self.aim_at_upload(random)
+        if self.theme == "phases":
+            phase, mean_delay_seconds = random.choice([("loading", 0.5), ("running", 2), ("writing", 0.02)])
+            self.aim(random, phase, LONG_AIM_SECONDS)
+            time.sleep(random.expovariate(1 / mean_delay_seconds))
+            return self.aim(random, phase, 0)
         return self.aim(random, random.choice(PHASES))
 
     def outlast_timeout(self, random, times=1):

@@ -10,8 +10,12 @@ import signal
 import tempfile
 import time
 from pathlib import Path
+from random import Random
 
 import faults
+from client import insist
+from dealer import Aim, Dealer
+from folder_faults import resize, used_bytes
 
 
 def kill_together(cluster, names):
@@ -67,7 +71,7 @@ def restart_with_bad_disks(dealer, aim, random):
         for disk in disks:
             # A running worker may delete a file while it is being copied.
             with contextlib.suppress(shutil.Error):
-                shutil.copytree(disk, Path(earlier, disk.name))
+                shutil.copytree(disk, Path(earlier, disk.parent.name))
         time.sleep(random.uniform(0.5, 2))
         with dealer.fault("kill everything, and spoil two machines' disks", names, is_covered=True):
             kill_together(cluster, names)
@@ -78,7 +82,7 @@ def restart_with_bad_disks(dealer, aim, random):
                 else:
                     faults.empty(disk)
                 if fate == "old":
-                    shutil.copytree(Path(earlier, disk.name), disk, dirs_exist_ok=True)
+                    shutil.copytree(Path(earlier, disk.parent.name), disk, dirs_exist_ok=True)
             start(cluster, names, random)
 
 
@@ -100,3 +104,26 @@ def damage_pages(dealer, aim, random):
                         for _ in range(1 + os.fstat(file.fileno()).st_size // 2**20):
                             faults.flip_a_bit(file, random)
         dealer.outlast_timeout(random, times=0.3)
+
+
+def spoil_reads(dealer: Dealer, aim: Aim, random: Random) -> None:
+    """One worker's reads from scratch are slow, hang or fail."""
+    machine, how = dealer.cluster.machines[aim.members[0]], random.choice(["slow", "slow", "hung", "broken"])
+    with dealer.fault(f"make a worker's scratch {how}", [machine.name]):
+        switch = machine.scratch.with_suffix(f".{how}")
+        switch.touch()
+        dealer.outlast_timeout(random, times=random.choice([0.3, 1]))
+        switch.unlink()
+
+
+def fill_scratch_under_pages(dealer: Dealer, aim: Aim, random: Random) -> None:
+    """A job that keeps its graph or its messages on scratch may lose any of its workers by this."""
+    with dealer.fault("fill all scratch", ["client"], dealer.cluster.workers, is_wide=False):
+        keep_scratch_full(dealer, random)
+
+
+def keep_scratch_full(dealer: Dealer, random: Random) -> None:
+    volume = dealer.cluster.scratch_volume
+    assert insist(lambda: resize(volume, used_bytes(volume)))
+    dealer.outlast_timeout(random, times=0.6)
+    assert resize(volume, "8g")

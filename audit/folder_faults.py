@@ -39,12 +39,14 @@ class Disk:
     def swap_with_loop(self):
         swap(self.folder, self.loop)
 
-    def resize(self, size):
-        return succeeds("mount", "-o", f"remount,size={size}", self.volume)
 
-    def used_bytes(self):
-        usage = os.statvfs(self.volume)
-        return (usage.f_blocks - usage.f_bfree) * usage.f_frsize
+def resize(volume, size):
+    return succeeds("mount", "-o", f"remount,size={size}", volume)
+
+
+def used_bytes(volume):
+    usage = os.statvfs(volume)
+    return (usage.f_blocks - usage.f_bfree) * usage.f_frsize
 
 
 def succeeds(*words):
@@ -59,11 +61,11 @@ def take_away(dealer, aim, random):
 
 
 def fill(dealer, aim, random):
-    disk = dealer.cluster.disk
+    volume = dealer.cluster.disk.volume
     with dealer.fault("fill the folder's disk", ["store"]):
-        assert insist(lambda: disk.resize(disk.used_bytes()))
+        assert insist(lambda: resize(volume, used_bytes(volume)))
         dealer.outlast_timeout(random)
-        assert disk.resize("8g")
+        assert resize(volume, "8g")
 
 
 def mounts_of(machine):

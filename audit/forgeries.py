@@ -423,6 +423,11 @@ def resume_from_empty_disks(job):
     next(it for it in job.events if it["kind"] == "fault")["empties_all_disks"] = True
 
 
+def show_a_checkpoint_on_empty_disks(job):
+    resume_from_empty_disks(job)
+    job.events.append(staged(job, "status")[0] | {"asked": 12, "at": 12, "state": "paused", "workers": []})
+
+
 def count_a_dead_worker(job):
     advance(job, lambda _: {})
     job.events.append({"at": 0, "kind": "executors", "workers": ["w0", "w1", "w2", "w3", "spare"]})
@@ -532,6 +537,7 @@ LIES = {
         resume_what_was_abandoned,
         resume_from_empty_disks,
     ],
+    "emptied disks show no checkpoint": [show_a_checkpoint_on_empty_disks],
     "SIGTERM costs no rollback": [stage("SIGTERM", rollback={"to_superstep": 50})],
     "only a rollback redoes supersteps": [after_a_move(supersteps_redone=1)],
     "the superstep falls only with a rollback": [after_a_move(superstep=-1), repeat_a_superstep],

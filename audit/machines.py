@@ -7,7 +7,10 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Sequence
 from pathlib import Path
+
+import processes
 
 SUBNET = "198.51.100"
 LISTEN_PORT, HTTP_PORT = 7000, 7080
@@ -118,7 +121,7 @@ class Machine:
 
     def start(self):
         with open(self.log, "a") as log:
-            self.process = subprocess.Popen(self.words, stdout=log, stderr=log, start_new_session=True)
+            self.process = processes.spawn(self.words, stdout=log, stderr=log)
 
     def send(self, number, to_group=True):
         with contextlib.suppress(ProcessLookupError):
@@ -141,6 +144,33 @@ class Machine:
                 with contextlib.suppress(OSError):
                     pids += map(int, file.read_text().split())
         return pids
+
+
+def start_cluster(
+    network: Network,
+    binary: str,
+    folder: Path,
+    coordinator_options: Sequence[object],
+    worker_options: Sequence[object],
+    kind: type[Machine] = Machine,
+) -> dict[str, Machine]:
+    """Starts a coordinator on `client` and a worker on each other machine. Returns the joined workers.
+
+    The folder gets the `store`, and must have a folder for the `logs`.
+    """
+    machines = {}
+    for name in network.numbers:
+        role = (
+            ["coordinator", *coordinator_options]
+            if name == "client"
+            else ["worker", "--name", name, *worker_options]
+        )
+        where = ["--store", folder / "store", "--listen", f"{network.host(name)}:{LISTEN_PORT}"]
+        machines[name] = kind(name, [binary, *role, *where], folder / "logs" / f"{name}.log")
+        machines[name].start()
+    del machines["client"]
+    processes.Processes(binary, folder / "store").await_workers(machines)
+    return machines
 
 
 def state_of(pid):

@@ -176,9 +176,15 @@ class Recorder:
         watchers = [in_background(self.watch, *look) for look in looks]
         with tempfile.TemporaryDirectory() as folder:
             file = Path(folder, "report")
+            installed = Path(self.client.binary).resolve()
             reply = self.client.call("wait", self.job, "--report", file, limit_seconds=limit_seconds)
+            # The `wait` of an earlier release need not outlast an upgrade, so the new one is asked again.
+            if installed != Path(self.client.binary).resolve():
+                insist(lambda: self.client.call("status", self.job)["code"] == 0 or None)
+                reply = self.client.call("wait", self.job, "--report", file, limit_seconds=limit_seconds)
             report = json.loads(file.read_text() or "{}") if file.exists() else {}
         insist(self.look_at_output)
+        reply["disk_seconds"] = sum(worker.get("disk_seconds", 0) for worker in report.get("workers", []))
         self.note("wait", **reply, report={name: report.get(name) for name in REPORT_FIELDS})
         self.has_ended.set()
         watchers[0].join()

@@ -75,6 +75,11 @@ class Job(Events):
             for name in re.findall(r"^the job makes room for job ([^\s;]+)", event.get("reason") or "")
         }
 
+    def upgrades(self):
+        """Returns the upgrades of the cluster that came after its first submission."""
+        submitted = min((it.get("asked", 0) for it in self.of("submit")), default=math.inf)
+        return [it for it in self.of("fault") if it["what"] == "upgrade" and it["until"] > submitted]
+
     def was_damaged(self, by):
         """If so, a checkpoint may give way to the one before."""
         return any(fault.get("damaged") == self.name and fault["at"] <= by for fault in self.of("fault"))

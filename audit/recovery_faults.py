@@ -7,7 +7,8 @@ import subprocess
 import time
 
 import faults
-from client import in_background, insist
+from client import in_background
+from disk_faults import keep_scratch_full
 
 MOVE_PATIENCE_SECONDS = 3
 BURNERS_PER_CORE = 4
@@ -91,20 +92,8 @@ def kill_amid(background):
 
 def fill_scratch(dealer, aim, random):
     """Of every worker. These jobs spill no messages, so none of them may lose a worker by it."""
-
-    def resize(volume, size):
-        ran = subprocess.run(["mount", "-o", f"remount,size={size}", volume], capture_output=True)
-        return ran.returncode == 0 or None
-
-    def shrink(volume):
-        usage = os.statvfs(volume)
-        return resize(volume, (usage.f_blocks - usage.f_bfree) * usage.f_frsize)
-
-    cluster = dealer.cluster
-    with dealer.fault("fill all scratch", ["client"], touched=cluster.workers, is_wide=False):
-        assert insist(lambda: shrink(cluster.scratch_volume))
-        dealer.outlast_timeout(random, times=0.6)
-        assert resize(cluster.scratch_volume, "8g")
+    with dealer.fault("fill all scratch", ["client"], touched=dealer.cluster.workers, is_wide=False):
+        keep_scratch_full(dealer, random)
 
 
 def saturate(dealer, aim, random):

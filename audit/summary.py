@@ -49,6 +49,7 @@ def count(clusters):
         "faults that came alone to a running job",
         (verb for job in jobs for verb in ["kill", "freeze", "SIGTERM"] for _ in lone_hits(job, verb)),
     )
+    yield f"jobs that read pages from scratch: {sum(bool(it.get('disk_seconds')) for it in every('wait'))}"
     yield f"uploads left in buckets: {sum(len(it['left']) for it in every('uploads'))}"
     yield tally("faults", (fault["what"] for fault in every("fault")))
     yield tally("statuses by command", (status["state"] for status in every("status")))

@@ -129,6 +129,19 @@ def recovery_decks(has_bucket):
         "disks": WHOLE_DISKS,
         "zones": WHOLE_DISKS[2:] + 4 * [disk_faults.lose("a zone", disk_faults.a_zone)],
         "paged": WHOLE_DISKS + 2 * each(["kill", "SIGTERM"], one) + 4 * [disk_faults.damage_pages],
+        "scratch": WHOLE_DISKS[1:4]
+        + each(["kill", "SIGTERM"], one)
+        + 3 * [disk_faults.damage_pages, disk_faults.spoil_reads]
+        + [
+            disk_faults.fill_scratch_under_pages,
+            recovery_faults.kill_amid(disk_faults.fill_scratch_under_pages),
+        ],
+        "phases": 4 * each(["kill"], one | MACHINE)
+        + each(ACTS, one)
+        + each(["kill"], LEADER)
+        + EXECUTORS[1:2]
+        + 3 * [recovery_faults.kill_in_turn],
+        "upgrade": each(["kill", "SIGTERM"], one | LEADER),
         "priorities": each(ACTS, one) + each(["kill"], WORKERS | LEADER),
         "saturated": [recovery_faults.saturate],
         "partitions": list(map(lasting, [*PARTITIONS, HALF, *BUCKET[2:] * has_bucket])),

@@ -32,7 +32,7 @@ class User:
             fate = "left alone"
         words, min_workers = self.draw_options()
         # These have generators of their own, so that they change nothing else that a seed draws.
-        words += Random(f"{job}-compress").choice([[], [], ["--compress", "always"]])
+        words += Random(f"{job}-compress").choice([[], [], ["--compress", "always"]]) * (not options.plain)
         words += ["--priority", Random(f"{job}-priority").randrange(3)] * options.priorities
         graph = f"{options.data}/inputs/{job if fate == 'input changed' else question.graph}"
         words += ["--input", graph] if question.graph else []
@@ -56,12 +56,14 @@ class User:
     def draw_options(self):
         random = self.random
         workers = random.randint(*self.options.workers)
-        words = ["--workers", workers, "--output-format", random.choice(["parquet", "parquet", "tsv", "csv"])]
+        words = ["--workers", workers]
+        extras = ["--output-format", random.choice(["parquet", "parquet", "tsv", "csv"])]
         every = random.choice([None, 0, 1, 5, 20, 100, 100])
         every = every if self.options.checkpoint_every is None else self.options.checkpoint_every
         words += [] if every is None else ["--checkpoint-every", every]
-        words += random.choice([[], [], ["--exchange", "relayed"]])
-        words += random.choice([[], [], ["--strict"]])
+        extras += random.choice([[], [], ["--exchange", "relayed"]])
+        extras += random.choice([[], [], ["--strict"]])
+        words += [] if self.options.plain else extras
         return words, self.options.min_workers or random.choice([1, (workers + 1) // 2, workers])
 
 

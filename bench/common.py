@@ -9,12 +9,13 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 ENDED = {"done", "failed", "cancelled"}
-START_UP_PATIENCE_SECONDS = 60
+
+sys.path.append(str(ROOT / "audit"))
+from processes import Processes
 
 
 def option_parser(description, scale=24, trials=3, has_one_graph=True):
@@ -75,49 +76,34 @@ def call(*words, **how):
     return result.stdout.strip()
 
 
-class Cluster(contextlib.ExitStack):
+class Cluster(Processes):
     """A coordinator and workers that a benchmark can signal. Each leads a process group, with its children."""
 
     def __init__(self, binary, store, worker_options, coordinator_options=()):
-        super().__init__()
+        super().__init__(binary, store)
         # A worker that is killed leaves its checkpoints in its scratch folder.
         self.scratch = self.enter_context(tempfile.TemporaryDirectory())
-        self.coordinator_options = coordinator_options
-        self.binary, self.store, self.worker_options, self.workers = binary, store, worker_options, {}
+        self.coordinator_options, self.worker_options, self.workers = coordinator_options, worker_options, {}
 
     def start(self, words, cores):
         """The process is killed when the cluster ends."""
-        process = subprocess.Popen(
-            list(map(str, words)),
-            env={"LOCKSTEP_LOG": "error", **os.environ, "TMPDIR": self.scratch},
-            start_new_session=True,
-            preexec_fn=lambda: os.sched_setaffinity(0, cores),
-        )
-        self.callback(process.wait)
-        self.callback(os.killpg, process.pid, signal.SIGKILL)
-        return process
+        env = {"LOCKSTEP_LOG": "error", **os.environ, "TMPDIR": self.scratch}
+        return super().start(words, env=env, preexec_fn=lambda: os.sched_setaffinity(0, cores))
 
     def add_workers(self, cores_by_name, coordinator_cores=None):
         """Returns once they have joined. The coordinator starts with the first workers, by default on their cores."""
         if not self.workers:
-            words = [self.binary, "coordinator", "--store", self.store, *self.coordinator_options]
-            self.start(words, coordinator_cores or set().union(*cores_by_name.values()))
+            cores = coordinator_cores or set().union(*cores_by_name.values())
+            self.start_node("coordinator", *self.coordinator_options, cores=cores)
         for name, cores in cores_by_name.items():
-            words = [self.binary, "worker", "--store", self.store, "--name", name, *self.worker_options]
-            self.workers[name] = self.start(words, cores)
-        deadline = time.monotonic() + START_UP_PATIENCE_SECONDS
-        while not cores_by_name.keys() <= {worker["name"] for worker in self.status()["workers"]}:
-            if time.monotonic() > deadline:
-                sys.exit("the workers did not all join")
+            self.workers[name] = self.start_node("worker", "--name", name, *self.worker_options, cores=cores)
+        self.await_workers(cores_by_name)
 
     def signal(self, name, number):
         os.killpg(self.workers[name].pid, number)
 
     def call(self, command, *words):
         return call(self.binary, command, "--store", self.store, *words)
-
-    def status(self, *job):
-        return json.loads(self.call("status", *job, "--json"))
 
 
 def build():

@@ -89,8 +89,12 @@ def logs_keep_secrets(cluster):
 
 
 def queue_is_bounded(cluster):
+    """A migration puts the jobs that had started back into the queue, whatever its bound."""
+    migrated = {name for name, job in cluster.jobs.items() if job.upgrades()}
     bound = cluster.last("settings").get("max_queued_jobs", math.inf)
-    yield from (str(it) for it in cluster.of("cluster") if list(it["jobs"].values()).count("queued") > bound)
+    for view in cluster.of("cluster"):
+        if sum(state == "queued" for name, state in view["jobs"].items() if name not in migrated) > bound:
+            yield str(view)
 
 
 def woken_between(cluster, before, after):

@@ -12,6 +12,8 @@ SETTLING_SECONDS = 2
 NOTICE_SECONDS = 3
 # One more barrier may open after a freeze has begun, and its report takes time on a loaded machine.
 LAST_BARRIER_SECONDS = 0.5
+# It may take this long to kill all workers, and for the leader to see their connections close.
+KILLING_SECONDS = 1
 # The page on operations gives 6 and 8. The rest is for the headers of small files.
 GRAPH_BYTES_AN_EDGE, CHECKPOINT_BYTES_A_VERTEX = 6, 10
 # The store may lag by about two uploads. The seconds are for orders, the log, and a loaded machine.
@@ -222,6 +224,19 @@ def only_its_own_history_is_resumed(job):
             yield f"after {fault['what']} came {rollback}, and then {brief(after)}"
 
 
+def emptied_disks_show_no_checkpoint(job):
+    """Once every worker has died and lost its disk, the peers have none until the job has run again."""
+    for fault in (it for it in job.of("fault") if it.get("empties_all_disks")):
+        # A leader that is frozen or cut off hears of the deaths late.
+        if any(it.get("is_wide") and it is not fault for it in job.faults_in(fault["at"], fault["until"], 0)):
+            continue
+        last_attempt = job.status_at(fault["at"]).get("attempt")
+        for status in (it for it in job.of("status") if it.get("asked", 0) > fault["at"] + KILLING_SECONDS):
+            is_waiting = status["attempt"] == last_attempt and status["state"] in ["paused", "recovering"]
+            if is_waiting and status.get("peer_checkpoint_superstep"):
+                yield f"after {fault['what']}, no worker holds {brief(status)}"
+
+
 def drain_costs_no_rollback(job):
     for fault, before, victims in lone_hits(job, "SIGTERM"):
         rollback = rollback_after(job, fault)
@@ -232,10 +247,11 @@ def drain_costs_no_rollback(job):
 def only_rollbacks_redo_supersteps(job):
     """A rollback is counted before its attempt runs, so the count stands still from then until the next."""
     statuses = [it for it in job.of("status") if "moves" in it]
-    first_running = {}
+    # A migration begins a job's attempts anew, and counts all that the earlier release has computed.
+    first_running, first_attempt = {}, None if job.upgrades() else 1
     for status in statuses:
         start = first_running.get(
-            status["attempt"], {"supersteps_redone": 0 if status["attempt"] == 1 else math.inf}
+            status["attempt"], {"supersteps_redone": 0 if status["attempt"] == first_attempt else math.inf}
         )
         if status["supersteps_redone"] > start["supersteps_redone"]:
             yield f"in one attempt {start['supersteps_redone']} were redone, and then {brief(status)}"
@@ -325,6 +341,7 @@ PROMISES = {
     "SIGTERM to all workers loses no work": notice_to_all_loses_no_work,
     "the store gets recent checkpoints": store_gets_recent_checkpoints,
     "only a job's own history is resumed": only_its_own_history_is_resumed,
+    "emptied disks show no checkpoint": emptied_disks_show_no_checkpoint,
     "SIGTERM costs no rollback": drain_costs_no_rollback,
     "only a rollback redoes supersteps": only_rollbacks_redo_supersteps,
     "the superstep falls only with a rollback": superstep_falls_only_with_a_rollback,

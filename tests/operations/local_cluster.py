@@ -5,10 +5,13 @@ import os
 import signal
 import socket
 import subprocess
-from contextlib import suppress
+import sys
 from pathlib import Path
 
-from support import eventually, lockstep, status
+from support import ROOT, eventually, lockstep
+
+sys.path.append(str(ROOT / "audit"))
+from processes import Processes, kill  # noqa: E402, F401
 
 # Long enough for a page to name a paused worker before the coordinator gives up on it.
 FAILURE_TIMEOUT = "20s"
@@ -24,39 +27,27 @@ def free_port() -> int:
     return reservation.getsockname()[1]
 
 
-class Cluster:
-    """Each process leads a group, so that a signal reaches a worker's executor too."""
-
+class Cluster(Processes):
     def __init__(self, folder: Path):
+        super().__init__("lockstep", folder / "store")
         self.folder = folder
-        self.store = folder / "store"
-        self.processes: list[subprocess.Popen] = []
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        for process in self.processes:
-            if process.returncode is None:
-                kill(process)
-
-    def start(self, *words) -> subprocess.Popen:
-        command = ["setpriv", "--pdeathsig", "KILL", "lockstep", *map(str, words), "--store", self.store]
-        self.processes.append(subprocess.Popen(command, start_new_session=True))
-        return self.processes[-1]
 
     def coordinator(self, port: int, host: str = "127.0.0.1") -> subprocess.Popen:
         def listens():
             with socket.socket() as probe:
                 return probe.connect_ex(("127.0.0.1", port)) == 0
 
-        process = self.start("coordinator", "--http", f"{host}:{port}", "--failure-timeout", FAILURE_TIMEOUT)
+        process = self.start_node(
+            "coordinator", "--http", f"{host}:{port}", "--failure-timeout", FAILURE_TIMEOUT
+        )
         eventually("the coordinator serves HTTP", listens)
         return process
 
     def workers(self, *names: str) -> list[subprocess.Popen]:
-        started = [self.start("worker", "--name", name, "--threads", 1, "--memory", "1GiB") for name in names]
-        eventually("the workers join", lambda: {w["name"] for w in status(self.store)["workers"]} >= {*names})
+        started = [
+            self.start_node("worker", "--name", name, "--threads", 1, "--memory", "1GiB") for name in names
+        ]
+        self.await_workers(names)
         return started
 
     def submit(self, job: str, program: str, edges, *options):
@@ -67,7 +58,7 @@ class Cluster:
         """Returns once the job has a checkpoint, and has reached that superstep."""
 
         def is_there():
-            now = status(self.store, job)
+            now = self.status(job)
             return now["checkpoint_superstep"] and now["superstep"] >= superstep
 
         eventually(f"{job} has a checkpoint and reaches superstep {superstep}", is_there)
@@ -75,9 +66,3 @@ class Cluster:
 
 def pause(process: subprocess.Popen):
     os.killpg(process.pid, signal.SIGSTOP)
-
-
-def kill(process: subprocess.Popen):
-    with suppress(ProcessLookupError):
-        os.killpg(process.pid, signal.SIGKILL)
-    process.wait()

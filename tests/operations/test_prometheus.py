@@ -1,22 +1,20 @@
 """/metrics and deploy/prometheus, with the real promtool and Prometheus."""
 
 import json
-import os
 import re
 import shutil
-import signal
 import subprocess
-from contextlib import ExitStack
 from urllib.parse import urlencode
 from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
+from local_cluster import Cluster, kill
 from support import ROOT, eventually, lockstep, status
 
 pytestmark = pytest.mark.needs("promtool", "prometheus")
 
 RULES = ROOT / "deploy/prometheus"
-ENDLESS_JOB = ("checksum", "--input", "generated:web?scale=8", "--iterations", 10**12)
+ENDLESS_JOB = ("checksum", "generated:web?scale=8", "--iterations", 10**12)
 
 
 def get(url, headers=()):
@@ -32,39 +30,32 @@ def promtool(*words, text=None):
 class Server:
     """A process, with its children, and the loopback address of the port that its log names."""
 
-    def __init__(self, stack, log, announcement, *words):
+    def __init__(self, cluster, log, announcement, *words):
         with log.open("w") as file:
-            self.process = subprocess.Popen(list(map(str, words)), stderr=file, start_new_session=True)
-        stack.callback(self.kill)
+            self.process = cluster.start(words, stderr=file)
         port = eventually(
             f"{log} has a port", lambda: re.search(rf"{announcement}\S+:(\d+)\W", log.read_text())
         )
         self.address = f"127.0.0.1:{port[1]}"
 
     def kill(self):
-        if self.process.poll() is None:
-            os.killpg(self.process.pid, signal.SIGKILL)
-            self.process.wait()
+        kill(self.process)
 
 
-class ScrapedCluster:
+class ScrapedCluster(Cluster):
     """A leader, a standby and three workers, all of which ask for the token."""
 
-    def __init__(self, stack, folder):
-        self.stack, self.folder, self.store = stack, folder, folder / "store"
-        self.leader = self.start("leader", "coordinator")
-        self.workers = [self.start(name, "worker", "--name", name, "--threads", 1) for name in "abc"]
-        eventually("the workers join", lambda: len(status(self.store)["workers"]) == 3)
-        self.standby = self.start("standby", "coordinator")
+    def start_servers(self):
+        self.leader = self.serve("leader", "coordinator")
+        self.members = [self.serve(name, "worker", "--name", name, "--threads", 1) for name in "abc"]
+        self.await_workers("abc")
+        self.standby = self.serve("standby", "coordinator")
         self.token = lockstep("token", "--store", self.store).strip()
         self.names_served = set()
 
-    def start(self, name, *words):
+    def serve(self, name, *words):
         words = ("lockstep", *words, "--store", self.store, "--http", "0.0.0.0:0")
-        return Server(self.stack, self.folder / f"{name}.log", "serving HTTP at ", *words)
-
-    def submit(self, job, *words):
-        lockstep("submit", *words, "--store", self.store, "--output", self.folder / job, "--job-id", job)
+        return Server(self, self.folder / f"{name}.log", "serving HTTP at ", *words)
 
     def scrape(self, server):
         """Gives the values by series, once promtool has found no fault with them."""
@@ -81,8 +72,9 @@ class ScrapedCluster:
 
 @pytest.fixture
 def cluster(tmp_path):
-    with ExitStack() as stack:
-        yield ScrapedCluster(stack, tmp_path)
+    with ScrapedCluster(tmp_path) as cluster:
+        cluster.start_servers()
+        yield cluster
 
 
 def test_the_alerts_fire_when_they_should():
@@ -101,10 +93,10 @@ def test_metrics_follow_a_job_through_a_kill_and_a_takeover_and_are_those_docume
     assert 0 <= before[f"lockstep_job_checkpoint_age_seconds{job}"] < before[f"lockstep_job_age_seconds{job}"]
     assert 0 < before[f"lockstep_job_peak_memory_ratio{job}"] < 1
     assert before[f"lockstep_job_rollbacks_total{job}"] == cluster.scrape(standby)["lockstep_leader"] == 0
-    shares = [cluster.scrape(worker)["lockstep_worker_edges"] for worker in cluster.workers]
+    shares = [cluster.scrape(worker)["lockstep_worker_edges"] for worker in cluster.members]
     assert sum(shares) == before[f"lockstep_job_edges{job}"]
 
-    cluster.workers[0].kill()
+    cluster.members[0].kill()
     after = cluster.await_job(leader, "attempt", lambda attempt: attempt == 2)
     assert after[f"lockstep_job_rollbacks_total{job}"] == 1
     assert all(after[series] >= value for series, value in before.items() if "_total" in series)
@@ -125,7 +117,7 @@ def test_metrics_follow_a_job_through_a_kill_and_a_takeover_and_are_those_docume
 
 def test_prometheus_scrapes_with_the_token_and_raises_an_alert_for_a_failed_job(cluster, tmp_path):
     config = (RULES / "prometheus.yml").read_text().replace("15s", "1s")
-    servers = {"alpha:7080": cluster.leader, "beta:7080": cluster.standby, "gamma:7081": cluster.workers[0]}
+    servers = {"alpha:7080": cluster.leader, "beta:7080": cluster.standby, "gamma:7081": cluster.members[0]}
     for example, server in servers.items():
         config = config.replace(example, server.address)
     (tmp_path / "prometheus.yml").write_text(config)
@@ -135,7 +127,7 @@ def test_prometheus_scrapes_with_the_token_and_raises_an_alert_for_a_failed_job(
     words = [f"--config.file={tmp_path}/prometheus.yml", f"--storage.tsdb.path={tmp_path}/series"]
     words += ["--web.listen-address=127.0.0.1:0"]
     log = tmp_path / "prometheus.log"
-    prometheus = Server(cluster.stack, log, 'msg="Listening on".* address=', "prometheus", *words)
+    prometheus = Server(cluster, log, 'msg="Listening on".* address=', "prometheus", *words)
     eventually("Prometheus is ready", lambda: "ready to receive" in log.read_text())
 
     def query(expression):
@@ -145,6 +137,6 @@ def test_prometheus_scrapes_with_the_token_and_raises_an_alert_for_a_failed_job(
     eventually("all three are scraped", lambda: len(query("up == 1")) == 3)
     assert not query('ALERTS{alertstate="firing"}')
     (tmp_path / "bad.tsv").write_text("1\t2\n3\tfour\n")
-    cluster.submit("doomed", "wcc", "--input", tmp_path / "bad.tsv")
+    cluster.submit("doomed", "wcc", tmp_path / "bad.tsv")
     [alert] = eventually("an alert fires", lambda: query('ALERTS{alertstate="firing"}'))
     assert (alert["alertname"], alert["cluster"]) == ("LockstepJobFailed", "crawl")
