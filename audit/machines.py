@@ -120,8 +120,11 @@ class Machine:
         self.words = [*enter(name), "unshare", "--mount", *map(str, words)]
 
     def start(self):
+        """A SIGTERM waits until the program unblocks it. Otherwise it could end `nsenter` or the loader."""
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
         with open(self.log, "a") as log:
             self.process = processes.spawn(self.words, stdout=log, stderr=log)
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
     def send(self, number, to_group=True):
         with contextlib.suppress(ProcessLookupError):

@@ -130,6 +130,7 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [simulator](simulator.md): The code that ships for control and recovery runs among simulated clocks, links and stores, and replays from a seed.
 - [testing-links](testing-links.md): The simulator runs the shipped link, and it and the fault tests catch a planted replay and a planted gap.
 - [fault-campaign](fault-campaign.md): Real clusters are dealt random faults, and a program checks what their clients saw.
+- [harnesses](harnesses.md): Clusters are tested in the simulator, on one rig of real processes, and by the audit.
 - [storage-faults](storage-faults.md): Faults of storage come from a proxy or a preloaded library, so the product has no seam for tests.
 - [faults-on-machines](faults-on-machines.md): Clients are recorded first and judged later, and a fault that missed its job fails the check.
 - [audit](audit.md): Whole clusters fail in network namespaces with slow links, and one checker judges the clients' record alone.
