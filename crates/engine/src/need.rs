@@ -16,6 +16,8 @@ use crate::{PagedPartition, Plan, history_bytes};
 const LEAST_WAVE_ROWS: u64 = 1 << 20;
 /// Bins for that many rows are done without if they would take more than this.
 const LEAST_PAGE_BYTES: u64 = 16 << 20;
+/// A member that folds batches as they come holds about this many messages for each vertex: its total, and those out of turn.
+const WAITING_MESSAGES_A_VERTEX: u64 = 3;
 /// Each vertex has a bit in up to five sets.
 const FLAG_BYTES: u64 = 1;
 /// The queue of a job that settles has an entry for every fourth vertex. With room, it may have one more for each vertex.
@@ -226,7 +228,10 @@ impl Need {
         let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
         let all_page_bytes = busy_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes;
         // Waves shrink with the memory for their bins, and a full parcel lists no slots.
-        let optional_bytes = if by_slot { bin_bytes + counts.inflow_slots * 6 + rows / 2 } else { 0 };
+        let folded_bytes =
+            counts.inflow_slots.saturating_sub(vertices * WAITING_MESSAGES_A_VERTEX) * message_bytes;
+        let optional_bytes =
+            if by_slot { bin_bytes + counts.inflow_slots * 6 + folded_bytes + rows / 2 } else { 0 };
         // The plan copies the edges to the tape, and the rows' targets to lists that last until those have slots.
         let copied_bytes =
             edges * (2 + weight_bytes) + all_target_bytes.saturating_sub(counts.compression_gain_bytes);

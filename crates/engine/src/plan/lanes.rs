@@ -6,16 +6,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lockstep_graph::Block;
+use lockstep_graph::{Block, RowShape};
 use lockstep_protocol::PartitionId;
 
 use crate::frames::Lane;
 use crate::partition::BlockPage;
-use crate::slots::lane::Division;
+use crate::slots::lane::{Division, page_kind};
 use crate::slots::rows::{Piece, RowMap};
 use crate::slots::stripe::{Outflow, Stripe, Tile};
 use crate::slots::wave::Wave;
-use crate::{Error, PageBuffer, PageKind, Pager, Result, bits, parallel_map};
+use crate::{Error, Page, PageBuffer, Pager, ReadAhead, Result, bits, parallel_map};
 
 /// For each partition, this has a bit for each of the member's slots there that leads to a sink.
 pub(super) type Masks = BTreeMap<PartitionId, Vec<u64>>;
@@ -47,9 +47,27 @@ struct DividedSpan {
     entries: Range<usize>,
     /// These are its rows in the divided tiles. They count from 0 until the tile is divided.
     rows: [Range<usize>; 2],
+    /// These are of its rows that lead to sinks, and are known once the tile is divided.
+    sink_lengths: Lengths,
 }
 
-/// Each page of the `wave` is dropped as soon as it has been read, so the two new waves take its memory.
+/// How many edges some rows of one class have.
+enum Lengths {
+    Each(u32),
+    Bounds(Box<[u32]>),
+}
+
+impl Lengths {
+    fn sum(&self, rows: Range<usize>) -> u64 {
+        match self {
+            Lengths::Each(length) => u64::from(*length) * rows.len() as u64,
+            Lengths::Bounds(bounds) => (bounds[rows.end] - bounds[rows.start]).into(),
+        }
+    }
+}
+
+/// Each page of the `wave` is dropped as soon as it has been read, so the two new waves take its memory. Those on scratch
+/// are freed when the wave is done.
 pub(super) fn divide(wave: Wave, masks: &Masks, pager: &Arc<Pager>) -> Result<[Wave; 2]> {
     let (mut tiles, mut stripes) = wave.into_parts();
     let sparse_tiles = tiles.len();
@@ -59,7 +77,11 @@ pub(super) fn divide(wave: Wave, masks: &Masks, pager: &Arc<Pager>) -> Result<[W
         first..tiles.len()
     };
     let dense_tiles = Vec::from_iter(stripes.iter_mut().map(gather));
+    let pages = stripes.iter().map(|stripe| &stripe.rows).chain(tiles.iter().map(|tile| tile.edges.page()));
+    let on_scratch = Vec::from_iter(pages.filter(|page| page.is_on_scratch()).cloned());
+    let ahead = ReadAhead::new(&on_scratch);
     let mut stripes = parallel_map(stripes.into_iter().zip(dense_tiles), |buffer, (stripe, tiles)| {
+        ahead.reach(&stripe.rows);
         DividedStripe::new(stripe, (sparse_tiles, tiles), masks, buffer)
     })?;
 
@@ -69,11 +91,16 @@ pub(super) fn divide(wave: Wave, masks: &Masks, pager: &Arc<Pager>) -> Result<[W
             by_tile[span.tile].1.push((&leads_to_sink[span.entries.clone()], span));
         }
     }
-    let tiles = parallel_map(by_tile, |memory, (tile, spans)| divide_tile(tile, spans, pager, memory))?;
+    let tiles = parallel_map(by_tile, |memory, (tile, spans)| {
+        ahead.reach(tile.edges.page());
+        divide_tile(tile, spans, pager, memory)
+    })?;
+    drop(ahead);
+    on_scratch.into_iter().for_each(Page::free);
 
     let tiles: [Vec<Tile>; 2] = tiles.into_iter().unzip().into();
-    let stripes = parallel_map(stripes, |buffer, stripe| {
-        let sink_edges = stripe.count_sink_edges(&tiles[Lane::Sinks as usize], buffer)?;
+    let stripes = parallel_map(stripes, |(), stripe| {
+        let sink_edges = stripe.count_sink_edges();
         let write = |lane: Lane| stripe.write(lane, &tiles[lane as usize], &sink_edges, pager);
         Ok((write(Lane::Main)?, write(Lane::Sinks)?))
     })?;
@@ -95,22 +122,29 @@ fn divide_tile(
     spans.sort_unstable_by_key(|(_, span)| span.first_row);
     leads_to_sink.clear();
     let mut ends = [0; 2];
-    for (entries, span) in spans {
-        leads_to_sink.extend(entries);
+    for (entries, span) in &mut spans {
+        leads_to_sink.extend(*entries);
         for (rows, end) in span.rows.iter_mut().zip(&mut ends) {
             *rows = *end..*end + rows.len();
             *end = rows.end;
         }
     }
-    let keep = |part| {
-        BlockPage::new(part, pager, PageKind::Tape).map(|edges| Tile {
+    let keep = |part, lane| {
+        BlockPage::new(part, pager, page_kind(lane)).map(|edges| Tile {
             shard: tile.shard,
             block: tile.block,
             edges,
         })
     };
     let [main, to_sinks] = Block::divide(tile.edges.read(buffer)?, leads_to_sink, senders);
-    Ok((keep(main)?, keep(to_sinks)?))
+    let view = to_sinks.view();
+    for (_, span) in spans.into_iter().filter(|(_, span)| !span.rows[Lane::Sinks as usize].is_empty()) {
+        span.sink_lengths = match view.shape(view.rows(span.rows[Lane::Sinks as usize].clone())) {
+            RowShape::Short { length, .. } => Lengths::Each(length as u32),
+            RowShape::Long { bounds } => Lengths::Bounds(bounds.into()),
+        };
+    }
+    Ok((keep(main, Lane::Main)?, keep(to_sinks, Lane::Sinks)?))
 }
 
 impl DividedStripe {
@@ -130,7 +164,7 @@ impl DividedStripe {
         let (slots, map) = (Division::new(is_sink), RowMap::read(&stripe.rows, buffer)?);
         let rows = map.iter().map(|(_, slots)| slots.len()).sum();
         let (mut leads_to_sink, mut main, mut to_sinks) = (vec![false; rows], vec![0; rows], vec![0; rows]);
-        let (mut spans, mut entry, mut sinks) = (Vec::new(), 0, 0);
+        let (mut spans, mut entry, mut sinks) = (Vec::with_capacity(map.iter().count()), 0, 0);
         for (span, old_slots) in map.iter() {
             let (entries, sinks_before) = (entry..entry + old_slots.len(), sinks);
             // No pattern says which lane a row has. It is written to both, and the next row overwrites the wrong copy.
@@ -142,9 +176,11 @@ impl DividedStripe {
             let rows = [0..entries.len() - (sinks - sinks_before), 0..sinks - sinks_before];
             let source = span.source();
             let tile = source.checked_sub(sparse_tiles).map_or(source, |nth| tiles.start + nth);
-            spans.push(DividedSpan { source, tile, first_row: span.rows().start, entries, rows });
+            let (first_row, sink_lengths) = (span.rows().start, Lengths::Each(0));
+            spans.push(DividedSpan { source, tile, first_row, entries, rows, sink_lengths });
         }
         main.truncate(rows - sinks);
+        main.shrink_to_fit();
         to_sinks.truncate(sinks);
         to_sinks.shrink_to_fit();
         Ok(DividedStripe {
@@ -157,24 +193,22 @@ impl DividedStripe {
         })
     }
 
-    /// Returns the edges to sinks of each outflow that has any, by the end of its slots in their lane. The `tiles` are that lane's.
-    fn count_sink_edges(&self, tiles: &[Tile], buffer: &mut PageBuffer) -> Result<BTreeMap<usize, u64>> {
+    /// Returns the edges to sinks of each outflow that has any, by the end of its slots in their lane.
+    fn count_sink_edges(&self) -> BTreeMap<usize, u64> {
         let end_of = |outflow: &Outflow| self.slots.range_in(Lane::Sinks, &outflow.slots).end;
         let mut edges = BTreeMap::from_iter(self.outflows.iter().map(|outflow| (end_of(outflow), 0)));
         let mut later_slots = &self.row_slots[Lane::Sinks as usize][..];
-        for spans in self.spans.chunk_by(|a, b| a.tile == b.tile) {
-            let block = tiles[spans[0].tile].edges.read(buffer)?;
-            for mut rows in spans.iter().map(|span| span.rows[Lane::Sinks as usize].clone()) {
-                while !rows.is_empty() {
-                    let (&end, edges) =
-                        edges.range_mut(later_slots[0] as usize + 1..).next().expect("a slot has an outflow");
-                    let count = later_slots[..rows.len()].partition_point(|&slot| (slot as usize) < end);
-                    *edges += block.edges(block.rows(rows.start..rows.start + count)).len() as u64;
-                    (rows.start, later_slots) = (rows.start + count, &later_slots[count..]);
-                }
+        for span in &self.spans {
+            let mut rows = 0..span.rows[Lane::Sinks as usize].len();
+            while !rows.is_empty() {
+                let (&end, edges) =
+                    edges.range_mut(later_slots[0] as usize + 1..).next().expect("a slot has an outflow");
+                let count = later_slots[..rows.len()].partition_point(|&slot| (slot as usize) < end);
+                *edges += span.sink_lengths.sum(rows.start..rows.start + count);
+                (rows.start, later_slots) = (rows.start + count, &later_slots[count..]);
             }
         }
-        Ok(edges)
+        edges
     }
 
     /// The `tiles` are all that the wave has in the `lane`.
@@ -195,7 +229,7 @@ impl DividedStripe {
             Outflow::new(whole.relay, (whole.partition, lane), self.slots.range_in(lane, &whole.slots), edges)
         };
         Ok(Stripe {
-            rows: RowMap::write(pieces, &self.row_slots[lane as usize], pager, PageKind::Tape)?,
+            rows: RowMap::write(pieces, &self.row_slots[lane as usize], pager, page_kind(lane))?,
             tiles: tiles[self.tiles.clone()].to_vec(),
             slots: self.slots.len_of(lane),
             outflows: self.outflows.iter().map(part).filter(|outflow| !outflow.slots.is_empty()).collect(),

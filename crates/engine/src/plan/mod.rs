@@ -29,7 +29,7 @@ use self::outline::Placement;
 use self::shard::{Finding, Use};
 use self::tiling::Tiling;
 use crate::calls::OriginalIds;
-use crate::slots::inflow::SlotLists;
+use crate::slots::inflow::{SlotLists, turn_of};
 use crate::slots::relay::{Junctions, Key};
 use crate::slots::stripe::{Stripe, by_relay, frame_bytes};
 use crate::slots::wave::Wave;
@@ -272,7 +272,12 @@ fn exchange_slots(placement: &Placement, by_slot: bool, room: &PlanRoom) -> Resu
             }
             let lists: &Mutex<BTreeMap<Key, SlotLists>> = if owner == mesh.rank() { &own } else { &relayed };
             let coded = pager.keep(PageKind::Temporary, coded.to_vec())?;
-            lists.lock().entry((owner, partition)).or_default().push(from, len, coded);
+            lists.lock().entry((owner, partition)).or_default().push(
+                from,
+                turn_of(mesh.routes(), from, mesh.rank()),
+                len,
+                coded,
+            );
         }
         Ok(())
     };

@@ -17,7 +17,7 @@ use super::lanes;
 use super::shard::{SinkDegrees, Sinks};
 use crate::slots::inflow::Inflows;
 use crate::slots::stripe::Tile;
-use crate::{Error, PageBuffer, PageKind, Pager, Plan, Result, Shard, bits, frames, parallel_map};
+use crate::{Error, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result, Shard, bits, frames, parallel_map};
 
 /// Dividing a plan takes about as long as two busy supersteps. It is done if it saves the work of this many.
 const LEAST_SAVED_SUPERSTEPS: f64 = 3.0;
@@ -82,8 +82,7 @@ impl Plan {
         .map(drop)
     }
 
-    /// Returns the graph's first sink if all members are to divide their plans. A tape that is on scratch is left whole,
-    /// since it would be written again and would meanwhile need its space twice.
+    /// Returns the graph's first sink if all members are to divide their plans.
     fn agree_to_divide(
         &self,
         mesh: &Mesh,
@@ -93,9 +92,6 @@ impl Plan {
     ) -> Result<Option<u64>> {
         let sink_slots: u64 = replies.iter().flatten().map(|(.., mask)| bits::count(mask)).sum();
         let slots: usize = self.shards.iter().flat_map(|shard| shard.inflows.slots()).map(|(_, it)| it).sum();
-        let is_paged =
-            self.waves.iter().flat_map(|wave| wave.all_tiles()).any(|it| it.edges.page().is_on_scratch());
-        let skipped = if is_paged { 0 } else { skipped };
         let own = (sink_slots, slots as u64, skipped, firsts.iter().flatten().copied().min());
         let (sink_slots, slots, skipped, first) = mesh
             .all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2.min(b.2), a.3.into_iter().chain(b.3).min()))?;
@@ -140,10 +136,11 @@ impl SinkDegrees {
     fn count(shard: &Shard, tiles: &[&Tile], pager: &Arc<Pager>) -> Result<SinkDegrees> {
         let (mut degrees, mut buffer, mut sum) =
             (vec![0u32; shard.partition.sender_count], PageBuffer::default(), 0);
+        let ahead = ReadAhead::new(tiles.iter().map(|tile| tile.edges.page()));
         for tile in tiles {
             let (degrees, senders) = (
                 &mut degrees[tile.block as usize * BLOCK_SENDERS..],
-                tile.edges.read(&mut buffer)?.senders(),
+                tile.read(&ahead, &mut buffer)?.senders(),
             );
             senders.iter().for_each(|&sender| degrees[usize::from(sender)] += 1);
             sum += senders.len() as u64;

@@ -1,19 +1,28 @@
 //! Where the slots of several members meet: at the shard that they are for, or at a relay on the way.
+//!
+//! Invariant: the senders' batches are folded in the order of their [turns](turn_of), whenever they arrive. That is about the
+//! order in which they are sent, so a member that is short of memory can fold most of them as they come, with the same bits.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_graph::Ascending;
-use lockstep_net::Loan;
+use lockstep_net::{Loan, Routes};
 use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
+use super::lane::page_kind;
 use crate::bits::Set;
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 use crate::coding::{Decoder, History, open_body};
-use crate::frames::{self, Parcel};
+use crate::frames::{self, Lane, Parcel};
 use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
+
+/// A group has at least this many slots, so that its page is worth a read.
+const LEAST_GROUP_SLOTS: usize = if cfg!(test) { 1 } else { 1 << 15 };
+/// It also has a slot for one in this many places, since folding it brings all their totals into the cache.
+const PLACES_A_GROUP_SLOT: usize = 2;
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
 #[derive(Default)]
@@ -21,6 +30,7 @@ pub(crate) struct SlotLists(Vec<SlotList>);
 
 struct SlotList {
     from: Rank,
+    turn: u64,
     len: usize,
     /// This holds an [`Ascending`].
     ids: Page,
@@ -28,7 +38,12 @@ struct SlotList {
 
 /// What the slots of each member stand for.
 pub(crate) struct Inflows {
-    /// These are in the order of their ranks.
+    /// These are in the order of their turns.
+    groups: Vec<Group>,
+}
+
+/// Some inflows whose turns follow each other, and which are folded together.
+struct Group {
     inflows: Vec<Inflow>,
     /// This holds the low 16 bits of each slot's *place*, which is a shard's vertex or a relay's own slot. Places ascend within an inflow.
     places: Page,
@@ -36,6 +51,7 @@ pub(crate) struct Inflows {
 
 struct Inflow {
     from: Rank,
+    /// These count within its group.
     slots: Range<usize>,
     /// For each value of a place's high bits, this counts the inflow's slots whose places have that value or a lower one.
     ends: Vec<u32>,
@@ -44,7 +60,13 @@ struct Inflow {
 
 /// One superstep's, for one partition.
 #[derive(Default)]
-pub(crate) struct Parcels(Vec<Delivered>);
+pub(crate) struct Parcels {
+    /// These are in the order of their ranks.
+    waiting: Vec<Delivered>,
+    /// So many of the first groups have been folded already, and had so many messages. All their slots had one.
+    folded_groups: usize,
+    folded_messages: u64,
+}
 
 /// A parcel that waits to be folded.
 pub(crate) struct Delivered {
@@ -67,18 +89,25 @@ pub(crate) struct Folded {
     pub all_full: bool,
 }
 
+/// Returns when a member's batches are folded at the `own` one. Each member serves the rows after its own and then the ranks
+/// after its own, so the nearest earlier ones come first.
+pub(crate) fn turn_of(routes: &Routes, from: Rank, own: Rank) -> u64 {
+    let before = |from: u32, own: u32| u64::from(own.wrapping_sub(from).wrapping_sub(1));
+    before(routes.row_of(from) as u32, routes.row_of(own) as u32) << 32 | before(from.0, own.0)
+}
+
 impl SlotLists {
     /// `coded` is an [`Ascending`] of so many ids.
-    pub fn push(&mut self, from: Rank, len: usize, coded: Page) {
-        let place = self.0.partition_point(|list| list.from <= from);
-        self.0.insert(place, SlotList { from, len, ids: coded });
+    pub fn push(&mut self, from: Rank, turn: u64, len: usize, coded: Page) {
+        let place = self.0.partition_point(|list| list.turn <= turn);
+        self.0.insert(place, SlotList { from, turn, len, ids: coded });
     }
 
     pub fn ids(&self) -> usize {
         self.0.iter().map(|list| list.len).sum()
     }
 
-    /// Appends all lists to `ids`, in the order of their ranks.
+    /// Appends all lists to `ids`, in the order of their turns.
     pub fn append_to(&self, ids: &mut Vec<u64>, buffer: &mut PageBuffer) -> Result<()> {
         self.0.iter().for_each(|list| _ = list.ids.read_ahead());
         for list in &self.0 {
@@ -93,43 +122,52 @@ impl SlotLists {
 impl Inflows {
     /// `places` has one for each id of the `lists`.
     pub fn new(lists: &SlotLists, places: &[u32], pager: &Arc<Pager>) -> Result<Inflows> {
-        Inflows::of_runs(lists.0.iter().map(|list| (list.from, list.len)).collect(), places, pager)
+        let runs = Vec::from_iter(lists.0.iter().map(|list| (list.from, list.len)));
+        Inflows::of_runs(&runs, places, pager, Lane::Main)
     }
 
     /// Each of the `runs` has a sender, and its number of the `places`.
-    fn of_runs(runs: Vec<(Rank, usize)>, places: &[u32], pager: &Arc<Pager>) -> Result<Inflows> {
-        let mut end = 0;
-        let inflow = |(from, len)| {
+    fn of_runs(
+        runs: &[(Rank, usize)],
+        mut places: &[u32],
+        pager: &Arc<Pager>,
+        lane: Lane,
+    ) -> Result<Inflows> {
+        let (mut groups, mut inflows, mut end, mut last_place) = (Vec::new(), Vec::new(), 0, 0);
+        for (nth, &(from, len)) in runs.iter().enumerate() {
             end += len;
-            let own: &[u32] = &places[end - len..end];
+            let own = &places[end - len..end];
             let highs = 0..own.last().map_or(0, |last| (last >> 16) + 1);
             let ends = highs.map(|high| own.partition_point(|place| place >> 16 <= high) as u32).collect();
-            Inflow { from, slots: end - len..end, ends, history: Mutex::default() }
-        };
-        Ok(Inflows {
-            inflows: runs.into_iter().map(inflow).collect(),
-            places: pager.keep(PageKind::Tape, Vec::from_iter(places.iter().map(|&place| place as u16)))?,
-        })
+            inflows.push(Inflow { from, slots: end - len..end, ends, history: Mutex::default() });
+            last_place = own.last().map_or(0, |&place| place as usize).max(last_place);
+            if end >= LEAST_GROUP_SLOTS.max(last_place / PLACES_A_GROUP_SLOT) || nth + 1 == runs.len() {
+                let own = places.split_off(..std::mem::take(&mut end)).expect("each slot has a place");
+                let places = pager.keep(page_kind(lane), Vec::from_iter(own.iter().map(|&it| it as u16)))?;
+                groups.push(Group { inflows: std::mem::take(&mut inflows), places });
+            }
+        }
+        Ok(Inflows { groups })
     }
 
     /// Hands each inflow's sender and places to `visit`.
     pub fn visit(&self, mut visit: impl FnMut(Rank, &[u32])) -> Result<()> {
         let (mut buffer, mut places) = (PageBuffer::default(), Vec::new());
-        let all_lows: &[u16] = self.places.read_as(&mut buffer)?;
-        for inflow in &self.inflows {
-            places.clear();
-            for (high, &end) in (0..).zip(&inflow.ends) {
-                let lows = &all_lows[inflow.slots.clone()][places.len()..end as usize];
-                places.extend(lows.iter().map(|&low| high << 16 | u32::from(low)));
+        self.groups.iter().for_each(|group| _ = group.places.read_ahead());
+        for group in &self.groups {
+            let lows: &[u16] = group.places.read_as(&mut buffer)?;
+            for inflow in &group.inflows {
+                places.clear();
+                inflow.places(lows).for_each(|run| places.extend(run));
+                visit(inflow.from, &places);
             }
-            visit(inflow.from, &places);
         }
         Ok(())
     }
 
     /// Returns the inflows of each lane. `lane_of` says whether a place stands for a sink, and what it becomes in its lane.
     pub fn divide(&self, lane_of: impl Fn(u32) -> (bool, u32), pager: &Arc<Pager>) -> Result<[Inflows; 2]> {
-        let slots = self.inflows.last().map_or(0, |last| last.slots.end);
+        let slots = self.slots().map(|(_, slots)| slots).sum();
         let (mut places, mut runs, mut ends) =
             ([vec![0; slots], vec![0; slots]], [Vec::new(), Vec::new()], [0; 2]);
         self.visit(|from, old_places| {
@@ -143,46 +181,100 @@ impl Inflows {
                 runs.extend((len > 0).then_some((from, len)));
             }
         })?;
-        let mut lane =
-            |nth: usize| Inflows::of_runs(std::mem::take(&mut runs[nth]), &places[nth][..ends[nth]], pager);
-        Ok([lane(0)?, lane(1)?])
+        let of = |lane: Lane| {
+            let nth = lane as usize;
+            Inflows::of_runs(&runs[nth], &places[nth][..ends[nth]], pager, lane)
+        };
+        Ok([of(Lane::Main)?, of(Lane::Sinks)?])
     }
 
     /// Returns the pages that folding the `parcels` reads.
     pub fn pages_for<'a>(&'a self, parcels: &'a Parcels) -> impl Iterator<Item = &'a Page> {
-        let bodies = parcels.0.iter().filter_map(|delivered| match &delivered.body {
+        let bodies = parcels.waiting.iter().filter_map(|delivered| match &delivered.body {
             Body::InFrame(_) | Body::Lent(_) => None,
             Body::OnScratch(page) => Some(page),
         });
-        (!parcels.is_empty()).then_some(&self.places).into_iter().chain(bodies)
+        let groups = if parcels.waiting.is_empty() { &[] } else { &self.groups[parcels.folded_groups..] };
+        groups.iter().map(|group| &group.places).chain(bodies)
     }
 
     /// Whether there are as many `parcels` as can come in one superstep: one from each member that has slots here.
     pub fn are_all_in(&self, parcels: &Parcels) -> bool {
-        parcels.0.len() == self.inflows.len()
+        parcels.waiting.len() == self.groups.iter().map(|group| group.inflows.len()).sum::<usize>()
     }
 
     /// Returns each member that has slots here, with their number.
     pub fn slots(&self) -> impl Iterator<Item = (Rank, usize)> {
-        self.inflows.iter().map(|inflow| (inflow.from, inflow.slots.len()))
+        self.groups.iter().flat_map(|group| &group.inflows).map(|inflow| (inflow.from, inflow.slots.len()))
     }
 
-    /// Folds `parcels` into `combined`, by rank. Unless they are all full, adds the places that they reached to `mail`.
+    /// Returns whether [`Self::fold_early`] would fold any of the `parcels`. Those of a lone group are not worth it.
+    pub fn can_fold_early(&self, parcels: &Parcels) -> bool {
+        self.groups.len() > 1
+            && self.groups.get(parcels.folded_groups).is_some_and(|it| it.is_filled_by(parcels))
+    }
+
+    /// Folds the next groups into `combined`, as far as the `parcels` fill them. [`Self::fold`] must go on with the same array.
+    pub fn fold_early<P: Program>(
+        &self,
+        parcels: &mut Parcels,
+        combined: &mut [P::Message],
+        buffers: &mut [PageBuffer; 2],
+    ) -> Result<()> {
+        while self.can_fold_early(parcels) {
+            let group = &self.groups[parcels.folded_groups];
+            parcels.folded_messages += group.fold::<P>(parcels, combined, None, buffers)?;
+            parcels.folded_groups += 1;
+        }
+        Ok(())
+    }
+
+    /// Folds the rest of the `parcels` into `combined`. Unless all were full, adds the places that they reached to `mail`.
     pub fn fold<P: Program>(
         &self,
-        parcels: Parcels,
+        mut parcels: Parcels,
         combined: &mut [P::Message],
         mail: &mut Set,
-        [places_buffer, body_buffer]: &mut [PageBuffer; 2],
+        buffers: &mut [PageBuffer; 2],
     ) -> Result<Folded> {
-        let parcels = parcels.by_rank();
-        let is_full =
-            |(delivered, inflow): (&Delivered, &Inflow)| delivered.parcel.entries == inflow.slots.len();
-        let all_full = parcels.len() == self.inflows.len() && parcels.iter().zip(&self.inflows).all(is_full);
-        let all_places: &[u16] = if parcels.is_empty() { &[] } else { self.places.read_as(places_buffer)? };
-        let (mut inflows, mut messages, mut decoder) = (self.inflows.iter(), 0, Decoder::default());
-        for Delivered { from, parcel, body } in parcels {
-            let inflow = inflows.find(|inflow| inflow.from == from).ok_or_else(Error::malformed_frame)?;
+        let (folded, rest) = self.groups.split_at(parcels.folded_groups);
+        let all_full = rest.iter().all(|group| group.is_filled_by(&parcels));
+        for group in folded.iter().filter(|_| !all_full) {
+            let lows = group.places.read_as(&mut buffers[0])?;
+            let places = group.inflows.iter().flat_map(|inflow| inflow.places(lows)).flatten();
+            places.for_each(|place| mail.insert(place as usize));
+        }
+        let mut messages = parcels.folded_messages;
+        for group in rest {
+            messages += group.fold::<P>(&mut parcels, combined, (!all_full).then_some(mail), buffers)?;
+        }
+        parcels.waiting.is_empty().then_some(Folded { messages, all_full }).ok_or_else(Error::malformed_frame)
+    }
+}
+
+impl Group {
+    /// Returns whether the `parcels` have a message for each of its slots.
+    fn is_filled_by(&self, parcels: &Parcels) -> bool {
+        let entries_from = |from| parcels.find(from).map(|index| parcels.waiting[index].parcel.entries);
+        self.inflows.iter().rev().all(|inflow| entries_from(inflow.from) == Some(inflow.slots.len()))
+    }
+
+    /// Removes its own from the `parcels` and folds them. Returns how many messages they stood for.
+    fn fold<P: Program>(
+        &self,
+        parcels: &mut Parcels,
+        combined: &mut [P::Message],
+        mut mail: Option<&mut Set>,
+        [places_buffer, body_buffer]: &mut [PageBuffer; 2],
+    ) -> Result<u64> {
+        if self.inflows.iter().all(|inflow| parcels.find(inflow.from).is_none()) {
+            return Ok(0);
+        }
+        let all_places: &[u16] = self.places.read_as(places_buffer)?;
+        let (mut messages, mut decoder) = (0, Decoder::default());
+        for inflow in &self.inflows {
+            let Some(index) = parcels.find(inflow.from) else { continue };
+            let Delivered { parcel, body, .. } = parcels.waiting.remove(index);
             let body = match &body {
                 Body::InFrame(frame) => &frame.0[parcel.body],
                 Body::Lent(frame) => &frame[parcel.body],
@@ -196,13 +288,24 @@ impl Inflows {
                         parcel.entries,
                         (places, &inflow.ends),
                         combined,
-                        (!all_full).then_some(mail),
+                        mail.as_deref_mut(),
                     )
                 })
                 .ok_or_else(Error::malformed_frame)?;
             messages += parcel.messages;
         }
-        Ok(Folded { messages, all_full })
+        Ok(messages)
+    }
+}
+
+impl Inflow {
+    /// Returns its places in runs, given the `lows` of its group.
+    fn places(&self, lows: &[u16]) -> impl Iterator<Item = impl Iterator<Item = u32>> {
+        let (lows, mut start) = (&lows[self.slots.clone()], 0);
+        (0..).zip(&self.ends).map(move |(high, &end): (u32, _)| {
+            let lows = &lows[std::mem::replace(&mut start, end as usize)..end as usize];
+            lows.iter().map(move |&low| high << 16 | u32::from(low))
+        })
     }
 }
 
@@ -270,23 +373,22 @@ impl Delivered {
 
 impl Parcels {
     pub fn push(&mut self, parcel: Delivered) {
-        self.0.push(parcel);
+        self.waiting.insert(self.waiting.partition_point(|it| it.from <= parcel.from), parcel);
     }
 
+    /// Returns whether none has arrived.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.waiting.is_empty() && self.folded_groups == 0
     }
 
-    /// Not generic, since a sort is a lot to compile again for each program.
-    fn by_rank(mut self) -> Vec<Delivered> {
-        self.0.sort_by_key(|parcel| parcel.from);
-        self.0
+    fn find(&self, from: Rank) -> Option<usize> {
+        self.waiting.binary_search_by_key(&from, |parcel| parcel.from).ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use lockstep_programs::Checksum;
+    use lockstep_programs::{Checksum, PageRank};
     use lockstep_protocol::PartitionId;
 
     use super::*;
@@ -297,7 +399,7 @@ mod tests {
         for (listed, allowance_bytes) in [(&[][..], u64::MAX), (&[], 0), (&[1, 3, 4], 0), (&[2], u64::MAX)] {
             let (pager, mut lists) = (Pager::new(std::env::temp_dir()), SlotLists::default());
             pager.allow(allowance_bytes).unwrap();
-            lists.push(Rank(0), places.len(), pager.keep(PageKind::Temporary, vec![0u8]).unwrap());
+            lists.push(Rank(0), 0, places.len(), pager.keep(PageKind::Temporary, vec![0u8]).unwrap());
             let reached = match listed {
                 [] => places.to_vec(),
                 _ => Vec::from_iter(listed.iter().map(|&slot: &u32| places[slot as usize])),
@@ -311,13 +413,55 @@ mod tests {
             };
             frames::put_parcel(&mut frame, (PartitionId(0), frames::Lane::Main), 9, reached.len(), put_plain)
                 .unwrap();
-            let parcels = Parcels(Delivered::all(Rank(0), frame, &pager).unwrap());
+            let parcels =
+                Parcels { waiting: Delivered::all(Rank(0), frame, &pager).unwrap(), ..Parcels::default() };
             let (inflows, mut combined) = (Inflows::new(&lists, &places, &pager).unwrap(), vec![0; 200_002]);
             inflows
                 .fold::<Checksum>(parcels, &mut combined, &mut Set::none(200_002), &mut Default::default())
                 .unwrap();
             let filled = (0..).zip(combined).filter(|&(_, total)| total != 0);
             assert!(filled.eq(reached.iter().map(|&place| (place, u64::from(place)))), "{listed:?}");
+        }
+    }
+
+    #[test]
+    fn batches_that_are_folded_as_they_come_give_the_same_bits_and_reach_the_same_vertices() {
+        let (pager, mut lists) = (Pager::new(std::env::temp_dir()), SlotLists::default());
+        let (routes, unread) =
+            (Routes::new([0; 4].into(), 1), pager.keep(PageKind::Temporary, vec![0u8]).unwrap());
+        (0..4)
+            .map(Rank)
+            .for_each(|from| lists.push(from, turn_of(&routes, from, Rank(2)), 2, unread.clone()));
+        let inflows = Inflows::new(&lists, &[0, 1, 0, 2, 0, 3, 0, 4], &pager).unwrap();
+        assert!(inflows.slots().map(|(from, _)| from.0).eq([1, 0, 3, 2]));
+        // The small values count only if they are added after both large ones.
+        let values = [1e20, -1e20, 2.0, 1.0];
+        for (order, early_groups, total, reached) in [
+            (&[1, 0, 3, 2][..], 4, 3.0, &[][..]),
+            (&[2, 3, 0, 1], 4, 3.0, &[]),
+            (&[2, 1, 0], 2, 2.0, &[0, 1, 2, 4]),
+            (&[3], 0, 1.0, &[0, 3]),
+        ] {
+            let (mut parcels, mut combined, mut mail) = (Parcels::default(), [0.0; 5], Set::none(5));
+            let buffers = &mut Default::default();
+            for &from in order {
+                let mut frame = vec![frames::BY_SLOT];
+                let put_plain = |body: &mut Vec<u8>| {
+                    body.push(0);
+                    f64::encode_all(&[values[from as usize]; 2], body);
+                    Ok(())
+                };
+                frames::put_parcel(&mut frame, (PartitionId(0), Lane::Main), 5, 2, put_plain).unwrap();
+                parcels.push(Delivered::all(Rank(from), frame, &pager).unwrap().remove(0));
+                inflows.fold_early::<PageRank>(&mut parcels, &mut combined, buffers).unwrap();
+            }
+            assert_eq!(parcels.waiting.len(), order.len() - early_groups);
+            let folded = inflows.fold::<PageRank>(parcels, &mut combined, &mut mail, buffers).unwrap();
+            assert_eq!(
+                (combined[0], folded.messages, folded.all_full),
+                (total, 5 * order.len() as u64, order.len() == 4)
+            );
+            assert!(mail.ascending().eq(reached.iter().copied()), "{order:?}");
         }
     }
 }

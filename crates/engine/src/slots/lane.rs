@@ -2,7 +2,13 @@
 
 use std::ops::Range;
 
+use crate::PageKind;
 use crate::frames::Lane;
+
+/// Returns the kind of a `lane`'s pages.
+pub(crate) fn page_kind(lane: Lane) -> PageKind {
+    if lane == Lane::Sinks { PageKind::SinkTape } else { PageKind::Tape }
+}
 
 /// Divides some slots between the lanes, and keeps their order within each.
 pub(crate) struct Division {

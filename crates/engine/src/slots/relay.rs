@@ -243,11 +243,11 @@ mod tests {
     use crate::coding::{Compression, Policy};
 
     #[test]
-    fn a_junction_leaves_with_its_last_parcel_and_is_folded_by_rank() {
+    fn a_junction_leaves_with_its_last_parcel_and_is_folded_in_turn() {
         let key = (Rank(7), PartitionId(9));
         let (pager, mut lists) = (Pager::new(Default::default()), SlotLists::default());
         let unread = pager.keep(PageKind::Temporary, vec![0u8]).unwrap();
-        (0..3).for_each(|rank| lists.push(Rank(rank), 1, unread.clone()));
+        (0..3).for_each(|rank| lists.push(Rank(rank), rank.into(), 1, unread.clone()));
         let (inflows, coding) = (Inflows::new(&lists, &[0; 3], &pager).unwrap(), SenderState::default());
         let junctions = Junctions(vec![Junction { key, lane: Lane::Main, inflows, slots: 1, coding }]);
         let routes = Routes::new([0; 8].into(), 2);

@@ -37,6 +37,8 @@ pub enum PageKind {
     Partition,
     /// What loading or planning writes once and reads once.
     Temporary,
+    /// The part of the tape that leads to sinks, which most supersteps skip.
+    SinkTape,
     /// What every busy superstep reads.
     Tape,
     /// A partition's edges from hubs, which busy supersteps read as they are.
@@ -108,6 +110,8 @@ struct Entry {
     len: usize,
     /// These are compressed while the page is on scratch.
     ids: Option<ListPlace>,
+    /// See [`PageKind::is_freed_singly`].
+    is_freed_singly: bool,
     /// It is taken only when the entry is dropped.
     place: Mutex<Option<Place>>,
 }
@@ -203,6 +207,11 @@ impl Pager {
         self.files.iter().map(|files| files.bytes.load(Relaxed)).sum()
     }
 
+    /// Returns whether memory has been too short for any page of this `kind`.
+    pub fn has_on_scratch(&self, kind: PageKind) -> bool {
+        self.files[kind as usize].bytes.load(Relaxed) > 0
+    }
+
     /// Returns the most that [`Self::scratch_bytes`] has been since this was last called.
     pub fn take_peak_scratch_bytes(&self) -> u64 {
         self.peak_scratch_bytes.swap(self.scratch_bytes(), Relaxed)
@@ -251,7 +260,14 @@ impl Pager {
     fn page(self: &Arc<Self>, kind: PageKind, len: usize, ids: Option<ListPlace>, place: Place) -> Page {
         let key = (kind, self.serials.fetch_add(1, Relaxed).reverse_bits());
         let place = Mutex::new(Some(place));
-        Page(Arc::new(Entry { pager: self.clone(), key, len, ids, place }))
+        Page(Arc::new(Entry {
+            pager: self.clone(),
+            key,
+            len,
+            ids,
+            is_freed_singly: kind.is_freed_singly(),
+            place,
+        }))
     }
 
     fn append(&self, kind: PageKind, bytes: &[u8], ids: Option<ListPlace>) -> Result<Place> {
@@ -320,12 +336,12 @@ impl Drop for Entry {
     fn drop(&mut self) {
         match self.place.get_mut().take() {
             Some(Place::Scratch(extent, _)) => {
-                let (kind, files) = (self.key.0, &self.pager.files[self.key.0 as usize]);
+                let files = &self.pager.files[self.key.0 as usize];
                 if files.bytes.fetch_sub(extent.bytes() as u64, Relaxed) == extent.bytes() as u64 {
                     drop(files.newest.try_lock().and_then(|mut file| file.take()));
                 }
                 Caller::waiting(|| {
-                    Arc::into_inner(extent).filter(|_| kind.is_freed_singly()).map(Extent::free)
+                    Arc::into_inner(extent).filter(|_| self.is_freed_singly).map(Extent::free)
                 });
             }
             _ => _ = self.pager.held.lock().remove(&self.key),
@@ -340,6 +356,11 @@ impl Page {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Drops the handle. If it is the last, the page's scratch space is freed at once, whatever its kind.
+    pub fn free(self) {
+        Arc::into_inner(self.0).iter_mut().for_each(|entry| entry.is_freed_singly = true);
     }
 
     /// Returns the room that it takes where it lies now.

@@ -3,9 +3,11 @@
 //! Invariant: what is sent in superstep `s` is read in `s + 1` and in no other. Frames gather in the
 //! superstep's [`Arrivals`], and reach an [`Inbox`] only after the barrier, when it has been emptied.
 //! They stay as they came until the inbox is opened, just before its shard computes, so that combined
-//! messages are written and read in a core's cache and never go out to memory.
+//! messages are written and read in a core's cache and never go out to memory. A member whose pages do not all
+//! fit in memory folds them as they come instead, since a total for each vertex takes less room than they do.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use lockstep_net::Forward;
 use lockstep_program::{Combiner, Datum, Program, combine_all, host};
@@ -18,13 +20,15 @@ use super::requests::Asked;
 use super::unknown_ids::UnknownIds;
 use crate::bits::Set;
 use crate::coding::Encoder;
-use crate::frames::{self, BY_SLOT, LANES, LENT, REQUESTS};
+use crate::frames::{self, BY_SLOT, LANES, LENT, Lane, REQUESTS};
 use crate::in_edges::MirrorMessages;
 use crate::plan::shard::Shard;
 use crate::slots::inflow::{Delivered, Parcels};
 use crate::slots::relay::{Key, Relay};
 use crate::spill::sorter::{Merge, Run, Sorter};
-use crate::{Caller, Error, Page, PageBuffer, Plan, Result, Spill, bits, parallel_chores};
+use crate::{
+    Caller, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Spill, bits, parallel_chores,
+};
 
 pub(super) struct Inbox<M> {
     /// What is still to be folded into the rest.
@@ -66,7 +70,8 @@ impl<M: Datum> Inbox<M> {
         if let Waiting::Combined(tray) = &mut self.messages
             && tray.is_empty()
         {
-            *tray = trays.0.lock().pop().unwrap_or_default();
+            let early = self.unopened.as_mut().and_then(|arrived| arrived.early.take());
+            *tray = early.map(|(totals, _)| totals).or_else(|| trays.0.lock().pop()).unwrap_or_default();
             tray.resize(tray.len().max(shard.ids.len()), P::Combiner::empty());
         }
         self.unopened
@@ -96,6 +101,9 @@ pub(super) struct Arrivals<'a, M> {
     unknown_ids: UnknownIds,
     by_shard: Vec<Mutex<Arrived<M>>>,
     pub relay: Relay<'a, M>,
+    may_fold_early: AtomicBool,
+    /// This is working memory for that.
+    buffers: Mutex<Vec<[PageBuffer; 2]>>,
     /// By shard.
     requests: Mutex<Vec<Asked>>,
 }
@@ -103,6 +111,8 @@ pub(super) struct Arrivals<'a, M> {
 pub(super) struct Arrived<M> {
     /// These are by lane.
     parcels: [Parcels; 2],
+    /// This has each vertex's total of the batches that have been folded early.
+    early: Option<(Vec<M>, Reservation)>,
     sorter: Sorter<M>,
     addressees: Addressees,
     /// Before combining.
@@ -140,6 +150,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             let sorter = Sorter::new(spill, plan.shards.len());
             Mutex::new(Arrived {
                 parcels: Default::default(),
+                early: None,
                 sorter,
                 addressees: Addressees::default(),
                 addressed: 0,
@@ -149,9 +160,16 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             plan,
             unknown_ids,
             by_shard: plan.shards.iter().map(nothing).collect(),
+            may_fold_early: false.into(),
+            buffers: Mutex::default(),
             relay: Relay::new(&plan.junctions, encoder),
             requests: Mutex::new(plan.shards.iter().map(|shard| Asked::new(shard, spill)).collect()),
         }
+    }
+
+    /// This is for when all inboxes have been opened. Until then an earlier batch may still need its coding's history.
+    pub fn begin_folding(&self) {
+        self.may_fold_early.store(!std::mem::needs_drop::<M>(), Ordering::Release);
     }
 
     pub fn receive<P: Program<Message = M>>(
@@ -169,7 +187,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
                 Some(ticket) => borrow(ticket).ok_or_else(Error::malformed_frame)?,
                 None => Delivered::all(from, frame, &self.plan.pager)?,
             };
-            let for_others = self.keep_own_parcels(parcels).ok_or_else(Error::malformed_frame)?;
+            let for_others = self.keep_own_parcels::<P>(parcels)?;
             return self.relay.receive::<P>(for_others, forward);
         }
         if frame.first() == Some(&REQUESTS) {
@@ -206,16 +224,47 @@ impl<'a, M: Datum> Arrivals<'a, M> {
     }
 
     /// Gives the parcels that are for other members' partitions.
-    fn keep_own_parcels(&self, parcels: Vec<Delivered>) -> Option<Vec<(Key, Delivered)>> {
+    fn keep_own_parcels<P: Program<Message = M>>(
+        &self,
+        parcels: Vec<Delivered>,
+    ) -> Result<Vec<(Key, Delivered)>> {
         let mut for_others = Vec::new();
         for delivered in parcels {
-            let partition = delivered.parcel.partition;
-            match self.plan.shard_index(partition) {
-                Some(shard) => self.lock(shard).parcels[delivered.parcel.lane as usize].push(delivered),
-                None => for_others.push(((*self.plan.owners.get(partition.index())?, partition), delivered)),
+            let (partition, lane) = (delivered.parcel.partition, delivered.parcel.lane);
+            if let Some(shard) = self.plan.shard_index(partition) {
+                let mut arrived = self.lock(shard);
+                arrived.parcels[lane as usize].push(delivered);
+                self.fold_early::<P>(&self.plan.shards[shard], lane, &mut arrived)?;
+            } else {
+                let owner = self.plan.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
+                for_others.push(((*owner, partition), delivered));
             }
         }
-        Some(for_others)
+        Ok(for_others)
+    }
+
+    /// Folds those of a `lane`'s batches whose turn has come, if memory is short but has room for the shard's totals.
+    fn fold_early<P: Program<Message = M>>(
+        &self,
+        shard: &Shard,
+        lane: Lane,
+        arrived: &mut Arrived<M>,
+    ) -> Result<()> {
+        let (inflows, _) = shard.lane(lane).ok_or_else(Error::malformed_frame)?;
+        let (pager, parcels) = (&self.plan.pager, &mut arrived.parcels[lane as usize]);
+        let is_short = pager.has_on_scratch(PageKind::Tape);
+        if !(is_short && self.may_fold_early.load(Ordering::Acquire) && inflows.can_fold_early(parcels)) {
+            return Ok(());
+        }
+        if arrived.early.is_none() {
+            let reservation = pager.reserve(PageKind::Messages, (shard.ids.len() * size_of::<M>()) as u64)?;
+            arrived.early = reservation.map(|it| (vec![P::Combiner::empty(); shard.ids.len()], it));
+        }
+        let Some((totals, _)) = &mut arrived.early else { return Ok(()) };
+        let mut buffers = self.buffers.lock().pop().unwrap_or_default();
+        inflows.fold_early::<P>(parcels, totals, &mut buffers)?;
+        self.buffers.lock().push(buffers);
+        Ok(())
     }
 
     /// For when the barrier has opened.
@@ -241,7 +290,7 @@ impl<M: Datum> Arrived<M> {
     }
 
     /// Fills the shard's empty `inbox`.
-    /// The order of folding is: parcels by rank, hubs by number, mirrors by row, addressed messages as sorted.
+    /// The order of folding is: parcels by turn, hubs by number, mirrors by row, addressed messages as sorted.
     fn deliver<P: Program<Message = M>>(
         mut self,
         program: &P,

@@ -252,6 +252,7 @@ impl<P: Program> Strict<P> {
         let round = mesh.relaying_round(&receive);
 
         let mut shards = Watched::new(compute(self, &round)?);
+        arrivals.begin_folding();
         self.only_broadcast = shards
             .iter()
             .all(|it| it.sent.addressed + it.sent.along_in_edges == 0 && it.sent.from_hubs.is_empty());

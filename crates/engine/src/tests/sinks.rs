@@ -96,6 +96,19 @@ fn lumping_changes_no_value_and_no_count_of_messages() {
 }
 
 #[test]
+fn a_tape_on_scratch_is_divided_as_one_in_memory_is() {
+    for (edges, cluster) in graphs().iter().flat_map(|edges| CLUSTERS.map(|it| (edges, it))) {
+        let run = |cluster: Cluster| cluster.run(program::<Linear>(&[]), edges).unwrap();
+        let ample = run(cluster);
+        for page_bytes in [0, 10_000, 30_000] {
+            let paged = run(Cluster { page_bytes, ..cluster });
+            assert!(paged.values == ample.values && (paged.paged_out_bytes > 0 || page_bytes > 0));
+            assert_eq!(paged.totals.messages_received, ample.totals.messages_received);
+        }
+    }
+}
+
+#[test]
 fn a_snapshot_of_any_superstep_resumes_on_a_plan_with_a_lane_for_sinks_or_without() {
     let new = || program::<Linear>(&[]);
     for edges in graphs() {
@@ -129,7 +142,11 @@ fn a_program_that_does_not_lump_gets_the_same_bits_from_both_lanes() {
 fn pagerank_sends_fewer_bytes_by_the_share_of_sinks_and_keeps_its_ranks() {
     let edges = Vec::from_iter((0..60_000).map(|edge| (edge / 12 * 2, scramble(edge) % 10_000, 1.0)));
     let new = || program::<PageRank>(&[("iterations", "40")]);
-    let [whole, divided] = [THREE, DIVIDED].map(|cluster| cluster.run(new(), &edges).unwrap());
+    let clusters = [THREE, DIVIDED, Cluster { page_bytes: 0, ..DIVIDED }];
+    let [whole, divided, paged] = clusters.map(|cluster| cluster.run(new(), &edges).unwrap());
+    assert!(
+        paged.values == divided.values && paged.totals.network_bytes < whole.totals.network_bytes * 55 / 100
+    );
     assert!(worst_error(&divided, whole.values) < 1e-13);
     assert!(divided.totals.network_bytes < whole.totals.network_bytes * 55 / 100);
 }
