@@ -38,6 +38,14 @@ class Fault:
     # Whether the disk goes too, and an empty machine joins later.
     is_replaced: bool = False
 
+    def coincides_with(self, other: "Fault") -> bool:
+        return (self.state, self.superstep) == (other.state, other.superstep)
+
+    def is_near(self, status: Json) -> bool:
+        """Machines that join begin a new attempt too, which must not pass for another victim's fault."""
+        first = self.superstep - 1 if self.is_replaced else self.superstep // 2
+        return status["state"] == "running" and status["superstep"] >= first
+
     def is_due(self, status: Json) -> bool:
         if status["state"] != self.state:
             return False
@@ -104,7 +112,7 @@ class Victim:
         names = {worker.name for worker in self.workers}
         if fault.state == "writing":
             seen = self.wait_for_own_writing(job)
-        elif status := wait_for_moment(options, job, fault, are_simultaneous(faults)):
+        elif status := wait_for_moment(options, job, fault, sum(map(fault.coincides_with, faults)) > 1):
             members = {member["name"] for member in status["workers"]}
             seen = {**moment(status), "was_member": names <= members}
         else:
@@ -166,8 +174,7 @@ def wait_for_moment(options: argparse.Namespace, job: str, fault: Fault, follows
         # The first of several victims stops the job before the others have seen their moment.
         if nearly_due and (status["state"] == "recovering" or status["attempt"] > nearly_due["attempt"]):
             return nearly_due
-        is_near = status["state"] == "running" and status["superstep"] >= fault.superstep // 2
-        nearly_due = status if follows_others and is_near else None
+        nearly_due = status if follows_others and fault.is_near(status) else None
         # A wide job's status is large, and a victim that reads it often is evicted as a straggler.
         time.sleep(0.1 if fault.state == "loading" else 0.3)
 
