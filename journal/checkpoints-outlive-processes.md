@@ -100,3 +100,16 @@ The outside check of `d2fe08eb`, on fresh seeds and a busy machine, found no wro
 
 The first runs on an idle machine showed two races that a busy one had hidden. The status's superstep fell by one when a member of a new checkpoint was lost, and
 the history lacked supersteps if rank 0 died between a checkpoint and its next report. Rank 0 now reports first, but nothing acknowledges that report, so a narrow race remains.
+
+## What the failing seeds showed
+
+| Seed | Cause | Rule |
+|---|---|---|
+| 2730000576 of `--disks` | Both members came back with old disks, and were the first workers that a new leader heard | A leader that has heard no member waits for the other workers' reports |
+| 2730009527 | A worker that was cut off tried its upload again and again, on a permit that the leader had given to another | A permit is a lease. It ends a failure timeout after the last report that the leader has heard, by the worker's own clock |
+| 870 of `--crowd` | An order arrived two failure timeouts late, when a link healed | The same lease. Counting from an order's arrival would not have covered this |
+| 2730001172 of `--rivals` | Workers came back with more uploads than there were permits, and each kept its permit for its next segment | No upload is ordered while the permits are overdrawn |
+| 2730014137 | A leaver read a directive and the end of its connection in one step, and so did not count that directive as contact | Any directive counts |
+
+The job that stood still for 45 s in the audit had finished its supersteps. Its leader's last look at the input hung, which takes 10 s to notice, and a standby then waits eight failure
+timeouts, or twice that for its second turn. The members' word now suffices, as it already did against a leader that saw a changed input.

@@ -6,7 +6,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A job does not wait for leavers that return moments apart](late-leaver-is-not-awaited.md)
+None.
 
 ## Lost data
 
@@ -160,6 +160,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Starting over
 
+- [A job does not wait for leavers that return moments apart](late-leaver-is-not-awaited.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
 - [A move that cannot finish uses up the notice of leavers that have the only copies](move-uses-up-the-notice.md)
 - [Leavers that have the only copies can wait too long to be donors](leavers-wait-too-long-to-be-donors.md)

@@ -139,6 +139,11 @@ impl Keeper {
         self.orders = orders;
     }
 
+    /// No upload begins before the next orders. One that is running goes on.
+    pub fn withdraw_upload(&mut self) {
+        self.orders.upload = None;
+    }
+
     /// Returns what is to be done now. Call it after events and orders, and several times a second.
     pub fn step(&mut self, now: Duration) -> Vec<Action> {
         let mut actions = Vec::new();

@@ -104,6 +104,8 @@ pub struct WorkerInfo {
 /// All that a worker has to say, and its sign of life.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// The time on the worker's own clock.
+    pub sent_at: Duration,
     /// The term of the leader that this worker has lately heard from, if any.
     pub following: Option<Term>,
     /// Whether it has lately heard from the coordinator that this goes to, be that a leader or a standby.
@@ -206,6 +208,9 @@ pub struct Directive {
     pub in_doubt: bool,
     /// The worker's reports on this connection are overdue, so it should dial a replacement.
     pub misses_reports: bool,
+    /// The permit of an upload is a lease, which ends at this time on the worker's clock. The leader may have dropped the worker
+    /// by then, so no upload begins later.
+    pub lease_ends: Duration,
     /// Standbys to connect to, with their addresses, so that they can tell whether they reach more workers than the sender.
     pub standbys: Box<[(CoordinatorId, String)]>,
     /// Comes with the first duty of each attempt on each connection.

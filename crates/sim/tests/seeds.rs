@@ -298,6 +298,19 @@ fn two_thousand_workers_come_through_their_faults_without_flooding_the_coordinat
 }
 
 #[test]
+fn the_seeds_that_have_shown_stale_permits_and_hasty_choices_hold() {
+    for (seed, scale) in [
+        (2730000576, Scale::Disks),
+        (2730009527, Scale::Small),
+        (2730001172, Scale::Rivals),
+        (2730014137, Scale::Small),
+        (870, Scale::Crowd),
+    ] {
+        assert_eq!(run(seed, scale, None).failures.first().map(ToString::to_string), None);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_and_no_two_are_alike() {
     let hash_of_trace = |seed| {
         let hasher = Rc::new(RefCell::new(Xxh3::new()));

@@ -35,6 +35,7 @@ impl Uploads {
         failure_timeout: Duration,
     ) -> Vec<Wish> {
         self.wanted.clear();
+        let are_overdrawn = permits.are_overdrawn();
         let (mut wishes, mut ordered) = (Vec::new(), std::mem::take(&mut self.ordered));
         for (worker, files, heard_at) in membership.last_reports() {
             let may_arrive = |(_, at): &(SegmentName, Tick)| heard_at < *at + failure_timeout / 2;
@@ -42,7 +43,8 @@ impl Uploads {
             // One job's upload does not replace another's.
             let current = files.upload.map(|(it, _)| it).or(self.ordered.get(&worker).map(|(it, _)| *it));
             let may_begin = |order: &&Upload| {
-                uploaded_bytes(files, order.segment).is_none()
+                !are_overdrawn
+                    && uploaded_bytes(files, order.segment).is_none()
                     && current.is_none_or(|it| it.checkpoint.job == order.segment.checkpoint.job)
             };
             let wanted =

@@ -82,6 +82,7 @@ impl Membership {
                 workers,
                 in_doubt,
                 misses_reports,
+                lease_ends: contact.sent_at + failure_timeout,
                 standbys: self.standbys.as_slice().into(),
                 assignment,
                 duty,

@@ -111,6 +111,8 @@ struct Contact {
     /// Whether the worker has said that it follows us in this term, which proves both directions.
     has_joined: bool,
     heard_at: Tick,
+    /// When that report was sent, by the worker's clock.
+    sent_at: Duration,
     /// When its job gave it up, unless both it and its executor have been heard from since.
     given_up_at: Option<Tick>,
     following: Option<Term>,
@@ -234,6 +236,7 @@ impl Membership {
                 worker,
                 has_joined: false,
                 heard_at,
+                sent_at: Duration::ZERO,
                 given_up_at: None,
                 following: None,
                 hears_us: false,
@@ -264,7 +267,7 @@ impl Membership {
         if self.term.is_some() && report.following != self.term {
             return None;
         }
-        contact.heard_at = self.io.now();
+        (contact.heard_at, contact.sent_at) = (self.io.now(), report.sent_at);
         self.term?;
         if self.machines.hear(&contact.worker.machine, self.io.now()) {
             self.io.step_shortly();

@@ -157,6 +157,13 @@ impl Permits {
         self.bound.limit(self.members)
     }
 
+    /// Whether workers that were out of reach have come back with more transfers than there are permits or bandwidth for.
+    pub fn are_overdrawn(&self) -> bool {
+        self.holders.len() > self.limit()
+            || (self.holders.len() > 1
+                && self.bytes_per_second.is_some_and(|total| self.granted_bytes_per_second() > total))
+    }
+
     pub fn peak_holders(&self) -> u32 {
         self.peak_holders as u32
     }
@@ -167,9 +174,12 @@ impl Permits {
         self.free_bytes_per_second().unwrap_or(0).saturating_sub(share) / waiting as u64
     }
 
+    fn granted_bytes_per_second(&self) -> u64 {
+        self.holders.values().filter_map(|held| held.permit.bytes_per_second).sum()
+    }
+
     fn free_bytes_per_second(&self) -> Option<u64> {
-        let granted = self.holders.values().filter_map(|held| held.permit.bytes_per_second);
-        self.bytes_per_second.map(|total| total.saturating_sub(granted.sum()))
+        self.bytes_per_second.map(|total| total.saturating_sub(self.granted_bytes_per_second()))
     }
 
     fn has_room_for(&self, share: Option<u64>) -> bool {

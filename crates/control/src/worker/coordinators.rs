@@ -370,7 +370,8 @@ impl Coordinators {
                 let (work, files) = (work.flatten().map(Box::new), files.map(Box::new));
                 let hears_you =
                     contact.has_answered && self.io.now() - contact.heard_at < self.failure_timeout;
-                let report = Report { following, hears_you, work, files, ..self.common.clone() };
+                let sent_at = self.io.clock().real.0;
+                let report = Report { sent_at, following, hears_you, work, files, ..self.common.clone() };
                 outbox.push_back(Action::Send(connection, ToCoordinator::Report(report)));
             }
         }

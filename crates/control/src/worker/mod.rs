@@ -96,6 +96,8 @@ pub struct Worker {
     post: Option<Post>,
     parked: Option<Post>,
     directed_at: Tick,
+    /// See [`Directive::lease_ends`].
+    lease_ends: Tick,
     /// When it last had a leader, or a standby that may become one.
     in_touch_at: Tick,
     notice: Duration,
@@ -157,6 +159,7 @@ impl Worker {
             post: None,
             parked: None,
             directed_at: io.now(),
+            lease_ends: now,
             in_touch_at: io.now(),
             notice,
             leaves_at: None,
@@ -204,7 +207,8 @@ impl Worker {
     }
 
     fn obey(&mut self, directive: Directive) {
-        self.directed_at = self.io.now();
+        (self.directed_at, self.in_touch_at) = (self.io.now(), self.io.now());
+        self.lease_ends = Tick(directive.lease_ends);
         self.verifier.obey(&self.io, &self.resources.store_url, directive.files.verify.clone());
         self.keeper.obey(directive.files);
         let job = directive.duty.map(|duty| duty.job);
@@ -249,6 +253,9 @@ impl Worker {
             if post.take_news() {
                 self.coordinators.report_soon();
             }
+        }
+        if self.io.clock().real >= self.lease_ends {
+            self.keeper.withdraw_upload();
         }
         self.outbox.extend(self.keeper.step(self.io.now().0).into_iter().map(Action::Files));
         if self.keeper.take_news() {

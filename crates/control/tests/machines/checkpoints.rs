@@ -682,3 +682,31 @@ fn a_restart_of_every_process_counts_the_supersteps_that_no_history_has() {
     world.run(6 * TIMEOUT);
     assert_eq!((world.resumed_superstep(), world.status().supersteps_redone), (Some(10), 27));
 }
+
+#[test]
+fn a_worker_that_is_cut_off_does_not_try_its_upload_again_once_its_permit_has_lapsed() {
+    let mut world = World::running(1, spec("out", 1));
+    world.checkpoint_on_peers(5);
+    world.run(SECOND);
+    assert_eq!(world.files.uploads.len(), 1);
+    world.cut_from_workers.push(0);
+    world.run(TIMEOUT);
+    world.files.refused.insert(0);
+    world.run(MOMENT);
+    world.files.refused.clear();
+    world.run(TIMEOUT);
+    assert!(world.files.uploads.is_empty());
+}
+
+#[test]
+fn an_order_that_arrives_after_the_leader_has_dropped_its_worker_starts_no_upload() {
+    let mut world = World::running(1, spec("out", 1));
+    world.delay_directives(0, |world| {
+        world.checkpoint_on_peers(5);
+        world.run(SECOND / 2);
+        world.cut_from_workers.push(0);
+        world.run(TIMEOUT + SECOND);
+    });
+    world.run(MOMENT);
+    assert!(world.files.uploads.is_empty());
+}

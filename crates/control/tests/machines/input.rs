@@ -234,3 +234,13 @@ fn a_change_that_the_coordinator_sees_before_the_commit_fails_the_job_only_if_it
         world.assert_job(state, 1, if state == Failed { "the input changed" } else { "" });
     }
 }
+
+#[test]
+fn members_vouch_for_an_input_that_the_only_coordinator_cannot_reach_before_the_commit() {
+    for (has_changed, state) in [(false, Done), (true, Paused)] {
+        let mut world = World::on_machines(3, 3, spec("out", 3));
+        (world.storage.input_has_changed, world.stale_inputs) = (has_changed, vec![0]);
+        world.finish();
+        assert_eq!(world.status().state, state);
+    }
+}

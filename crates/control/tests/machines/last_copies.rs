@@ -1,7 +1,7 @@
 //! A worker that has notice does not go with the only copies of a checkpoint, whatever has become of its attempt.
 
 use lockstep_control::{GRACE, coordinator};
-use lockstep_protocol::JobState::{Loading, Paused};
+use lockstep_protocol::JobState::{Loading, Paused, Running};
 use lockstep_protocol::{CheckupSpec, JobSpec, Phase, Reply, Request, Trouble};
 
 use crate::world::*;
@@ -776,9 +776,44 @@ fn superstep_after_all_leave_and_return(late: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the job has not waited for its leavers")]
 fn leavers_that_return_moments_apart_resume_from_the_checkpoint_of_their_notice() {
-    assert_eq!(superstep_after_all_leave_and_return(0), 60);
-    let superstep = superstep_after_all_leave_and_return(1);
-    assert_eq!(superstep, 60, "known bug: the job has not waited for its leavers");
+    assert_eq!([0, 1, 2, 3].map(superstep_after_all_leave_and_return), [60; 4]);
+}
+
+#[test]
+fn after_a_restart_of_every_process_the_last_member_is_awaited_only_as_part_of_the_wave() {
+    for (does_return, superstep) in [(true, 60), (false, 50)] {
+        let mut world = World::running(4, spec("out", 4));
+        world.checkpoint_on_peers(50);
+        world.kill_coordinator(0);
+        (0..4).for_each(|worker| _ = world.write_segment(worker, 60));
+        (0..4).for_each(|worker| world.kill_worker(worker));
+        world.add_coordinator();
+        (1..4).for_each(|worker| _ = world.restart_worker(worker));
+        world.run(TIMEOUT / 2);
+        world.add_worker();
+        world.run(TIMEOUT - SECOND);
+        if does_return {
+            world.restart_worker(0);
+        }
+        world.run(2 * SECOND);
+        assert_eq!((world.status().state, world.resumed_superstep()), (Running, Some(superstep)));
+    }
+}
+
+#[test]
+fn a_new_leader_hears_the_other_workers_before_it_believes_the_old_disks_of_all_members() {
+    let mut world = unsaved(8, 2, 2);
+    let old_disks = [0, 1].map(|worker| (worker, world.files.disks[&worker].clone()));
+    world.checkpoint_on_peers(60);
+    world.run(2 * SECOND);
+    world.kill_coordinator(0);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.files.disks.extend(old_disks);
+    world.workers[2..8].iter_mut().for_each(|spare| spare.is_frozen = true);
+    world.add_coordinator();
+    (0..2).for_each(|worker| _ = world.restart_worker(worker));
+    world.run(SECOND);
+    world.workers[2..8].iter_mut().for_each(|spare| spare.is_frozen = false);
+    world.assert_resumes_from(60);
 }

@@ -10,7 +10,7 @@ use lockstep_protocol::{Incarnation, WorkerInfo};
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::context::Context;
-use crate::membership::await_closed_port;
+use crate::membership::{WAVE_GAP, await_closed_port};
 
 /// A worker that is silent, and not known to be dead, is waited for this many failure timeouts, however little is at stake.
 const LEAST_TIMEOUTS: u32 = 2;
@@ -26,11 +26,12 @@ pub(super) struct Absentees {
 
 impl Absentees {
     /// Returns the name of one of the `holders` that is absent, while the wait for it is worth the `stake`.
+    /// With `are_returning`, others have come back with their files, so the rest of that wave is waited for too.
     pub fn await_any<'a>(
         &mut self,
         io: &Io,
         holders: impl Iterator<Item = &'a WorkerInfo>,
-        stake: Duration,
+        (stake, are_returning): (Duration, bool),
         Context { membership, config, .. }: &Context,
     ) -> Option<String> {
         let scanned = membership.keepers().filter(|(.., files)| !files.is_scanning);
@@ -49,6 +50,7 @@ impl Absentees {
             // A standby may reach them, and needs a few timeouts to find that out and take over.
             Some(&silent) if membership.has_named_standbys() => (silent, most),
             Some(&silent) => (silent, stake.clamp(least, most)),
+            None if are_returning && !membership.arrivals_have_stopped(WAVE_GAP) => (absent.first()?, most),
             None => (absent.first()?, stake.min(most)),
         };
         self.lasts(io, patience).then(|| awaited.name.clone())

@@ -417,17 +417,27 @@ impl Durability {
                 .saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| self.io.now() - at));
             stake = stake.max(age.mul_f64((1.0 - kept).max(0.0)));
         }
-        let holders = self.last_protected.iter().flat_map(|(_, holders)| holders);
-        let holders = attempt.seats().iter().map(|seat| &seat.worker).chain(holders);
-        let awaited = match choice < expected || may_have_more {
-            true => self.absentees.await_any(&self.io, holders, stake, context),
+        let members = || attempt.seats().iter().map(|seat| &seat.worker);
+        // A dead member is not expected back for a checkpoint that is only local, unless others have been restarted with it.
+        let are_returning = choice < newest.filter(|&it| !is_passed_over(it))
+            && catalogue.reports().any(|(worker, files)| {
+                let has_segment =
+                    newest.and_then(|it| files.of(it)).is_some_and(|it| !it.segments.is_empty());
+                has_segment
+                    && attempt.rank_of(worker.incarnation).is_none()
+                    && members().any(|member| member.name == worker.name)
+            });
+        let is_short = choice < expected || may_have_more;
+        let holders = self.last_protected.iter().filter(|_| is_short).flat_map(|(_, holders)| holders);
+        let awaited = match is_short || are_returning {
+            true => {
+                self.absentees.await_any(&self.io, members().chain(holders), (stake, are_returning), context)
+            }
             false => None,
         };
-        let members = attempt.seats().iter().map(|seat| &seat.worker);
-        let wait = if is_inherited
-            && (may_have_more || choice < newest)
-            && context.membership.awaits_others_than(members)
-        {
+        // Without a member's word, the workers in sight may all have old disks.
+        let is_unsure = may_have_more || choice < newest || attempt.reports().next().is_none();
+        let wait = if is_inherited && is_unsure && context.membership.awaits_others_than(members()) {
             "a new coordinator is waiting to hear which checkpoints the workers have".to_owned()
         } else if let Some(name) = awaited {
             format!(

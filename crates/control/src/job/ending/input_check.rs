@@ -1,8 +1,8 @@
 //! Whether the input has changed while the job ran, as it is judged before the commit.
 //!
-//! The coordinator looks first. Its machine may have lost the input's disk and show an old copy, so a fault that it finds
-//! is put to members on a few machines. The job goes on if one of them finds the input as it was listed, unless two find
-//! it changed.
+//! The coordinator looks first. Its machine may have lost the input's disk and show an old copy, or none at all. So if it finds
+//! a fault or cannot look, it asks members on a few machines. The job goes on if one of them finds the input as it was listed,
+//! unless two find it changed.
 
 use std::collections::BTreeMap;
 
@@ -41,7 +41,11 @@ impl InputCheck {
 
     /// Returns `None` until there is a verdict.
     pub fn poll(&mut self, io: &Io, config: &Config, attempt: &mut LiveAttempt) -> Option<Result<(), Error>> {
-        let Err(fault) = self.own.poll()? else { return Some(Ok(())) };
+        let fault = match self.own.poll().cloned() {
+            Some(Ok(())) => return Some(Ok(())),
+            None if self.obstacle().is_none() => return None,
+            fault => fault,
+        };
         let by_machine =
             BTreeMap::from_iter(attempt.ranks().map(|rank| (&attempt.worker(rank).machine, rank)));
         let witnesses: Vec<Rank> = by_machine.into_values().take(MOST_WITNESSES).collect();
@@ -51,6 +55,6 @@ impl InputCheck {
         attempt.input_witnesses = witnesses;
         let changed = views.iter().filter(|it| **it == InputView::Changed).count();
         let is_refuted = changed < 2 && views.contains(&InputView::AsListed);
-        is_over.then(|| if is_refuted { Ok(()) } else { Err(fault.clone()) })
+        if is_refuted { Some(Ok(())) } else { fault }.filter(|_| is_over)
     }
 }

@@ -52,6 +52,8 @@ pub struct World {
     pub cut_pairs: Vec<(usize, usize)>,
     /// Coordinators whose mount of `/data` is stale.
     pub stale_mounts: Vec<usize>,
+    /// Coordinators whose mount of the input alone is stale.
+    pub stale_inputs: Vec<usize>,
     /// The workers that see the input as it was listed, whatever all others see.
     pub see_listed_input: Vec<usize>,
     /// Those on which it is read-only.
@@ -302,7 +304,9 @@ impl World {
             {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
             }
-            Operation::ListInput { .. } | Operation::CheckInput(_) if self.stale_mounts.contains(&index) => {
+            Operation::ListInput { .. } | Operation::CheckInput(_)
+                if self.stale_mounts.contains(&index) || self.stale_inputs.contains(&index) =>
+            {
                 Err(lockstep_store::Error::Unavailable("stale file handle".into()))
             }
             Operation::Store { url, call: StoreCall::Put { .. }, .. }
