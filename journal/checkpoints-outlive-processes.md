@@ -113,3 +113,9 @@ the history lacked supersteps if rank 0 died between a checkpoint and its next r
 
 The job that stood still for 45 s in the audit had finished its supersteps. Its leader's last look at the input hung, which takes 10 s to notice, and a standby then waits eight failure
 timeouts, or twice that for its second turn. The members' word now suffices, as it already did against a leader that saw a changed input.
+
+A coordinator died of SIGTERM only if the signal came before its `main`, while `unshare` or the loader ran. In 600 starts with a signal at a random moment, 195 died, and none of them had yet
+blocked or caught the signal. None of another 600 died when the starter had blocked it, which a coordinator undoes once its handler is in place.
+
+If the leader is lost with all workers' disks, only the history in the store knows how far the job had come, and that is saved every 2 s. An exact `supersteps_redone` would take a write to the
+store in every superstep, so the count can miss those seconds.

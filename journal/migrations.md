@@ -23,8 +23,9 @@ kind, and format 0's checkups lack a time limit.
 **Open jobs.** The three releases' checkpoints have no format, so a started job runs again, under a new key. Its old staging, its claim and any parts without a
 marker are removed. One whose marker was published is done. A Rust program of an old release cannot run at all, so its job fails and says so.
 
-**Not done.** Between two builds of one format, an open job keeps its build. It pauses and holds nothing up, and runs again only after `cancel` and `--retry`.
-To resume it, `Start` must name the formats of its checkpoints and saved graph, and the program the version of its state. An event can then change the job's build.
+**Between two builds of one format,** a job's checkpoints are readable by its own build alone, since they hold each program's state as that build lays it out. So once no worker of that build
+is left, the job says so, waits a minute for them, and is logged as `Requeued`. It keeps its id, claim and pinned input, and is admitted like a new job. A version for each program's state would
+let most jobs resume instead. It was not built, because one forgotten increment would give a wrong answer.
 
 **Noticing a change.** `crates/control/tests/recorded/` lists every stored field as text. The old golden file was binary, so it could be neither reviewed nor merged.
 The log lists the fields of a status that it stores in `ledger/status.rs`. `JobSpec` and the types in an open job's events are stored as they are, since a mirror

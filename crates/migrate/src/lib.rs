@@ -27,6 +27,8 @@ mod old_files;
 mod old_log;
 mod old_output;
 
+use std::path::PathBuf;
+
 use lockstep_control::ledger::Entry;
 use lockstep_control::log;
 use lockstep_protocol::LogEnd;
@@ -45,8 +47,8 @@ pub enum Provenance {
 }
 
 /// Converts whatever the store holds in an earlier format, and returns a sentence for each job that was open.
-/// The store's cluster must have been stopped.
-pub fn migrate(store: &Store, provenance: Provenance) -> Result<Vec<String>> {
+/// The store's cluster must have been stopped. `mounts` are this machine's mount points.
+pub fn migrate(store: &Store, provenance: Provenance, mounts: &[PathBuf]) -> Result<Vec<String>> {
     let old = OldLog::read(store)?;
     let owns_output = |job: &OldJob| job.is_open() && provenance == Provenance::Original;
     old.jobs.iter().filter(|job| owns_output(job)).try_for_each(|job| check_claimed_for(store, job))?;
@@ -60,7 +62,7 @@ pub fn migrate(store: &Store, provenance: Provenance) -> Result<Vec<String>> {
     }
     for (job, fate) in jobs() {
         if owns_output(job) {
-            visit_output(job, |output| output.release(store, fate.is_open()))?;
+            visit_output(job, |output| output.release(store, fate.is_open(), mounts))?;
         }
         old_files::convert(store, job, matches!(fate, Fate::RunsAgain))?;
     }

@@ -1,6 +1,7 @@
 //! What the log of an earlier release adds up to, as far as it matters after an upgrade.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::thread;
 
 use ciborium::Value;
@@ -46,6 +47,8 @@ pub(crate) struct OldJob {
     pub published: Option<Fingerprint>,
     /// The parts that the job has committed, and not taken back.
     pub commit: Option<Vec<Part>>,
+    /// The mount point above the output at the submission. Only format 2 recorded that.
+    pub output_mount: Option<PathBuf>,
     start: Option<Start>,
 }
 
@@ -88,12 +91,21 @@ enum Entry {
         spec: Value,
         unix_seconds: f64,
         cluster_workers: Option<u32>,
+        landmark: Option<Landmark>,
     },
     Job {
         id: JobId,
         events: Vec<Value>,
         tally: OldTally,
     },
+}
+
+/// A folder above a job's output.
+#[derive(Deserialize)]
+struct Landmark {
+    url: PathBuf,
+    /// It has a part for each folder from this one up to its mount point, with slashes between them.
+    identity: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -169,7 +181,7 @@ impl OldLog {
     fn apply(&mut self, entry: Entry, format: u32) -> Decoding<()> {
         match entry {
             Entry::Leader(leadership) => self.leader = Some(leadership),
-            Entry::Submitted { id, key, submission, spec, unix_seconds, cluster_workers } => {
+            Entry::Submitted { id, key, submission, spec, unix_seconds, cluster_workers, landmark } => {
                 self.most_workers = self.most_workers.max(cluster_workers.unwrap_or(0));
                 let defaults = JobSpec::new(ProgramSpec::named(""), InputSpec::default(), String::new());
                 self.numbers.insert(id.clone(), self.jobs.len());
@@ -185,6 +197,7 @@ impl OldLog {
                     input: None,
                     published: None,
                     commit: None,
+                    output_mount: landmark.filter(|it| !it.identity.contains('/')).map(|it| it.url),
                     start: None,
                 });
             }

@@ -6,6 +6,8 @@
 //! parent/.NAME.lockstep/staging-KEY/   the parts and the marker, until they are published
 //! ```
 
+use std::path::PathBuf;
+
 use lockstep_control::fingerprint;
 use lockstep_control::ledger::Fingerprint;
 use lockstep_store::outputs::{SUCCESS, token};
@@ -51,13 +53,17 @@ impl<'a> OldOutput<'a> {
     }
 
     /// Removes the job's staging, any parts of an unfinished output, and last its claim, which is the proof that they are its own.
-    /// The claim also shows that this is the job's folder and no bare mount point, so a job that `stays_open` gets its token here.
-    pub fn release(&self, store: &Store, stays_open: bool) -> Result<()> {
-        if self.claimant()? != Some(real_url(store.url())?) {
-            return Ok(());
-        }
-        if stays_open && self.parent.is_local() {
+    ///
+    /// A job that `stays_open` gets its token here, unless this may be a bare mount point. The claim shows that it is none. A job
+    /// that has not started may have no claim yet, so for that it suffices if its disk is among the `mounts`.
+    pub fn release(&self, store: &Store, stays_open: bool, mounts: &[PathBuf]) -> Result<()> {
+        let is_claimed = self.claimant()? == Some(real_url(store.url())?);
+        let is_mounted = self.job.output_mount.as_ref().is_none_or(|point| mounts.contains(point));
+        if stays_open && self.parent.is_local() && (is_claimed || (is_mounted && !self.job.has_started())) {
             self.parent.put(&token(self.job.submission.0), Bytes::new())?;
+        }
+        if !is_claimed {
+            return Ok(());
         }
         // Without the staging, no zombie of the old cluster can publish anything more.
         self.parent.delete_folder(&self.beside("staging"))?;

@@ -15,8 +15,8 @@ use lockstep_security::Secret;
 use lockstep_store::{Error, Object, Owned, Result, Store, cluster, real_url};
 
 use crate::identity::{self, StoreIdentity};
-use crate::known_stores;
 use crate::operations::Operations;
+use crate::{known_stores, mounts};
 
 /// A coordinator writes its beacon twice in this time, at the default failure timeout.
 const BEACON_WATCH: Duration = Duration::from_millis(2500);
@@ -45,7 +45,7 @@ pub fn migrate(store_url: &str) -> Result<Option<Vec<String>>> {
              `lockstep store adopt --store {url}`"
         )));
     }
-    let notes = lockstep_migrate::migrate(&store, Provenance::Original)?;
+    let notes = lockstep_migrate::migrate(&store, Provenance::Original, &mounts::mounted())?;
     // A client would take the old leader's beacon for that of a cluster of another version.
     delete_beacons(&store)?;
     let identity = identity.map_or_else(|| StoreIdentity::new(&store), Ok)?;
@@ -60,7 +60,7 @@ pub fn adopt(store_url: &str) -> Result<Vec<JobId>> {
     check_stopped(&store)?;
     // The original's beacons may tell of entries that were logged after the copy was made.
     delete_beacons(&store)?;
-    lockstep_migrate::migrate(&store, Provenance::Copy)?;
+    lockstep_migrate::migrate(&store, Provenance::Copy, &[])?;
     let perform = |batch| Operations::perform_all(&store, batch);
     if let Some(fault) = log::find_fault(store.url(), perform) {
         return Err(Error::Corrupt(fault));

@@ -164,6 +164,11 @@ impl Leader {
             self.retention.clean_up_after(config, record, job.output().clone());
             self.historians.push(job.end(&record.tally.status));
         }
+        for (job, record) in self.jobs.iter_mut().zip(ledger.open_records()) {
+            if job.is_requeued(record) {
+                *job = Job::new(&self.io, config, ledger, record, true);
+            }
+        }
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs
             .extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, record.is_resumed)));

@@ -145,7 +145,7 @@ impl Preparation {
                     cluster_workers: cluster.most,
                     build,
                 };
-                let roster = staffing::first_roster(&start, &context.free);
+                let roster = staffing::first_roster(&start, record.next_attempt(), &context.free);
                 Admission::Start(start, roster)
             }
         }

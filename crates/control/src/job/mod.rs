@@ -150,6 +150,10 @@ impl Job {
         self.is_checkup
     }
 
+    pub fn is_requeued(&self, record: &JobRecord) -> bool {
+        self.attempt.is_some() && record.start.is_none()
+    }
+
     pub fn holds(&self, worker: Incarnation) -> bool {
         self.live_attempt().is_some_and(|it| it.rank_of(worker).is_some())
     }
@@ -434,7 +438,13 @@ impl Job {
                 context.take_workers(&roster);
                 self.demand = Demand::Imminent;
                 self.meter.show(JobState::Queued, Some("about to start".to_owned()));
-                vec![JobEvent::Started(start), JobEvent::Attempt { roster, reason: None, resume_from: None }]
+                let reason = (record.last_attempt.0 > 0).then(|| {
+                    format!(
+                        "the cluster now has build {}, which cannot read the job's checkpoints",
+                        start.build
+                    )
+                });
+                vec![JobEvent::Started(start), JobEvent::Attempt { roster, reason, resume_from: None }]
             }
             Admission::Wait { reason, demand } => {
                 self.demand = demand;

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //!          ┌─ no team can ever fit ────────────────────────────────────────────▶ fail
+//!          ├─ its build has left the cluster ──────────────────────────────────▶ queued again
 //! over ─▶ staff ─ no team, or preempted ─▶ halting ─▶ paused ─ told to release ─▶ yielded
 //!          └─ a team ─▶ choose a checkpoint ─ its holders are absent ──────────▶ wait
 //!                                └─────────────────────────────────────────────▶ begin
@@ -29,6 +30,9 @@ const YIELD_AFTER_TIMEOUTS: u32 = 4;
 
 /// That time may have passed in an outage, so it must also be this long since the store and the last worker have returned.
 const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
+
+/// A job waits this long for workers of its own build, in case their upgrade was a mistake, and then starts again on the new one.
+const OUTDATED_TIMEOUTS: u32 = 12;
 
 /// A job is stuck once it has waited this long for workers, or has tried bad ones in vain.
 const STUCK_TIMEOUTS: u32 = 24;
@@ -59,6 +63,7 @@ enum Next {
     /// The job could go on, but does better to wait for this.
     Wait(String),
     Pause(Cause),
+    Requeue,
     Fail(String),
 }
 
@@ -85,6 +90,7 @@ pub(super) struct Succession {
     first_pause: Option<FirstPause>,
     /// When the job last had workers while it was paused.
     kept_workers_at: Tick,
+    outdated_since: Option<Tick>,
 }
 
 impl Succession {
@@ -94,6 +100,7 @@ impl Succession {
             vacancies: Vacancies::default(),
             first_pause: None,
             kept_workers_at: io.now(),
+            outdated_since: None,
         }
     }
 
@@ -130,6 +137,7 @@ impl Succession {
                 (None, Demand::Imminent)
             }
             Next::Pause(cause) => self.pause(job, cause, context),
+            Next::Requeue => (Some(JobEvent::Requeued), Demand::Imminent),
             Next::Fail(reason) => (Some(JobEvent::failure(reason)), Demand::Nothing),
         }
     }
@@ -137,6 +145,11 @@ impl Succession {
     fn decide(&mut self, job: &mut Interrupted, context: &Context) -> Next {
         let (record, attempt, exclusions) = (job.record, &*job.attempt, job.monitor.exclusions());
         let prospects = Prospects { record, attempt, exclusions, footprint: job.meter.footprint(), context };
+        self.outdated_since = self.outdated_since.or(Some(self.io.now())).filter(|_| prospects.is_outdated());
+        let grace = OUTDATED_TIMEOUTS * context.config.failure_timeout;
+        if self.outdated_since.is_some_and(|since| self.io.has_reached(since + grace)) {
+            return Next::Requeue;
+        }
         let staffing = self.vacancies.fill(&self.io, &prospects, job.meter, job.pace);
         let (roster, falls_back, starts_over) = match staffing {
             Staffing::Impossible(reason) => return Next::Fail(reason),

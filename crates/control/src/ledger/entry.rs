@@ -89,6 +89,8 @@ pub enum JobEvent {
     Paused(String),
     /// The job releases its workers to others. It is paused, or it is committed and its output keeps it waiting.
     Yielded,
+    /// The cluster has been upgraded, and no other build can read what the job has saved. So it is queued to start again.
+    Requeued,
     GraphSaved(Vec<SavedFile>),
     CheckpointComplete(Checkpoint),
     CheckpointDamaged(CheckpointId),

@@ -384,6 +384,17 @@ impl JobRecord {
             }
             JobEvent::Paused(reason) => self.attempt_mut().paused_for = Some(reason),
             JobEvent::Yielded => self.attempt_mut().has_yielded = true,
+            JobEvent::Requeued => {
+                (self.start, self.attempt, self.last_stored) = (None, None, None);
+                (self.graph, self.checkpoints, self.ancestry) = Default::default();
+                let status = JobStatus {
+                    state: JobState::Queued,
+                    checkpoint_superstep: None,
+                    peer_checkpoint_superstep: None,
+                    ..std::mem::take(&mut self.tally).status
+                };
+                self.tally.status = status;
+            }
             JobEvent::GraphSaved(files) => self.graph.extend(files),
             JobEvent::CheckpointComplete(checkpoint) => {
                 self.last_stored = self.last_stored.max(Some(checkpoint.id));

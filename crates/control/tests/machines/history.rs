@@ -226,3 +226,16 @@ fn a_running_job_does_not_go_back_to_loading_under_a_new_leader() {
     world.run(2 * SECOND);
     world.assert_job(Recovering, 1, "new coordinator");
 }
+
+#[test]
+fn the_saved_history_counts_what_is_redone_if_the_leader_and_all_disks_are_lost() {
+    let mut world = rolled_back();
+    compute_until(&mut world, 9);
+    world.run(SAVED);
+    world.kill_coordinator(0);
+    (0..world.workers.len()).for_each(|worker| world.kill_worker(worker));
+    world.add_coordinator();
+    (0..2).for_each(|_| world.add_worker());
+    world.run(6 * TIMEOUT);
+    assert_eq!((world.status().superstep, world.status().supersteps_redone), (2, 1 + 7));
+}

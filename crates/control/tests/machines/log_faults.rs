@@ -46,7 +46,7 @@ fn a_paused_job_of_another_build_holds_up_no_other_and_resumes_once_its_build_is
     for protocol in [lockstep_protocol::VERSION, !lockstep_protocol::VERSION] {
         let mut world = upgraded_to(protocol);
         assert_eq!(world.submit("newer", spec("newer", 1)), Reply::Submitted);
-        world.run(40 * TIMEOUT);
+        world.run(4 * TIMEOUT);
         assert_eq!(
             ["job", "queued", "newer"].map(|job| world.status_of(job).state),
             [Paused, Running, Running]
@@ -57,6 +57,32 @@ fn a_paused_job_of_another_build_holds_up_no_other_and_resumes_once_its_build_is
         (0..2).for_each(|_| world.add_worker());
         world.run(6 * TIMEOUT);
         assert_eq!((world.status().state, world.status().checkpoint_superstep), (Running, Some(4)));
+    }
+}
+
+#[test]
+fn a_job_whose_build_stays_away_says_so_and_runs_again_under_any_leader() {
+    for loses_leader in [false, true] {
+        let mut world = upgraded_to(!lockstep_protocol::VERSION);
+        world.assert_job(Paused, 1, "it will soon run again from its input");
+        assert_eq!(world.submit("newer", spec("newer", 2)), Reply::Submitted);
+        world.run(8 * TIMEOUT);
+        if loses_leader {
+            world.kill_coordinator(1);
+            world.add_coordinator_with(|config| config.build = Build { source: 1, dependencies: 1 });
+            world.run(2 * TIMEOUT);
+        }
+        ["queued", "newer"].into_iter().for_each(|job| _ = world.ask(Request::Cancel(id(job))));
+        world.run(2 * TIMEOUT);
+        world.assert_job(Running, 2, "");
+        let status = world.status();
+        assert_eq!((status.superstep, status.supersteps_redone, status.checkpoint_superstep), (0, 4, None));
+        assert_eq!(status.build, Some(Build { source: 1, dependencies: 1 }));
+        assert!(world.plan().graph.is_empty() && world.plan().resume_from.is_none());
+        world.checkpoint(2);
+        assert_eq!(world.status().checkpoint_superstep, Some(2));
+        world.finish();
+        world.assert_job(lockstep_protocol::JobState::Done, 2, "");
     }
 }
 

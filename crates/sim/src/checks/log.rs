@@ -146,6 +146,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.attempts.push(attempt);
         }
         JobEvent::Recounted => {}
+        JobEvent::Requeued => return Err("a job is queued again, although all have its build".to_owned()),
         JobEvent::MoveFailed { resumed_superstep } => moves::check_failure(world, job, resumed_superstep)?,
         JobEvent::GraphSaved(files) => {
             ensure!(!uses_prepared(world, job), "a prepared graph is saved again");

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use lockstep_protocol::{Attempt, Footprint, Rank, WorkerInfo};
+use lockstep_protocol::{Attempt, CodeKind, Footprint, Rank, WorkerInfo};
 
 use super::exclusions::Exclusions;
 use super::placement;
@@ -22,12 +22,11 @@ pub(in crate::job) enum Staffing {
     Impossible(String),
 }
 
-pub(in crate::job) fn first_roster(start: &Start, free: &[&WorkerInfo]) -> Roster {
+pub(in crate::job) fn first_roster(start: &Start, since: Attempt, free: &[&WorkerInfo]) -> Roster {
     let Ok(team) = team::assemble((start, false), (None, &|_| u32::MAX), &[], free.to_vec(), |_| true) else {
         unreachable!("admission has counted the workers, and nothing is known of the job's memory")
     };
-    let seat =
-        |worker: &WorkerInfo| Seat { worker: worker.clone(), since: Attempt(1), input_bytes_before: 0 };
+    let seat = |worker: &WorkerInfo| Seat { worker: worker.clone(), since, input_bytes_before: 0 };
     team::roster(start, &team, seat)
 }
 
@@ -107,6 +106,18 @@ impl<'a> Prospects<'a> {
         self.attempt.seats().len() + self.newcomers(usize::MAX, &may_do).len()
             >= self.record.started().workers as usize
             || self.context.config.ephemeral.is_some()
+    }
+
+    /// Whether the job could only start again on this leader's build, because all workers of its own have been replaced. A Rust
+    /// program runs only on the source that it was built from.
+    pub fn is_outdated(&self) -> bool {
+        let (start, build) = (self.record.started(), self.context.config.build);
+        let count =
+            |build| self.context.membership.joined_for(self.record).filter(|it| it.build == build).count();
+        let is_executable = self.record.spec.program.code.is_some_and(|it| it.kind == CodeKind::Executable);
+        count(start.build) == 0
+            && count(build) >= start.min_workers as usize
+            && (!is_executable || build.source == start.build.source)
     }
 
     /// A job that has not said how many workers it wants may have all of the cluster's.

@@ -54,10 +54,14 @@ impl Shortage {
                 }
             }
         };
+        let otherwise = match prospects.is_outdated() {
+            true => "it will soon run again from its input",
+            false => "cancel the job and submit it again with --retry",
+        };
         let need = match context.membership.describe_others(start.build) {
             Some(others) => format!(
                 "{need}; the job began with build {} and can use no other, but {others}; start workers of the job's \
-                 build, or cancel the job and submit it again with --retry",
+                 build, or {otherwise}",
                 start.build
             ),
             None => need,

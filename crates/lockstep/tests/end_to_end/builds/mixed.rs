@@ -193,3 +193,24 @@ fn a_worker_that_is_refused_for_its_protocol_is_named_too() {
     }
     cluster.coordinators[0].await_log(&format!("worker odd was refused: its build {OTHER}"));
 }
+
+#[test]
+fn a_job_that_is_open_across_an_upgrade_runs_again_and_gives_the_right_answer() {
+    let site = site_with_edges();
+    let new = other_build(&site, Path::new(COMMAND), OTHER);
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("--failure-timeout 600s");
+    cluster.add_worker("w0", "--threads 1");
+    cluster.await_workers(1);
+    // The job starts on a frozen worker, so it cannot end before the upgrade.
+    signal(cluster.workers["w0"].pid(), Signal::STOP);
+    let job = cluster.submit("checksum --input edges.tsv --output out --workers 1");
+    cluster.await_status(&job, |status| status.build.is_some());
+    signal(cluster.coordinators[0].pid(), Signal::KILL);
+
+    let leader = spawn(&site, &new, "coordinator --store store --http 127.0.0.1:0 --failure-timeout 2s");
+    add_worker_from(&mut cluster, &new, "w0");
+    assert_eq!(cluster.await_done(&job).build, OTHER.parse().ok());
+    leader.await_log("which cannot read the job's checkpoints");
+    site.lockstep("verify checksum --input edges.tsv --output out").succeeded();
+}

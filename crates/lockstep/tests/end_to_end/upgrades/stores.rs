@@ -179,6 +179,21 @@ fn a_job_whose_marker_was_published_but_not_logged_is_done() {
 }
 
 #[test]
+fn a_queued_job_that_had_not_yet_claimed_its_output_runs_after_the_migration() {
+    side_by_side(RELEASES, |release| {
+        let recording = Recording::of(release);
+        let site = Site::new();
+        let cluster = Cluster::new(&site, &recording.store);
+        fs::remove_dir_all(format!("{}/.queued.lockstep", recording.root)).unwrap();
+        cluster.lockstep("store migrate").succeeded();
+        let cluster = cluster.with_processes(3, "--threads 1");
+        cluster.lockstep("cancel running");
+        cluster.await_done("queued");
+        recording.verify(&site, "queued", "wcc");
+    });
+}
+
+#[test]
 fn a_job_that_runs_again_does_not_answer_for_an_input_that_has_changed_since_it_started() {
     let recording = Recording::of("8565f6d");
     let site = Site::new();
