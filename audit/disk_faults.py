@@ -14,6 +14,7 @@ from random import Random
 
 import faults
 from client import insist
+from cluster import Cluster
 from dealer import Aim, Dealer
 from folder_faults import resize, used_bytes
 
@@ -39,6 +40,11 @@ def two_machines(cluster, aim, random):
 
 def a_zone(cluster, aim, random):
     return [it for it in cluster.workers if cluster.zones[it] == cluster.zones[aim.members[0]]]
+
+
+def a_quarter(cluster: Cluster, aim: Aim, random: Random) -> list[str]:
+    """Each machine must have one worker."""
+    return random.sample(cluster.workers, len(cluster.workers) // 4)
 
 
 def lose(whom, choose):
@@ -91,6 +97,17 @@ def give_all_workers_notice(dealer, aim, random):
     with dealer.fault("SIGTERM all workers, and keep the disks", cluster.workers, is_covered=True) as fault:
         fault["exits"] = faults.see_out([cluster.machines[name] for name in cluster.workers], random)
         start(cluster, cluster.workers, random)
+
+
+def reclaim_most(dealer: Dealer, aim: Aim, random: Random) -> None:
+    """All but one, two or three workers get notice, and come back without their disks."""
+    cluster = dealer.cluster
+    names = random.sample(cluster.workers, len(cluster.workers) - random.randint(1, 3))
+    with dealer.fault("SIGTERM most workers, disks included", names, is_covered=True) as fault:
+        fault["exits"] = faults.see_out([cluster.machines[name] for name in names], random)
+        for name in names:
+            faults.empty(cluster.machines[name].scratch)
+        start(cluster, names, random)
 
 
 def damage_pages(dealer, aim, random):

@@ -26,9 +26,15 @@ def flip_a_bit(file, random):
 
 
 def damage_kept_files(scratch, random):
-    for path in scratch.rglob("*.kept"):
-        with contextlib.suppress(ValueError), open(path, "r+b") as file:
-            flip_a_bit(file, random)
+    """All get a flipped bit, are cut short, are zeroed, or get the content of another."""
+    paths, harm = list(scratch.rglob("*.kept")), random.choice(["flip", "flip", "cut", "zero", "swap"])
+    contents = [path.read_bytes() for path in paths]
+    for path, own, other in zip(paths, contents, contents[1:] + contents[:1], strict=True):
+        if harm == "flip":
+            with contextlib.suppress(ValueError), open(path, "r+b") as file:
+                flip_a_bit(file, random)
+        else:
+            path.write_bytes({"cut": own[: len(own) // 2], "zero": bytes(len(own)), "swap": other}[harm])
 
 
 def restart(dealer, names, random):

@@ -44,6 +44,7 @@ def main(options, seed):
     words += ["--checkpoint-every", settings["checkpoint_every"]] if "checkpoint_every" in settings else []
     words += [] if settings.get("is_meddling", True) else ["--no-meddling"]
     words += ["--priorities"] * (settings["theme"] == "priorities")
+    words += ["--shapes", settings["shapes"]] if "shapes" in settings else []
     words += ["--plain"] * (settings["theme"] == "scratch")
     words += ["--binary", cluster.client.binary]
     passed_on = [name for name in ["katz", "answers", "seconds"] if options[name]]

@@ -39,6 +39,9 @@ RECOVERY_THEMES = {
     "roads": {"users": 1, "job_workers": [3, 5], "megabits_per_second": 50},
     "disks": UNAIDED | {"job_workers": [4, 8], "machine_sizes": [2, 2, 2, 1, 1]},
     "zones": UNAIDED | {"job_workers": [5, 9], "machine_sizes": [1] * 9, "zone_count": 3},
+    "fleet": UNAIDED | {"job_workers": [8, 12], "machine_sizes": [1] * 12},
+    "shapes": {"users": 3, "job_workers": [1, 6], "machine_sizes": [3, 2, 2, 1, 1, 1], "shapes": 60}
+    | {"megabits_per_second": 5},
     "paged": UNAIDED
     | {"job_workers": [4, 4], "min_workers": 4, "machine_sizes": [1] * 6}
     # Writing to a bucket takes more memory than this, so every job there would rightly be refused.

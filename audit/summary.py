@@ -28,7 +28,7 @@ def count(clusters):
     for setting in ["tls", "has_bucket"] if every("settings") else []:
         yield tally(f"  by {setting}", (str(job.last("settings").get(setting)) for job in hit))
     inputs = (found[1] for job in hit if (found := re.search(r"/inputs/(\S+)", job.last("submit")["words"])))
-    yield tally("  by input", (it if it.isalpha() else "one that changes" for it in inputs))
+    yield tally("  by input", (it if it.isalpha() else "another" for it in inputs))
     yield f"  by SIGTERM: {sum(any('SIGTERM' in it['what'] for it in job.hits()) for job in hit)}"
     rollbacks = [job.last("status")["attempt"] - 1 for job in hit]
     yield f"  rolled back: {sum(map(bool, rollbacks))}, {sum(rollbacks)} times in all"

@@ -128,6 +128,11 @@ def recovery_decks(has_bucket):
         "roads": losses + moves,
         "disks": WHOLE_DISKS,
         "zones": WHOLE_DISKS[2:] + 4 * [disk_faults.lose("a zone", disk_faults.a_zone)],
+        "fleet": [
+            disk_faults.lose("a quarter of the machines", disk_faults.a_quarter),
+            disk_faults.reclaim_most,
+        ],
+        "shapes": losses[:9] + moves[:3] + each(["kill"], MACHINE | LEADER),
         "paged": WHOLE_DISKS + 2 * each(["kill", "SIGTERM"], one) + 4 * [disk_faults.damage_pages],
         "scratch": WHOLE_DISKS[1:4]
         + each(["kill", "SIGTERM"], one)

@@ -1,10 +1,10 @@
 """An upgrade from an earlier release under a running job, by the steps of the page on operations."""
 
+import signal
 import subprocess
 import time
 from random import Random
 
-import faults
 from dealer import Aim, Dealer
 
 
@@ -14,10 +14,9 @@ def upgrade(dealer: Dealer, aim: Aim, random: Random) -> None:
     time.sleep(random.uniform(0, 5))
     with dealer.fault("upgrade", cluster.coordinators + cluster.workers, back_to=0):
         coordinators = [cluster.machines[name] for name in cluster.coordinators]
-        if random.random() < 0.5:
-            faults.see_out(coordinators, random)
         for machine in coordinators:
-            machine.kill()
+            machine.send(random.choice([signal.SIGTERM, signal.SIGKILL]))
+            machine.process.wait()
         cluster.install(cluster.latest_binary)
         migrate = [cluster.client.binary, "store", "migrate", "--store", cluster.client.store]
         with open(cluster.folder / "migration.log", "w") as log:
