@@ -18,3 +18,5 @@ The simulator no longer excuses the loss of a worker's copies merely because it 
 
 **Cost.** The plan of an attempt and a member's report each have one more field. The log is unchanged. A late move links its members and exchanges inventories before it is replaced.
 A move that ends for a broken link before its members have agreed is followed by an attempt with donors, which raises `attempt` by one more.
+
+**The tests today.** `the_members_of_a_move_ask_for_donors_and_keep_their_part_if_they_lack_some_of_the_newest_checkpoint` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

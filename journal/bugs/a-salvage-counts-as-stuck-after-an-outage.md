@@ -13,3 +13,5 @@ only one that comes further than all of them counts. To ask that of every try wo
 **Test.** `a_try_that_writes_steadily_shows_no_outage_unless_many_have_come_as_far_and_failed`.
 
 **Cost.** If the store has room for only a part of the file, the older job waits for eight or so tries more.
+
+**The tests today.** `a_try_that_writes_steadily_shows_no_outage_unless_many_have_come_as_far_and_failed` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -12,3 +12,5 @@ damaged on scratch. That member tried the same file for 24 failure timeouts, so 
 **Test.** `a_member_whose_own_snapshot_is_spoilt_still_salvages_its_copies`.
 
 **Cost.** None.
+
+**The tests today.** `a_member_whose_own_snapshot_is_spoilt_still_salvages_its_copies` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -12,3 +12,5 @@
 **Test.** `an_heir_keeps_no_more_blocks_of_state_in_memory_than_it_has_room_for`.
 
 **Cost.** An owner that is short of memory writes states to scratch, and reads them back when the job resumes. No format has changed.
+
+**The tests today.** `an_heir_keeps_no_more_blocks_of_state_in_memory_than_it_has_room_for` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

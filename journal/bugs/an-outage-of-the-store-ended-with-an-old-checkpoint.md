@@ -11,3 +11,5 @@
 **Test.** `a_checkpoint_that_the_store_refuses_gives_way_to_the_newest_unless_a_member_is_getting_through`.
 
 **Cost.** The first try after an outage may be abandoned for a newer checkpoint.
+
+**The tests today.** `a_checkpoint_that_the_store_refuses_gives_way_to_the_newest_unless_a_member_is_getting_through` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -14,3 +14,5 @@ connection string are masked in messages like any other. Without an account, the
 **Test.** `the_variables_of_azures_own_tools_are_read`, `test_a_setting_of_the_command_reaches_arrow`.
 
 **Cost.** None.
+
+**The tests today.** `test_a_setting_of_the_command_reaches_arrow` has become `test_a_table_goes_to_the_commands_server_with_settings_that_only_the_command_knows`.

@@ -12,3 +12,5 @@ and in a later outage the job was done there.
 **Test.** `a_mount_that_comes_and_goes_never_has_the_identity_of_its_bare_point`.
 
 **Cost.** None.
+
+**The tests today.** `a_mount_that_comes_and_goes_never_has_the_identity_of_its_bare_point` was removed in `d533f66`, with the code that [the pinned input](../pinned-input.md) has replaced.

@@ -13,3 +13,6 @@
 **Cost.** One small file in the user's home for each store on a mount. Whoever gives a mount up for good and begins a store at the same path must delete that file.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.
+
+**The tests today.** `no_store_is_founded_in_a_bare_mount_point_that_the_machine_lists` has become `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there`.
+`a_store_that_lay_on_a_mount_is_not_founded_anew_while_that_is_gone` was removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

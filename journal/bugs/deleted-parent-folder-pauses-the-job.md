@@ -18,3 +18,7 @@ empty. A folder that has only been moved aside, to a place beside it or beside a
 **Cost.** None.
 
 **Since then.** [The output's token](../output-token.md) has replaced this fix. A job that cannot find its token or its claim waits, and its status says what to do.
+
+**The tests today.** `a_job_makes_the_folder_above_its_output_again_if_that_has_been_deleted` has become `a_job_whose_folder_above_the_output_is_deleted_makes_nothing_and_says_how_to_go_on`.
+`a_folder_is_out_of_sight_if_it_has_been_moved_aside_or_its_disk_is_gone_but_not_if_it_was_deleted` has become `without_its_token_every_call_to_a_folder_is_an_outage_that_names_the_token`.
+`a_folder_that_was_made_in_a_bare_mount_point_is_not_waited_for_once_the_mount_is_back` has become `under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point`.

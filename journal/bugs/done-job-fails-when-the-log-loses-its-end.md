@@ -19,3 +19,5 @@ commit, whose checksums the parts must match.
 
 **Cost.** The marker is staged after the parts instead of beside them, which is one more write in sequence. An inherited job's failure waits
 for [the look](receipt-is-looked-for-only-once.md). The times and the list of workers in such a job's status are those that the log still has.
+
+**The tests today.** `a_job_whose_log_has_lost_its_end_is_not_done_by_an_output_that_is_partial_or_another_jobs` has become `a_job_whose_log_has_lost_its_end_is_not_done_by_another_jobs_output`.

@@ -12,3 +12,5 @@ The other donor had had all of the checkpoint before, but the job started over.
 **Test.** `what_only_donors_have_a_second_copy_of_does_not_replace_the_last_complete_checkpoint` (recovery).
 
 **Cost.** The older checkpoint is kept until the next attempt's agreement.
+
+**The tests today.** `what_only_donors_have_a_second_copy_of_does_not_replace_the_last_complete_checkpoint` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

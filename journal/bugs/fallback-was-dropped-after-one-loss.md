@@ -11,3 +11,5 @@
 **Test.** `a_checkpoint_that_a_loss_has_left_without_copies_outlasts_a_newer_one_that_has_never_had_them`.
 
 **Cost.** The inventories have one more field.
+
+**The tests today.** `a_checkpoint_that_a_loss_has_left_without_copies_outlasts_a_newer_one_that_has_never_had_them` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

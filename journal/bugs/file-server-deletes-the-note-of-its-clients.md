@@ -13,3 +13,5 @@
 **Cost.** A store may have several notes. Whoever gives its mount up for good may have to delete more than one, each of which the coordinator names.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.
+
+**The tests today.** `a_file_server_that_shares_the_home_leaves_the_note_of_its_clients_alone` was removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

@@ -14,3 +14,5 @@ surroundings. The job stayed `paused`, and said that its staging folder was gone
 **Cost.** None.
 
 **Since then.** [The output's token](../output-token.md) has replaced this fix. A job that cannot find its token or its claim waits, and its status says what to do.
+
+**The tests today.** `an_anchored_store_that_cannot_be_reached_is_refused_and_not_waited_for` has become `an_anchored_store_that_cannot_be_reached_is_an_outage_and_one_that_cannot_be_written_is_refused`.

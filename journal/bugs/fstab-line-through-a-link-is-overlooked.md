@@ -12,3 +12,5 @@ So a link that lies on such an unrelated mount [is still not followed](fstab-lin
 **Test.** `a_line_of_the_table_counts_although_it_has_a_link_or_no_options`.
 
 **Cost.** A few looks for each listed point that is not mounted under the name that it is listed by.
+
+**The tests today.** `a_line_of_the_table_counts_although_it_has_a_link_or_no_options` was removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

@@ -11,3 +11,5 @@
 **Test.** `copies_of_the_graph_give_way_to_a_checkpoint_that_has_no_room`.
 
 **Cost.** Partitions whose copies were dropped are read or built again after a loss. A recovery that has copies of the graph takes two more rounds.
+
+**The tests today.** `copies_of_the_graph_give_way_to_a_checkpoint_that_has_no_room` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md), so the case cannot arise.
+
+**The tests today.** `a_store_that_has_a_log_does_not_wait_for_its_note` was removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

@@ -11,3 +11,5 @@
 **Test.** `a_job_names_the_output_that_does_not_answer_its_coordinator`, `a_job_names_the_folder_that_answers_none_of_its_members`, `a_job_says_soon_that_its_input_does_not_answer_the_coordinator` and `a_process_that_starts_on_a_mount_which_hangs_says_so_and_goes_on_once_it_answers`.
 
 **Cost.** One more thread in each process, which wakes once a second. A listing that stands still for over 10 s is begun again once.
+
+**The tests today.** `a_job_says_soon_that_its_input_does_not_answer_the_coordinator` was removed in `d533f66`, with the code that [the pinned input](../pinned-input.md) has replaced.

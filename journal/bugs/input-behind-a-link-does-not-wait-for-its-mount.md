@@ -12,3 +12,6 @@ a glob whose fixed part lay above the mount, or a link into a bind mount.
 **Test.** `an_input_file_that_is_a_link_into_a_missing_mount_is_waited_for` (machines) and `the_mounts_of_an_input_are_those_of_its_real_files_and_of_the_links_to_them`.
 
 **Cost.** A listing looks once more at each file on a disk, and follows each link. A file that has been deleted while another of the input's mounts is away fails the job only once that is back, or after 15 minutes.
+
+**The tests today.** `an_input_file_that_is_a_link_into_a_missing_mount_is_waited_for` has become `an_input_whose_own_mount_vanishes_again_and_again_is_waited_for_by_any_leader`.
+`the_mounts_of_an_input_are_those_of_its_real_files_and_of_the_links_to_them` was removed in `d533f66`, with the code that [the pinned input](../pinned-input.md) has replaced.

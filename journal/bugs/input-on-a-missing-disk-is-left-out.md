@@ -16,3 +16,6 @@ since the disk may have been away just then. The first fix lacked both. [A missi
 
 **Cost.** Each listing reads the tables of mounts twice. An input with such a point in it needs that line removed or marked `noauto`.
 An input that spans a listed disk without files is listed until one listing sees no change of any mount.
+
+**The tests today.** `a_job_waits_for_a_missing_disk_within_its_input_and_a_run_refuses_it` has become `every_command_refuses_a_path_whose_listed_disk_is_missing_unless_it_is_told_to_ignore_that`.
+`a_listing_is_in_doubt_only_for_a_listed_disk_within_the_input_that_has_shown_no_files` was removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

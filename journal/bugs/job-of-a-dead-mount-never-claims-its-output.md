@@ -12,3 +12,5 @@
 **Test.** `a_folder_of_claims_is_made_on_whatever_is_mounted_at_a_point_but_not_in_a_bare_one`.
 
 **Cost.** None.
+
+**The tests today.** `a_folder_of_claims_is_made_on_whatever_is_mounted_at_a_point_but_not_in_a_bare_one` has become `under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point`.

@@ -13,3 +13,5 @@ and the job waits while nothing is mounted there. Turning the submission away wa
 **Test.** `a_job_that_is_submitted_while_its_mount_is_dead_or_hangs_is_not_done_in_the_bare_mount_point` (machines) and `the_point_above_a_path_is_found_whether_or_not_the_path_exists`.
 
 **Cost.** Such a job also waits under a leader that has the folder without a mount there, as the file server does, or under an older release, unless it has its claim. Making its staging folder, which the status names, lets it go on.
+
+**The tests today.** `the_point_above_a_path_is_found_whether_or_not_the_path_exists` has become `under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point`.

@@ -12,3 +12,5 @@ mounted, but the job stayed queued and asked for its disk to be mounted again.
 **Test.** `a_bare_mount_point_is_not_taken_for_an_outputs_disk`.
 
 **Cost.** The tables of mounts are read a few more times for each job.
+
+**The tests today.** `a_bare_mount_point_is_not_taken_for_an_outputs_disk` has become `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there`.

@@ -13,3 +13,5 @@ is refused with string ids.
 **Test.** `with_string_ids_a_list_of_ids_holds_strings_and_no_other_option_names_a_vertex`.
 
 **Cost.** None.
+
+**The tests today.** `with_string_ids_a_list_of_ids_holds_strings_and_no_other_option_names_a_vertex` has become `with_string_ids_a_list_of_ids_holds_strings_and_no_option_names_a_vertex_by_number`.

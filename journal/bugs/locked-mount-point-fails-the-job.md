@@ -16,3 +16,6 @@ It waits for the disk before it lists the input, and before it holds a denial ag
 `a_job_whose_members_are_denied_behind_a_bare_point_waits_for_its_disk` and `a_queued_job_does_not_look_for_its_input_while_its_output_lies_behind_a_locked_point`.
 
 **Cost.** On a file system that gives every directory two links, a job waits instead of failing if its user loses the right to enter a folder above the output.
+
+**The tests today.** `an_anchored_store_in_a_bare_mount_point_that_may_not_be_entered_is_waited_for` has become `an_anchored_store_that_cannot_be_reached_is_an_outage_and_one_that_cannot_be_written_is_refused`.
+`a_queued_job_does_not_look_for_its_input_while_its_output_lies_behind_a_locked_point` was removed in `22e83a3`, with the code that [the output's token](../output-token.md) has replaced.

@@ -11,3 +11,5 @@
 **Test.** `without_spare_memory_a_loss_during_a_checkpoint_goes_back_to_the_one_before` and `without_spare_memory_or_scratch_the_next_checkpoint_waits_for_the_upload`. The simulator no longer excuses such members.
 
 **Cost.** While an upload lasts, such a member writes its own state to scratch at each checkpoint, which is as many bytes again as the copies that it writes there. If scratch has no room, a move or the last checkpoint makes it hold a third snapshot for a moment.
+
+**The tests today.** `without_spare_memory_a_loss_during_a_checkpoint_goes_back_to_the_one_before` and `without_spare_memory_or_scratch_the_next_checkpoint_waits_for_the_upload` were removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -13,3 +13,5 @@ If another program has replaced the part with a file of its own, the job fails i
 **Test.** `a_part_that_is_altered_while_the_markers_copy_waits_gets_no_marker` and `a_part_that_is_altered_at_any_point_before_the_marker_is_there_is_written_again` (machines).
 
 **Cost.** None unless the marker's copy fails. Each retry then lists the output again, and in a bucket asks about every part.
+
+**The tests today.** `a_part_that_is_altered_at_any_point_before_the_marker_is_there_is_written_again` has become `a_part_that_is_altered_at_any_point_before_the_markers_copy_is_written_again`.

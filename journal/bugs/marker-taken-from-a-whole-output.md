@@ -18,3 +18,5 @@ On a disk, a marker also counts as the job's own if it is a link to its staged s
 **Cost.** The leader reads the parts of such a job once. No format changes. A reader that compresses or removes parts in that moment still makes the job fail and remove its marker, since nothing tells that from
 a part that was spoilt just before the marker appeared.
 And a part that another program adds during the copy of the marker no longer fails the job, although `wait` reports it.
+
+**The tests today.** `on_a_disk_without_labels_a_job_that_fails_removes_its_own_marker_and_no_other` has become `a_job_whose_marker_exists_is_done_under_any_leader_whatever_has_become_of_its_parts_staging_and_label`.

@@ -17,3 +17,5 @@ Logging the input's disks at the submission would not have helped the job that s
 
 **Cost.** The home gets one small file for each listed mount. While any listed mount is missing, each check reads the names in the input's folders once more.
 After a disk has been removed for good, an input in its place needs the line or the sighting deleted.
+
+**The tests today.** `a_run_refuses_the_old_copy_of_its_input_under_a_disk_that_an_earlier_run_has_seen` has become `every_command_refuses_a_path_whose_listed_disk_is_missing_unless_it_is_told_to_ignore_that`.

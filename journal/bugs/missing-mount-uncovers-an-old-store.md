@@ -18,3 +18,5 @@ has the same folder without a mount.
 goes without the note. A note of an older release guards a store with a log only once a coordinator has written it anew.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.
+
+**The tests today.** `an_old_copy_that_a_missing_mount_uncovers_is_not_served` was removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

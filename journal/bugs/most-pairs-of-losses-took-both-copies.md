@@ -11,3 +11,5 @@
 **Test.** `few_pairs_of_members_have_both_copies_of_a_state_and_none_holds_more_than_it_has`, and the simulator must see a job resume from its peers without a pair.
 
 **Cost.** A worker's checkpoint goes over one link, and a lost worker's state is sent on to its new owners by one holder, which takes one more round. Until the next checkpoint that holder may keep two workers' states. None of this has been timed.
+
+**The tests today.** `few_pairs_of_members_have_both_copies_of_a_state_and_none_holds_more_than_it_has` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -14,3 +14,5 @@ founded a store anew there.
 **Cost.** None.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md), so the case cannot arise.
+
+**The tests today.** `the_note_of_a_linked_store_does_not_hold_an_unrelated_mount_point` and `a_note_holds_a_mount_point_through_which_a_link_led_to_its_store` were removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

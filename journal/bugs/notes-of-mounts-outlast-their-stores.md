@@ -13,3 +13,5 @@
 **Cost.** A user who has started 256 other stores on mounts since loses the guard for the oldest, until its coordinator next starts.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md), so the case cannot arise.
+
+**The tests today.** `the_oldest_notes_give_way` and `a_note_does_not_hold_up_a_store_whose_link_no_longer_leads_to_the_mount` were removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

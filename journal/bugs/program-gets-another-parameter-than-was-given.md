@@ -17,3 +17,5 @@ arguments it took, and the command refuses a program that has a parameter of suc
 `with_string_ids_a_list_of_ids_holds_strings_and_no_other_option_names_a_vertex`.
 
 **Cost.** With string ids and a source, a program's `new` is called once more.
+
+**The tests today.** `with_string_ids_a_list_of_ids_holds_strings_and_no_other_option_names_a_vertex` has become `with_string_ids_a_list_of_ids_holds_strings_and_no_option_names_a_vertex_by_number`.

@@ -15,3 +15,6 @@ starts. A failure to read is an `UnavailableError`.
 `test_an_output_is_read_from_where_the_command_takes_its_url_to_be`, which also runs on a bucket. No real provider was tried.
 
 **Cost.** With those few settings, a job from Python needs files and `output=`.
+
+**The tests today.** `test_a_setting_of_the_command_reaches_arrow` has become `test_a_table_goes_to_the_commands_server_with_settings_that_only_the_command_knows`.
+`test_a_setting_that_arrow_cannot_follow_is_refused_before_any_job` has become `test_a_table_goes_to_the_commands_server_with_settings_that_only_the_command_knows`.

@@ -11,3 +11,5 @@
 **Test.** `a_python_job_refuses_an_output_in_a_mount_point_whose_disk_is_missing`.
 
 **Cost.** Python cannot send an output to a disk that the cluster has, if its own machine lists that disk and lacks it.
+
+**The tests today.** `a_python_job_refuses_an_output_in_a_mount_point_whose_disk_is_missing` has become `every_command_refuses_a_path_whose_listed_disk_is_missing_unless_it_is_told_to_ignore_that`.

@@ -18,3 +18,5 @@ also waits while the coordinator's `/etc/fstab` lists a mount above its output t
 **Cost.** A few more looks at the output's disk for each job. The entry of a submission has a new field: older logs are still read, but an
 older release refuses a log that has it. A queued job whose disk is gone for good waits until its staging folder is made or it is cancelled.
 An output under a mount point that `/etc/fstab` lists and that is not mounted needs that line removed or marked `noauto`.
+
+**The tests today.** `no_output_is_begun_in_a_mount_point_that_the_machine_lists` has become `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there`.

@@ -11,3 +11,5 @@
 **Test.** `code_that_an_earlier_version_has_uploaded_is_found`.
 
 **Cost.** A file with the earlier name stays after its job has ended, since it cannot be told from a user's.
+
+**The tests today.** `code_that_an_earlier_version_has_uploaded_is_found` has become `a_store_of_any_release_keeps_its_ended_jobs_and_finishes_its_open_ones`.

@@ -11,3 +11,5 @@
 **Test.** `a_state_that_has_been_kept_stays_although_memory_is_taken_away_and_scratch_has_no_room`.
 
 **Cost.** A worker without scratch space could exceed its limit by the states that it held, which is [mended too](states-that-scratch-refused-passed-the-limit.md).
+
+**The tests today.** `a_state_that_has_been_kept_stays_although_memory_is_taken_away_and_scratch_has_no_room` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -11,3 +11,5 @@
 **Test.** `an_owner_keeps_the_messages_of_a_state_on_scratch_whether_it_is_sent_them_or_holds_them`.
 
 **Cost.** A recovery writes such messages to scratch once more, and reads them from there twice.
+
+**The tests today.** `an_owner_keeps_the_messages_of_a_state_on_scratch_whether_it_is_sent_them_or_holds_them` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -11,3 +11,5 @@
 **Test.** `a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped`, `a_file_that_is_lost_before_its_checkpoint_is_logged_is_uploaded_again_under_any_leader`, `a_graph_file_that_the_store_has_lost_is_saved_again_once_under_another_name`, and `a_checkpoint_that_the_store_has_lost_holds_up_no_later_one`.
 
 **Cost.** One listing for the graph and one for each checkpoint in the store. A recovery waits for one if the attempt has left files that are not yet logged. The protocol changes.
+
+**The tests today.** `a_checkpoint_that_the_store_has_lost_holds_up_no_later_one` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -11,3 +11,5 @@
 **Test.** `a_result_in_a_bucket_is_not_read_from_a_later_part_of_the_same_size_and_time`.
 
 **Cost.** One small request for each part when a result is made, and two or three in each read.
+
+**The tests today.** `a_result_in_a_bucket_is_not_read_from_a_later_part_of_the_same_size_and_time` has become `a_result_in_a_bucket_is_not_read_from_a_later_part_of_the_same_size`.

@@ -11,3 +11,5 @@
 **Test.** `a_resumable_upload_of_a_large_job_has_few_files_until_it_is_interrupted_again`, `any_paths_come_back_and_a_further_file_in_a_folder_takes_a_few_bytes`, and the wide simulations.
 
 **Cost.** The encoding of reports has changed. On a large cluster, an upload needs up to eight more interruptions to come down to a file for each partition.
+
+**The tests today.** `a_resumable_upload_of_a_large_job_has_few_files_until_it_is_interrupted_again` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

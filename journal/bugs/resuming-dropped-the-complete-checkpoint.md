@@ -11,3 +11,5 @@
 **Test.** `a_complete_checkpoint_outlasts_an_attempt_that_resumes_from_a_newer_one_without_copies`. The simulator now excuses it only after several losses.
 
 **Cost.** Holders that have room for one checkpoint only stay with the older one, until the store has a newer one.
+
+**The tests today.** `a_complete_checkpoint_outlasts_an_attempt_that_resumes_from_a_newer_one_without_copies` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

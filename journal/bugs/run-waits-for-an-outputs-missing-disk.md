@@ -12,3 +12,5 @@ machine is still starting, but not a command that somebody waits for.
 **Test.** `a_run_refuses_an_output_in_a_mount_point_whose_disk_is_missing`.
 
 **Cost.** A run that starts before its output's disk is mounted must be started again.
+
+**The tests today.** `a_run_refuses_an_output_in_a_mount_point_whose_disk_is_missing` has become `every_command_refuses_a_path_whose_listed_disk_is_missing_unless_it_is_told_to_ignore_that`.

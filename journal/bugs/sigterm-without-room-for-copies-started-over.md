@@ -11,3 +11,5 @@
 **Test.** `members_that_have_no_room_for_a_leavers_state_stop_only_once_the_store_has_it` and `what_is_handed_over_takes_the_reserve_only_if_scratch_has_no_room`.
 
 **Cost.** A hand-over has two more rounds. A job that has no room stands still for the upload, or for 15 s at most.
+
+**The tests today.** `members_that_have_no_room_for_a_leavers_state_stop_only_once_the_store_has_it` and `what_is_handed_over_takes_the_reserve_only_if_scratch_has_no_room` were removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -12,3 +12,5 @@ failed on the same page, for ever, although its holder and the store had sound c
 **Test.** `a_member_whose_own_snapshot_is_spoilt_takes_its_states_from_their_holder` and `a_read_that_fails_marks_all_of_its_file_as_spoilt`.
 
 **Cost.** None.
+
+**The tests today.** `a_member_whose_own_snapshot_is_spoilt_takes_its_states_from_their_holder` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

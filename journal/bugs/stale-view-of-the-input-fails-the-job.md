@@ -12,3 +12,5 @@ and fails the job only if the trouble follows it. Edges that differ from those t
 **Test.** `an_input_that_has_changed_in_a_workers_view_fails_the_job_only_if_it_has_in_the_coordinators_too`, `a_changed_file_fails_the_check_and_a_vanished_one_only_a_read`
 
 **Cost.** Every complaint about an input file waits for one more listing of the input, for 30 seconds at most. A change that only the workers see fails the job later, as a refusal does.
+
+**The tests today.** `an_input_that_has_changed_in_a_workers_view_fails_the_job_only_if_it_has_in_the_coordinators_too` was removed in `d533f66`, with the code that [the pinned input](../pinned-input.md) has replaced.

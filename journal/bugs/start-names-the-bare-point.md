@@ -12,3 +12,6 @@ In a later outage the disk then seemed to be in sight, and the job claimed its o
 **Tests.** `a_folder_that_holds_a_claim_is_never_identified_with_the_folders_of_its_bare_point` and `a_jobs_start_does_not_name_the_bare_mount_point_as_its_outputs_folder`.
 
 **Cost.** None.
+
+**The tests today.** `a_folder_that_holds_a_claim_is_never_identified_with_the_folders_of_its_bare_point` has become `under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point`.
+`a_jobs_start_does_not_name_the_bare_mount_point_as_its_outputs_folder` has become `no_claim_gets_into_the_bare_mount_point_whenever_its_disk_is_remounted`.

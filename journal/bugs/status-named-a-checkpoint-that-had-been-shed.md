@@ -11,3 +11,5 @@
 **Test.** `a_status_names_no_checkpoint_on_the_peers_that_they_have_lost` and `a_member_that_lets_go_of_copies_says_so_at_once`.
 
 **Cost.** Reports have one more field.
+
+**The tests today.** `a_member_that_lets_go_of_copies_says_so_at_once` was removed in `e9a28e3`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

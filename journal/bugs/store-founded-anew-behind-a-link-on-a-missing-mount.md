@@ -15,3 +15,5 @@ At first no note was kept if the link led to the root file system, and a note wa
 **Cost.** Such a note is longer. One from before names a single mount until its coordinator next starts.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.
+
+**The tests today.** `a_store_is_not_founded_anew_while_the_link_to_it_is_gone_with_a_mount_of_its_own` and `a_link_on_a_mount_is_remembered_wherever_it_leads_and_whatever_starts_while_it_is_gone` were removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

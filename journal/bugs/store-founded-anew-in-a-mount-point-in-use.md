@@ -25,3 +25,5 @@ The next new store in the machine's plain `/local` waits until that note is dele
 A private mount may show a lasting disk, and a coordinator that is started outside its service sees just what it would see if that disk were missing. Serving there could lose data, while the wait costs the deletion of a file that its message names.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.
+
+**The tests today.** `a_note_does_not_hold_up_a_new_store_on_another_mount_below_its_point`, `no_store_is_founded_in_a_mount_point_that_is_in_use_or_gone_by_a_link_that_was_on_the_mount` and `a_note_holds_each_mount_of_a_chain_of_links_although_all_are_missing` were removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

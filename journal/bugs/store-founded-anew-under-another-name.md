@@ -17,3 +17,5 @@ That fix failed, as a tester of the fix found, if the link lay on the mount itse
 A first store in the empty place of a mount that is gone for good waits until the notes of that mount are deleted.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.
+
+**The tests today.** `a_note_holds_for_every_name_of_its_store` and `no_store_is_founded_in_an_empty_mount_point_whose_links_are_gone_with_the_mount` were removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

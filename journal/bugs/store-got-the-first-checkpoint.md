@@ -22,3 +22,5 @@ So the store now lags by at most about two uploads. Its first checkpoint comes o
 **Test.** `a_checkpoint_goes_to_the_store_before_the_rest_of_the_graph`, `the_first_checkpoint_is_uploaded_before_the_graph_and_the_next_when_it_is_affordable`, `a_checkpoint_that_took_longer_than_the_interval_is_soon_followed_by_the_next` and `the_copy_to_the_peers_counts_once_however_many_turns_the_upload_takes`. The simulator checks every checkpoint against the superstep at which the graph was saved.
 
 **Cost.** A slow store may now be kept busy nearly all the time, within its permits and `--store-bandwidth`. Uploads are still paced to 3% of the job's time. The first checkpoint comes up to a superstep later. Orders and reports each have a new field.
+
+**The tests today.** `the_copy_to_the_peers_counts_once_however_many_turns_the_upload_takes` was removed in `efe4f0e`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

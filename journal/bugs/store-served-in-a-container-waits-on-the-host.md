@@ -16,3 +16,5 @@ mount is not missing. That also serves a store that is made anew there, and one 
 still waits and names the note to delete.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md), so the case cannot arise.
+
+**The tests today.** `a_folder_that_a_container_had_as_a_mount_of_its_own_is_not_missing_outside` was removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.

@@ -13,3 +13,5 @@ output that has files. The write of the claim makes no folder, so it fails in a 
 **Test.** `no_claim_gets_into_the_bare_mount_point_whenever_its_disk_is_remounted` (machines) and `a_folder_of_claims_is_made_only_on_the_disk_of_its_landmark`.
 
 **Cost.** One more operation for each claim on a disk.
+
+**The tests today.** `a_folder_of_claims_is_made_only_on_the_disk_of_its_landmark` has become `under_a_mount_that_keeps_coming_and_going_no_call_acts_on_the_bare_point`.

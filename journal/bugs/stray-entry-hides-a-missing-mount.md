@@ -20,3 +20,6 @@ any other program can write there too. The doctor names the missing mount, and m
 `noauto`, even if the folder is in use. The coordinator says so while it waits.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.
+
+**The tests today.** `what_is_written_into_a_mount_point_counts_only_against_the_table_of_another_machine` has become `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there`.
+`the_doctor_names_a_missing_mount_and_makes_nothing_in_its_place` has become `every_command_refuses_a_path_whose_listed_disk_is_missing_unless_it_is_told_to_ignore_that`.

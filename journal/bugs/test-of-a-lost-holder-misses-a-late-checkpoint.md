@@ -11,3 +11,5 @@
 **Test.** The same test.
 
 **Cost.** None.
+
+**The tests today.** `losing_an_owner_and_its_holder_or_all_workers_resumes_from_the_store` has become `a_loss_beyond_the_code_resumes_from_the_store_unless_the_disks_come_back`.

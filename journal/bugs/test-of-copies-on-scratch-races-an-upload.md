@@ -11,3 +11,5 @@
 **Test.** The same test.
 
 **Cost.** None.
+
+**The tests today.** `short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_copies` has become `short_of_memory_and_with_a_full_scratch_disk_a_loss_costs_no_checkpoint`.

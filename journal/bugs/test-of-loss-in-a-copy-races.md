@@ -13,3 +13,5 @@ as soon as the status showed the next attempt, of which the holder had sometimes
 **Test.** The same test.
 
 **Cost.** None.
+
+**The tests today.** `a_loss_in_the_middle_of_a_copy_goes_back_to_the_copy_before` has become `a_loss_in_the_middle_of_a_protection_goes_back_to_the_checkpoint_before`.

@@ -11,3 +11,5 @@
 **Test.** The same test.
 
 **Cost.** None.
+
+**The tests today.** `on_the_default_schedule_paths_and_components_resume_from_an_incremental_checkpoint` has become `on_the_default_schedule_paths_and_components_resume_from_a_later_checkpoint`.

@@ -11,3 +11,5 @@
 **Test.** `a_loss_after_many_incremental_checkpoints_resumes_from_the_last` and the four other tests beside it. All five fail with the planted bug, and pass without it.
 
 **Cost.** None.
+
+**The tests today.** `a_loss_after_many_incremental_checkpoints_resumes_from_the_last` has become `a_loss_after_many_checkpoints_resumes_from_the_last`.

@@ -11,3 +11,6 @@
 **Test.** `on_the_default_schedule_a_loss_resumes_from_the_last_incremental_checkpoint`, `on_the_default_schedule_paths_and_components_resume_from_an_incremental_checkpoint`, `communities_are_found_again_to_fit_a_checkpoint_and_pagerank_keeps_its_bits`, `one_lost_worker_whose_saved_files_are_damaged_costs_no_checkpoint`, `a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph`, the tests in `recovery/silence.rs`, and `all_24_cases_pass_on_a_cluster`.
 
 **Cost.** None.
+
+**The tests today.** `on_the_default_schedule_a_loss_resumes_from_the_last_incremental_checkpoint` has become `on_the_default_schedule_a_loss_resumes_from_the_last_checkpoint`.
+`on_the_default_schedule_paths_and_components_resume_from_an_incremental_checkpoint` has become `on_the_default_schedule_paths_and_components_resume_from_a_later_checkpoint`.

@@ -14,3 +14,5 @@ The job is then held to that checkpoint: it may go back behind the older one onl
 **Test.** `only_a_whole_and_sound_checkpoint_that_is_newer_and_agreed_on_takes_the_place_of_a_complete_one` (simulator). The seed failed before and passes now.
 
 **Cost.** None.
+
+**The tests today.** `only_a_whole_and_sound_checkpoint_that_is_newer_and_agreed_on_takes_the_place_of_a_complete_one` was removed in `efe4f0e`, with the executors' copies of state, which [files on the workers](../checkpoints-outlive-processes.md) have replaced.

@@ -15,3 +15,5 @@ A store that is really new may still leave its secret in the bare point, but no 
 **Cost.** A starting process checks its mounts three times, so a home that hangs delays it by 15 s instead of 5.
 
 **Since then.** The notes and their tests [have been deleted](../pinned-input.md). The case stays fixed for a disk that `/etc/fstab` lists, as `a_folder_in_a_listed_point_is_refused_until_the_disk_is_mounted_whatever_lies_there` shows. For any other disk, [a simpler note](unlisted-disk-of-a-store-is-not-missed.md) has taken their place.
+
+**The tests today.** `a_mount_that_vanishes_just_before_it_is_noted_changes_no_note` was removed in `70d3619`, which stopped remembering mounts and checks `/etc/fstab` once.
