@@ -55,3 +55,9 @@ With one of 1,000 workers killed and another frozen while it ran, it named those
   that outlasted the doctor by over a second. The total is now 2 GiB at most, and the doctor deletes it before it ends.
 - A first run on 1,000 workers, with the load average at 250 and before control was paced by the cluster's size,
   ended with the coordinator having lost touch with all of them. The doctor said so in one line, after 11 s.
+
+## How near a job comes to the limit
+
+[A job's status](../docs/api.md#job) has each worker's `superstep_seconds`, `computing_seconds` and `network_bytes`. Divide each by its `supersteps`.
+Compare the first with the second plus the doctor's time for an exchange whose `sent_bytes` is the third. Any excess is the engine's overhead.
+CPU time is sampled, so for a job that computes for under a second, use the mean over the workers.

@@ -64,3 +64,16 @@ From a bucket, where the bytes would dominate, nothing has been timed.
 The runs of strings are files of their own, so a graph of numbers keeps its format. The plain copy of the edges holds the strings' numbers, and a job that
 loads anew takes the runs as they are. That is why it cannot add `--vertices`, whose strings would shift the numbers. `prepare` sorts the strings twice,
 because the first sort's numbers are freed to build the partitions.
+
+## Time and size at `2474812`
+
+Seconds from submission to the first superstep, on 16 workers of one thread, with the files in memory. These are medians of 7
+runs. `bench/query sssp --kind road --prepared` repeats one on a graph of the same kind, or without
+`--prepared` from text; the other rows take `--ids scrambled`, or `pagerank` with `--kind web` or `power-law`.
+
+| Job | From text | Prepared | Share | Text, MiB | Prepared, MiB |
+|---|---|---|---|---|---|
+| `pagerank`, `web24` | 1.53 | 0.20 | 0.13 | 4,255 | 2,009 |
+| `pagerank`, `kron24` | 2.27 | 0.25 | 0.11 | 4,268 | 2,412 |
+| `sssp`, `road24` with scrambled ids | 2.88 | 0.21 | 0.07 | 922 | 1,021 |
+| `sssp`, `road24` | 0.59 | 0.20 | 0.35 | 922 | 895 |
