@@ -1,6 +1,7 @@
 mod overload;
 mod replacement;
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::process::Command;
@@ -25,6 +26,28 @@ fn opens_after(frames: &[Header]) -> Result<bool, Error> {
     let mut barrier = Barrier::new(Attempt(2), 7, [A]);
     frames.iter().try_for_each(|&frame| barrier.handle(A, frame).map(drop))?;
     Ok(barrier.is_open())
+}
+
+/// Returns the options for a member of a first attempt that has two members on one machine.
+fn pair_options(
+    rank: Rank,
+    addresses: BTreeMap<Rank, String>,
+    failure_timeout: Duration,
+    identity: Identity,
+) -> MeshOptions {
+    MeshOptions {
+        job: JobKey(0),
+        attempt: Attempt(1),
+        author: Default::default(),
+        rank,
+        machines: [0, 0].into(),
+        addresses,
+        rows: 1,
+        failure_timeout,
+        identity,
+        is_ready: true,
+        replaces_connections: true,
+    }
 }
 
 #[test]
@@ -296,19 +319,12 @@ fn a_call_that_is_never_answered_leaves_time_for_a_slow_second_one() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let start = |rank| {
-        Mesh::start(MeshOptions {
-            job: JobKey(0),
-            attempt: Attempt(1),
-            author: Default::default(),
-            rank: Rank(rank),
-            machines: [0, 0].into(),
-            addresses: [(Rank(1 - rank), address.clone())].into(),
-            rows: 1,
-            failure_timeout: timeout,
-            identity: identity.clone(),
-            is_ready: true,
-            replaces_connections: true,
-        })
+        Mesh::start(pair_options(
+            Rank(rank),
+            [(Rank(1 - rank), address.clone())].into(),
+            timeout,
+            identity.clone(),
+        ))
     };
     let meshes = [0, 1].map(|rank| start(rank).unwrap());
     thread::scope(|scope| {
@@ -328,17 +344,14 @@ fn a_call_from_another_attempt_of_the_same_number_is_not_answered() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let start = |rank: u32| {
         Mesh::start(MeshOptions {
-            job: JobKey(0),
             attempt: Attempt(2),
             author: lockstep_protocol::CoordinatorId(rank.into()),
-            rank: Rank(rank),
-            machines: [0, 0].into(),
-            addresses: [(Rank(1 - rank), listener.local_addr().unwrap().to_string())].into(),
-            rows: 1,
-            failure_timeout: timeout,
-            identity: identity.clone(),
-            is_ready: true,
-            replaces_connections: true,
+            ..pair_options(
+                Rank(rank),
+                [(Rank(1 - rank), listener.local_addr().unwrap().to_string())].into(),
+                timeout,
+                identity.clone(),
+            )
         })
     };
     let meshes = [0, 1].map(|rank| start(rank).unwrap());

@@ -8,14 +8,14 @@ use std::thread;
 use std::time::Duration;
 
 use lockstep_protocol::Exchange::Direct;
-use lockstep_protocol::{Attempt, JobKey, Rank, Tls};
+use lockstep_protocol::{Rank, Tls};
 use lockstep_security::{Identity, Secret, Stream};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{A, frames, has_passed_in_a_process_of_its_own};
+use super::{A, frames, has_passed_in_a_process_of_its_own, pair_options};
 use crate::frame::Path;
-use crate::{Error, Mesh, MeshOptions, fair_share};
+use crate::{Error, Mesh, fair_share};
 
 const B: Rank = Rank(1);
 const FAILURE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -88,19 +88,12 @@ fn a_link_whose_making_waits_for_a_core_is_not_given_up() {
     let cores = keep_to_one_core();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let mesh = Mesh::start(MeshOptions {
-        job: JobKey(0),
-        attempt: Attempt(1),
-        author: Default::default(),
-        rank: A,
-        machines: [0, 0].into(),
-        addresses: [(B, listener.local_addr().unwrap().to_string())].into(),
-        rows: 1,
-        failure_timeout: FAILURE_TIMEOUT / 4,
-        identity: Identity::of(&Secret::random(), Tls::Auto),
-        is_ready: true,
-        replaces_connections: true,
-    })
+    let mesh = Mesh::start(pair_options(
+        A,
+        [(B, listener.local_addr().unwrap().to_string())].into(),
+        FAILURE_TIMEOUT / 4,
+        Identity::of(&Secret::random(), Tls::Auto),
+    ))
     .unwrap();
     let make_the_link = || {
         work();

@@ -105,17 +105,14 @@ fn meshes_behind(proxy: &Arc<Proxy>, tls: Tls, members: u32, exchange: Exchange)
     let address = proxy.start(listener.local_addr().unwrap()).to_string();
     let start = |rank| {
         Mesh::start(MeshOptions {
-            job: JobKey(0),
-            attempt: Attempt(1),
-            author: Default::default(),
-            rank: Rank(rank),
             machines: (0..members).collect(),
-            addresses: (0..members).map(|peer| (Rank(peer), address.clone())).collect(),
             rows: Routes::choose((0..members).collect(), 0, Some(exchange)).rows() as u32,
-            failure_timeout: TIMEOUT,
-            identity: identity.clone(),
-            is_ready: true,
-            replaces_connections: true,
+            ..pair_options(
+                Rank(rank),
+                (0..members).map(|peer| (Rank(peer), address.clone())).collect(),
+                TIMEOUT,
+                identity.clone(),
+            )
         })
     };
     let meshes = Arc::new((0..members).map(|rank| start(rank).unwrap()).collect::<Vec<_>>());
@@ -198,17 +195,13 @@ fn connections_that_keep_being_replaced_do_not_prolong_the_wait_for_a_missing_li
     let addresses = [&listener, &listener, &absent].map(|it| it.local_addr().unwrap().to_string());
     let start = |rank| {
         Mesh::start(MeshOptions {
-            job: JobKey(0),
-            attempt: Attempt(1),
-            author: Default::default(),
-            rank: Rank(rank),
             machines: [0; 3].into(),
-            addresses: (0..).map(Rank).zip(addresses.clone()).collect(),
-            rows: 1,
-            failure_timeout: timeout,
-            identity: identity.clone(),
-            is_ready: true,
-            replaces_connections: true,
+            ..pair_options(
+                Rank(rank),
+                (0..).map(Rank).zip(addresses.clone()).collect(),
+                timeout,
+                identity.clone(),
+            )
         })
     };
     let meshes = [0, 1].map(|rank| start(rank).unwrap());

@@ -6,6 +6,7 @@ mod finder;
 mod log_check;
 mod pin;
 mod places;
+mod submission;
 mod timeouts;
 mod token;
 
@@ -15,11 +16,13 @@ use std::time::{Duration, Instant};
 
 use self::timeouts::{CHANGE_PATIENCE, STATUS_PATIENCE};
 use lockstep_protocol::{
-    Beacon, Build, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId,
-    JobSpec, JobState, JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
+    Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId, JobState,
+    JobStatus, Reply, Request, SubmissionKey, Submitter, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
-use lockstep_store::{Bytes, Store, cluster, code};
+use lockstep_store::Store;
+use submission::upload_code;
+pub use submission::{Submission, Submitted};
 
 use self::finder::Finder;
 use self::log_check::LogCheck;
@@ -41,41 +44,6 @@ const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The remedy for a job that is done, but has not left what the user wants.
 pub const RUN_ANEW: &str =
     "a job that is done never runs again, so to compute it anew, submit it under another --job-id";
-
-#[derive(Clone)]
-pub struct Submission {
-    /// `None` draws a new one.
-    pub id: Option<JobId>,
-    pub spec: JobSpec,
-    /// What the spec names by [`code::hash`], if anything. It is in the store before the job is in the log.
-    pub code: Option<Bytes>,
-    /// Whether to accept paths on a disk that `/etc/fstab` lists and this machine lacks.
-    pub ignore_fstab: bool,
-    /// This program's build, if it has the command `inspect`, with which the client lists the input. Otherwise the
-    /// coordinator lists it.
-    pub inspector: Option<Build>,
-    /// Whether to run the job again if the last one under its id has failed or was cancelled.
-    pub may_retry: bool,
-}
-
-impl Submission {
-    /// Returns a submission of a built-in program.
-    pub fn new(id: Option<JobId>, spec: JobSpec) -> Submission {
-        Submission { id, spec, code: None, ignore_fstab: false, inspector: None, may_retry: false }
-    }
-
-    /// Draws an id for a job that its user has not named.
-    pub fn new_id() -> JobId {
-        JobId(format!("job-{:012x}", host::random() >> 16))
-    }
-}
-
-/// A job that is in the log.
-pub struct Submitted {
-    pub id: JobId,
-    /// The job's status, if an earlier submission had put it there and this one has started nothing.
-    pub earlier: Option<JobStatus>,
-}
 
 /// Where the leader shows a job, or the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -426,11 +394,6 @@ impl Client {
         connection::secure(socket, &identity, Introduction::default(), patience)
             .inspect_err(|failure| keyring.heed(failure))
     }
-}
-
-fn upload_code(store: &Store, folder: &str, bytes: &Bytes) -> Result<(), Error> {
-    let (store, what) = (cluster::in_use(store), format!("the store {} to take the program", store.url()));
-    outlast_outage(&what, || code::upload(&store, folder, bytes))
 }
 
 /// Repeats a call to storage through an outage of limited length, and says what it is waiting for.
