@@ -194,3 +194,17 @@ def test_a_page_whose_coordinator_comes_back_as_a_standby_links_to_the_leader(cl
     expect(page.locator("#connection")).to_contain_text("standby")
     expect(page.locator("#connection a")).to_have_attribute("href", f"http://127.0.0.1:{leader_port}/")
     take(console, "ERR_CONNECTION|ERR_EMPTY_RESPONSE|status of 503")
+
+
+def test_the_pages_show_the_time_left_until_the_job_ends(cluster, port, visit):
+    cluster.coordinator(port)
+    cluster.workers("ash")
+    cluster.submit("rank", "pagerank", SMALL_GRAPH, *ENDLESS)
+    time_left = re.compile(r"^superstep [\d,]+ of 1,000,000,000, about [1-9][\d,.]* \w.* left$")
+    expect(visit(port, "/").locator(".progress")).to_have_text(time_left)
+    page = visit(port, "/jobs/rank")
+    expect(page.locator(".progress")).to_have_text(time_left)
+
+    lockstep("cancel", "rank", "--store", cluster.store)
+    expect(page.locator("header .badge")).to_have_text("cancelled")
+    expect(page.get_by_text(re.compile("about .* left"))).to_have_count(0)
