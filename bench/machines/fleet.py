@@ -58,16 +58,14 @@ def shared_words(options):
     return [f"--{name.replace('_', '-')}={value}" for name, value in (lists | others).items() if value]
 
 
-def gateways_for(options):
-    """Gives the gateway on --host if there is one, and otherwise all that serve workers."""
-    if options.host in options.gateways:
-        return [options.host]
-    # The first machine has the filer to run, and the driver's verifying to serve.
+def serving_gateways(options):
+    """The first machine has the filer to run, and the driver's verifying to serve, so workers use the others."""
     return options.gateways[1:] or options.gateways
 
 
 def gateway_for(options, number):
-    gateways = gateways_for(options)
+    """Gives the gateway on --host if there is one."""
+    gateways = [options.host] if options.host in options.gateways else serving_gateways(options)
     return gateways[number % len(gateways)]
 
 
