@@ -1,5 +1,6 @@
 //! Values, messages and aggregates as bytes, for the network and for checkpoints.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use crate::Json;
@@ -40,6 +41,13 @@ pub trait Datum: Clone + Default + Send + Sync + 'static {
     /// The same bytes as encoding each in turn.
     fn encode_all(data: &[Self], out: &mut Vec<u8>) {
         data.iter().for_each(|datum| datum.encode(out));
+    }
+
+    /// Returns the bytes that [`Self::encode_all`] appends, without a copy if the data lie in memory that way.
+    fn encoded(data: &[Self]) -> Cow<'_, [u8]> {
+        let mut bytes = Vec::with_capacity(size_of_val(data));
+        Self::encode_all(data, &mut bytes);
+        bytes.into()
     }
 
     /// The same as decoding each in turn.
@@ -93,6 +101,11 @@ macro_rules! numbers {
             #[inline]
             fn encode_all(data: &[Self], out: &mut Vec<u8>) {
                 out.extend_from_slice(bytemuck::cast_slice(data));
+            }
+
+            #[inline]
+            fn encoded(data: &[Self]) -> Cow<'_, [u8]> {
+                Cow::Borrowed(bytemuck::cast_slice(data))
             }
 
             #[inline]

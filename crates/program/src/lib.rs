@@ -214,6 +214,15 @@ pub trait Program: Sized + Send + Sync + 'static {
         Precision::Exact
     }
 
+    /// Lets the engine round small sums more coarsely, within the same [`Self::precision`]. The program promises that a
+    /// vertex uses the sum of its messages only after adding at least this over the number of vertices, which must not change.
+    /// For PageRank with the damping `d`, that is `(1 - d) / d`.
+    // This saves a sixth of PageRank's bytes between 16 machines. It is off because the engine cannot check the
+    // promise. Declare it if the program keeps that promise. See journal/teleport.md.
+    fn teleport(&self) -> f64 {
+        0.0
+    }
+
     /// Lets the engine skip the *sinks*, which are the vertices without out-edges, and the edges that lead to them. The job
     /// must reach the superstep that this returns, and from that one on everything is as if nothing had been skipped.
     ///

@@ -175,6 +175,11 @@ impl Program for PageRank {
         }
     }
 
+    /// Initial ranks are sent before they are scaled.
+    fn teleport(&self) -> f64 {
+        if self.starts_warm { 0.0 } else { (1.0 - self.damping) / self.damping }
+    }
+
     /// A tolerance needs the change of every rank in every update, and the first update checks every initial value.
     fn lumps_sinks_until(&self) -> u64 {
         if self.tolerance > 0.0 || self.starts_warm { 0 } else { self.iterations }

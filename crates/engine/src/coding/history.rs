@@ -1,8 +1,8 @@
 //! Delta coding of a parcel's messages against the last coded message in each slot.
 //!
 //! ```text
-//! coded body   message_bytes  dropped_bits:u8  [gaps between slots]  changes of each field ...  checksum:u32
-//! changes      [ratio:i8]  group ...
+//! coded body   message_bytes  dropped_bits:u8  [bias:u16]  [gaps between slots]  changes of each field ...  checksum:u32
+//! changes      [ratio:i16]  group ...
 //! ```
 //!
 //! This works on encoded messages, so it serves any type whose messages all have one length. A message is cut into
@@ -23,8 +23,8 @@ use multiversion::multiversion;
 
 use super::offsets::{put_offsets, take_offsets};
 use super::packing::{GROUP, put_group, take_group};
-use super::prediction::{TREND_BITS, fit_ratio, predict, trend_of};
-use super::rounding::round;
+use super::prediction::Predictor;
+use super::rounding::Quantiser;
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 
 const FIELD_BYTES: usize = 8;
@@ -72,11 +72,11 @@ impl History {
         filled: Filled,
         messages: &[u8],
         message_bytes: usize,
-        dropped_bits: u32,
+        quantiser: Quantiser,
         out: &mut Vec<u8>,
     ) {
         put_count(out, message_bytes as u64);
-        out.push(dropped_bits as u8);
+        quantiser.put(out);
         put_slots(filled.listed, out);
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
@@ -92,17 +92,14 @@ impl History {
             };
             let sum = match lasts.as_mut().and_then(Iterator::next) {
                 Some(last) if is_first => {
-                    let rounded =
-                        |field: &Field| round(u64::from_le_bytes(*field), dropped_bits) << dropped_bits;
+                    let rounded = |field: &Field| quantiser.step_of(*field) << quantiser.dropped_bits;
                     at_slots(last, filled.listed, |last| {
                         last.iter_mut().zip(fields).for_each(|(last, field)| *last = rounded(field))
                     });
-                    put_offsets(fields, dropped_bits, out)
+                    put_offsets(fields, quantiser, out)
                 }
-                Some(last) => {
-                    at_slots(last, filled.listed, |last| put_changes(fields, dropped_bits, last, out))
-                }
-                None => put_offsets(fields, dropped_bits, out),
+                Some(last) => at_slots(last, filled.listed, |last| put_changes(fields, quantiser, last, out)),
+                None => put_offsets(fields, quantiser, out),
             };
             checksum = add_to_checksum(checksum, sum);
         }
@@ -118,14 +115,11 @@ impl History {
         most_message_bytes: usize,
         plain: &'a mut Vec<u8>,
     ) -> Option<&'a [u8]> {
-        let (message_bytes, dropped_bits) =
-            (take_count(&mut body)? as usize, u32::from(u8::decode(&mut body)?));
-        if !(1..=most_message_bytes).contains(&message_bytes)
-            || !(1..=slots).contains(&entries)
-            || dropped_bits >= 64
-        {
+        let (message_bytes, quantiser) = (take_count(&mut body)? as usize, Quantiser::take(&mut body)?);
+        if !(1..=most_message_bytes).contains(&message_bytes) || !(1..=slots).contains(&entries) {
             return None;
         }
+        let dropped_bits = quantiser.dropped_bits;
         let listed = if entries < slots { take_slots(&mut body, entries, slots)? } else { Vec::new() };
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
@@ -137,21 +131,22 @@ impl History {
         if body != checksum.to_le_bytes() {
             return None;
         }
-        let without_trend = |field: &u64| field >> dropped_bits << dropped_bits;
         if listed.is_empty() && message_bytes == FIELD_BYTES {
-            if dropped_bits < TREND_BITS {
+            if dropped_bits == 0 {
                 return Some(bytemuck::cast_slice(&self.fields));
             }
             plain.resize(plain.len().max(slots * FIELD_BYTES), 0);
-            let messages = plain.as_chunks_mut().0.iter_mut().zip(&self.fields);
-            messages.for_each(|(message, field)| *message = without_trend(field).to_le_bytes());
+            dequantise(quantiser, &self.fields, plain.as_chunks_mut().0);
             return Some(&plain[..slots * FIELD_BYTES]);
         }
         plain.clear();
         u32::encode_all(&listed, plain);
         for slot in (0..entries).map(|entry| listed.get(entry).map_or(entry, |&slot| slot as usize)) {
             let end = plain.len() + message_bytes;
-            self.fields[slot..].iter().step_by(slots).for_each(|field| without_trend(field).encode(plain));
+            self.fields[slot..]
+                .iter()
+                .step_by(slots)
+                .for_each(|field| plain.extend(quantiser.field_at(field >> dropped_bits)));
             plain.truncate(end);
         }
         Some(plain)
@@ -213,13 +208,13 @@ fn take_slots(input: &mut &[u8], entries: usize, slots: usize) -> Option<Vec<u32
 
 /// Appends the changes from `last` to the rounded `fields`, which take their place. Returns the sum of those.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
-fn put_changes(fields: &[Field], dropped_bits: u32, last: &mut [u64], out: &mut Vec<u8>) -> u64 {
-    let change_of = |field: &Field, last: u64| {
-        round(u64::from_le_bytes(*field), dropped_bits).wrapping_sub(last >> dropped_bits)
-    };
+fn put_changes(fields: &[Field], quantiser: Quantiser, last: &mut [u64], out: &mut Vec<u8>) -> u64 {
+    let (dropped_bits, predictor) = (quantiser.dropped_bits, Predictor::within(quantiser.dropped_bits));
+    let change_of =
+        move |field: &Field, last: u64| quantiser.step_of(*field).wrapping_sub(last >> dropped_bits);
     let (mut sum, mut ratio) = (0u64, 0);
-    if dropped_bits >= TREND_BITS {
-        ratio = fit_ratio(last.len(), |slot| (last[slot], change_of(&fields[slot], last[slot])));
+    if let Some(predictor) = predictor {
+        ratio = predictor.fit_ratio(last.len(), |slot| (last[slot], change_of(&fields[slot], last[slot])));
         ratio.encode(out);
     }
     for (fields, last) in fields.chunks(GROUP).zip(last.chunks_mut(GROUP)) {
@@ -227,9 +222,9 @@ fn put_changes(fields: &[Field], dropped_bits: u32, last: &mut [u64], out: &mut 
         let mut residuals = [0; GROUP];
         for ((residual, field), last) in residuals.iter_mut().zip(fields).zip(last) {
             let change = change_of(field, *last);
-            let error = change.wrapping_sub(if ratio == 0 { 0 } else { predict(*last, ratio) }).cast_signed();
+            let error = change.wrapping_sub(predictor.map_or(0, |it| it.predict(*last, ratio))).cast_signed();
             *residual = (error << 1 ^ error >> 63).cast_unsigned();
-            sum = sum.wrapping_add(advance(last, change, dropped_bits));
+            sum = sum.wrapping_add(advance(last, change, dropped_bits, predictor));
         }
         put_group(&residuals, fields.len(), out);
     }
@@ -239,31 +234,40 @@ fn put_changes(fields: &[Field], dropped_bits: u32, last: &mut [u64], out: &mut 
 /// Applies to `last` what [`put_changes`] wrote, and returns the same sum.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
 fn take_changes(input: &mut &[u8], dropped_bits: u32, last: &mut [u64]) -> Option<u64> {
-    let ratio = if dropped_bits >= TREND_BITS { i8::decode(input)? } else { 0 };
+    let predictor = Predictor::within(dropped_bits);
+    let ratio = if predictor.is_some() { i16::decode(input)? } else { 0 };
     let (mut sum, mut residuals) = (0u64, [0; GROUP]);
     for last in last.chunks_mut(GROUP) {
         prefetch_all(last, STREAM_AHEAD_BYTES);
         take_group(input, last.len(), &mut residuals)?;
         for (last, residual) in last.iter_mut().zip(&residuals) {
             let error = residual >> 1 ^ (residual & 1).wrapping_neg();
-            let change = error.wrapping_add(if ratio == 0 { 0 } else { predict(*last, ratio) });
-            sum = sum.wrapping_add(advance(last, change, dropped_bits));
+            let change = error.wrapping_add(predictor.map_or(0, |it| it.predict(*last, ratio)));
+            sum = sum.wrapping_add(advance(last, change, dropped_bits, predictor));
         }
     }
     Some(sum)
 }
 
-/// Applies a `change` to a slot's history, and returns the slot's new field.
+/// Applies a `change` to a slot's history, and returns that history without its trend.
 #[inline(always)]
-fn advance(last: &mut u64, change: u64, dropped_bits: u32) -> u64 {
+fn advance(last: &mut u64, change: u64, dropped_bits: u32, predictor: Option<Predictor>) -> u64 {
     let field = (*last >> dropped_bits).wrapping_add(change) << dropped_bits;
-    *last = if dropped_bits >= TREND_BITS { field | trend_of(change) } else { field };
+    *last = field | predictor.map_or(0, |it| it.trend_of(change));
     field
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn dequantise(quantiser: Quantiser, histories: &[u64], fields: &mut [Field]) {
+    for (field, history) in fields.iter_mut().zip(histories) {
+        *field = quantiser.field_at(history >> quantiser.dropped_bits);
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::coding::rounding::round;
 
     const SLOTS: usize = 100;
 
@@ -287,7 +291,7 @@ mod tests {
                 Vec::from_iter((turn as u32..SLOTS as u32).step_by(turn + 1).filter(|_| turn % 3 > 0));
             let filled = Filled { slots: SLOTS, listed: &listed };
             let (messages, mut body) = (noise(turn, filled.entries() * message_bytes), Vec::new());
-            sender.encode(filled, &messages, message_bytes, 0, &mut body);
+            sender.encode(filled, &messages, message_bytes, Quantiser::default(), &mut body);
             let plain = receiver.decode(&body, (filled.entries(), SLOTS), 24, &mut scratch).unwrap();
             assert_eq!(plain, [bytemuck::cast_slice(&listed), &messages[..]].concat(), "turn {turn}");
         }
@@ -304,7 +308,13 @@ mod tests {
                     (Filled { slots: SLOTS, listed: &listed }, dropped_in(turn), Vec::new());
                 let sums =
                     Vec::from_iter((0..filled.entries()).map(|slot| (1.5 + error_in(turn, slot)).to_bits()));
-                sender.encode(filled, bytemuck::cast_slice(&sums), 8, dropped, &mut body);
+                sender.encode(
+                    filled,
+                    bytemuck::cast_slice(&sums),
+                    8,
+                    Quantiser::new(dropped, 0.0),
+                    &mut body,
+                );
                 let rounded = Vec::from_iter(sums.iter().map(|&sum| round(sum, dropped) << dropped));
                 let plain = receiver.decode(&body, (filled.entries(), SLOTS), 8, &mut scratch);
                 assert_eq!(
@@ -333,7 +343,7 @@ mod tests {
         let (mut sender, all) = (History::default(), Filled { slots: SLOTS, listed: &[] });
         let bodies = [1, 2, 3].map(|turn| {
             let mut body = Vec::new();
-            sender.encode(all, &noise(turn, SLOTS * 8), 8, 0, &mut body);
+            sender.encode(all, &noise(turn, SLOTS * 8), 8, Quantiser::default(), &mut body);
             body
         });
         let decodes = |turns: &[usize]| {
@@ -353,7 +363,7 @@ mod tests {
             Filled { slots: SLOTS, listed: &listed },
             &noise(0, 50 * 9),
             9,
-            0,
+            Quantiser::default(),
             &mut body,
         );
         let decode =

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 
 pub use self::history::history_bytes;
 pub(crate) use self::history::{Filled, History};
-use self::rounding::{ErrorBudget, MESSAGES_PART, can_round};
+use self::rounding::{ErrorBudget, MESSAGES_PART, Quantiser, TELEPORT_PART, can_round_all};
 use crate::{Error, Result};
 
 /// Coding a value and decoding it takes about as long as sending its saved bytes at 2 GB/s. Links within a machine are
@@ -73,6 +73,8 @@ pub(crate) struct Policy {
     when: Compress,
     with_history: bool,
     pub budget: Option<ErrorBudget>,
+    /// This is the absolute error that the sums of all vertices may have in a superstep. They share it evenly.
+    absolute_error: f64,
     /// How many supersteps in a row have found the links slow. It stays at [`SLOW_SUPERSTEPS`] once it is there.
     slow_supersteps: u32,
 }
@@ -83,23 +85,31 @@ impl Policy {
         Compression { when, may_round, with_history }: Compression,
     ) -> Policy {
         let sums_floats = TypeId::of::<P::Combiner>() == TypeId::of::<Sum<f64>>();
+        let teleport = Some(program.teleport()).filter(|&teleport| teleport > 0.0);
         let budget = match program.precision() {
             Precision::NonNegative { relative_error } if may_round && sums_floats => Some(ErrorBudget {
                 relative_error,
-                part: MESSAGES_PART,
+                part: MESSAGES_PART - teleport.map_or(0.0, |_| TELEPORT_PART),
                 supersteps: program.supersteps(),
                 roundings: 1,
             }),
             _ => None,
         };
-        Policy { when, with_history, budget, slow_supersteps: 0 }
+        let absolute_error = budget
+            .zip(teleport)
+            .map_or(0.0, |(budget, teleport)| budget.relative_error.ln_1p() * TELEPORT_PART * teleport);
+        Policy { when, with_history, budget, absolute_error, slow_supersteps: 0 }
     }
 
-    pub fn encoder<'a>(&self, routes: &'a Routes, own: Rank, superstep: u64) -> Encoder<'a> {
+    /// The graph has so many `vertices`.
+    pub fn encoder<'a>(&self, routes: &'a Routes, own: Rank, superstep: u64, vertices: u64) -> Encoder<'a> {
         // A sum is rounded on each link that is coded. `auto` codes none within a row that is one of several machines.
         let codes_rows = self.when == Compress::Always || !routes.has_a_row_for_each_machine();
         let roundings = if routes.exchange() == Exchange::Relayed && codes_rows { 2 } else { 1 };
         let budget = self.budget.map(|budget| ErrorBudget { roundings, ..budget });
+        // A vertex's messages come in one sum from each row at most, and those are made of one from each member.
+        let error_among =
+            |sums: usize| self.absolute_error / (vertices as f64 * f64::from(roundings) * sums as f64);
         Encoder {
             routes,
             own,
@@ -108,6 +118,8 @@ impl Policy {
             // With several machines, it is the links between them that the supersteps have timed.
             is_machine_slow: self.slow_supersteps == SLOW_SUPERSTEPS && routes.is_one_machine(),
             dropped_bits: budget.map_or(0, |budget| budget.dropped_bits(superstep)),
+            error_along: error_among(routes.members() - 1),
+            error_across: error_among(routes.rows() - 1),
         }
     }
 
@@ -144,10 +156,13 @@ pub(crate) struct Encoder<'a> {
     with_history: bool,
     is_machine_slow: bool,
     dropped_bits: u32,
+    /// These are the absolute errors that one sum may get within a row, and between rows.
+    error_along: f64,
+    error_across: f64,
 }
 
 /// The first byte of a parcel's body.
-const PLAIN: u8 = 0;
+pub(crate) const PLAIN: u8 = 0;
 const CODED: u8 = 1;
 const CODED_ALONE: u8 = 2;
 
@@ -161,12 +176,44 @@ impl Encoder<'_> {
         messages: &[M],
         out: &mut Vec<u8>,
     ) -> Result<()> {
-        if self.codes_for(to) {
-            let mut encoded = Vec::new();
-            M::encode_all(messages, &mut encoded);
-            if self.try_coding(&mut state.0.lock(), filled, &encoded, history_bytes(size_of::<M>()), out)? {
-                return Ok(());
-            }
+        let is_along = self.routes.row_of(to) == self.routes.row_of(self.own);
+        let absolute_error = if is_along { self.error_along } else { self.error_across };
+        self.put(self.codes_for(to).then_some(absolute_error), state, filled, messages, out)
+    }
+
+    /// Appends a body that all members read. It is coded if any link is. A vertex may receive any number of its
+    /// `messages`, so they get no absolute error.
+    pub fn put_body_for_all<M: Datum>(
+        &self,
+        state: &SenderState,
+        filled: Filled,
+        messages: &[M],
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        let is_coded = (0..self.routes.members() as u32).any(|to| self.codes_for(Rank(to)));
+        self.put(is_coded.then_some(0.0), state, filled, messages, out)
+    }
+
+    /// Without an `absolute_error` the body is plain.
+    fn put<M: Datum>(
+        &self,
+        absolute_error: Option<f64>,
+        state: &SenderState,
+        filled: Filled,
+        messages: &[M],
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        if let Some(error) = absolute_error
+            && self.try_coding(
+                &mut state.0.lock(),
+                filled,
+                &M::encoded(messages),
+                history_bytes(size_of::<M>()),
+                error,
+                out,
+            )?
+        {
+            return Ok(());
         }
         out.push(PLAIN);
         u32::encode_all(filled.listed, out);
@@ -185,6 +232,7 @@ impl Encoder<'_> {
         filled: Filled,
         messages: &[u8],
         most_message_bytes: usize,
+        absolute_error: f64,
         out: &mut Vec<u8>,
     ) -> Result<bool> {
         if let Some(left) = sent.plain_parcels_left.checked_sub(1) {
@@ -198,14 +246,15 @@ impl Encoder<'_> {
         {
             return Ok(false);
         }
-        let (start, dropped_bits) = (out.len(), self.dropped_bits_for(messages)?);
+        let (start, quantiser) =
+            (out.len(), Quantiser::new(self.dropped_bits_for(messages)?, absolute_error));
         let (kind, history) = if self.with_history {
             (CODED, &mut sent.history)
         } else {
             (CODED_ALONE, &mut History::forgetful())
         };
         out.push(kind);
-        history.encode(filled, messages, message_bytes, dropped_bits, out);
+        history.encode(filled, messages, message_bytes, quantiser, out);
         let plain_bytes = size_of_val(filled.listed) + messages.len();
         let has_paid = out.len() - start <= plain_bytes - plain_bytes / LEAST_SAVING;
         // A plain parcel is not rounded, and a rollback forgets which ones rest. So where sums are rounded, resting
@@ -218,7 +267,7 @@ impl Encoder<'_> {
     /// A parcel with any sum that cannot be rounded within the bound keeps all its bits.
     fn dropped_bits_for(&self, messages: &[u8]) -> Result<u32> {
         let sums = messages.as_chunks().0.iter().map(|&bytes| f64::from_le_bytes(bytes));
-        if self.dropped_bits == 0 || sums.clone().fold(true, |all, sum| all & can_round(sum.to_bits())) {
+        if self.dropped_bits == 0 || can_round_all(messages.as_chunks().0) {
             return Ok(self.dropped_bits);
         }
         match sums.into_iter().find(|&sum| sum < 0.0) {
@@ -278,7 +327,7 @@ mod tests {
 
     fn coded_links(policy: &Policy, machines: [u32; 3]) -> [bool; 3] {
         let routes = Routes::new(machines.into(), 1);
-        [0, 1, 2].map(|to| policy.encoder(&routes, Rank(0), 0).codes_for(Rank(to)))
+        [0, 1, 2].map(|to| policy.encoder(&routes, Rank(0), 0, 1).codes_for(Rank(to)))
     }
 
     #[test]
@@ -313,13 +362,13 @@ mod tests {
             let mut policy = Policy::new(&program, Compression { when, may_round: true, with_history: true });
             policy.slow_supersteps = SLOW_SUPERSTEPS;
             let routes = Routes::new(machines.into(), rows);
-            let codes = |from, to| u32::from(policy.encoder(&routes, from, 0).codes_for(to));
+            let codes = |from, to| u32::from(policy.encoder(&routes, from, 0, 1).codes_for(to));
             let coded_links =
                 |(from, to)| codes(from, routes.relay(from, to)) + codes(routes.relay(from, to), to);
             let roundings = (0..16).map(|pair| coded_links((Rank(pair / 4), Rank(pair % 4)))).max().unwrap();
             let allowed = ErrorBudget { roundings, ..policy.budget.unwrap() }.dropped_bits(0);
             assert_eq!(
-                policy.encoder(&routes, Rank(0), 0).dropped_bits,
+                policy.encoder(&routes, Rank(0), 0, 1).dropped_bits,
                 allowed,
                 "{machines:?} in {rows} rows"
             );
@@ -333,7 +382,7 @@ mod tests {
             Policy::new(&program, Compression { when: Compress::Auto, may_round: true, with_history: true });
         let (routes, state) = (Routes::new([0, 1].into(), 1), SenderState::default());
         for superstep in 0..5 {
-            let (encoder, mut body) = (policy.encoder(&routes, Rank(0), superstep), Vec::new());
+            let (encoder, mut body) = (policy.encoder(&routes, Rank(0), superstep, 1), Vec::new());
             let sum = 0.1 + superstep as f64;
             encoder.put_body(Rank(1), &state, Filled { slots: 1, listed: &[] }, &[sum], &mut body).unwrap();
             assert_eq!(body[0], CODED, "in superstep {superstep}");
@@ -347,7 +396,7 @@ mod tests {
         let mut is_coded = |seed: u64| {
             let messages =
                 Vec::from_iter((0..64u8).map(|slot| xxhash_rust::xxh3::xxh3_64_with_seed(&[slot], seed)));
-            let (encoder, mut body) = (auto().encoder(&routes, Rank(0), 0), Vec::new());
+            let (encoder, mut body) = (auto().encoder(&routes, Rank(0), 0, 1), Vec::new());
             encoder
                 .put_body(Rank(1), &state, Filled { slots: 64, listed: &[] }, &messages, &mut body)
                 .unwrap();

@@ -11,18 +11,18 @@ use lockstep_graph::bytes::{put_count, take_count};
 use multiversion::multiversion;
 
 use super::packing::{GROUP, put_group, take_group};
-use super::rounding::round;
+use super::rounding::Quantiser;
 
 /// Appends the rounded `fields`, and returns their sum.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
-pub fn put_offsets(fields: &[[u8; 8]], dropped_bits: u32, out: &mut Vec<u8>) -> u64 {
+pub fn put_offsets(fields: &[[u8; 8]], quantiser: Quantiser, out: &mut Vec<u8>) -> u64 {
     let mut sum = 0u64;
     for fields in fields.chunks(GROUP) {
         let mut group = [0; GROUP];
         let offsets = &mut group[..fields.len()];
         for (offset, field) in offsets.iter_mut().zip(fields) {
-            *offset = round(u64::from_le_bytes(*field), dropped_bits);
-            sum = sum.wrapping_add(*offset << dropped_bits);
+            *offset = quantiser.step_of(*field);
+            sum = sum.wrapping_add(*offset << quantiser.dropped_bits);
         }
         let least = offsets.iter().fold(u64::MAX, |least, &number| least.min(number));
         offsets.iter_mut().for_each(|offset| *offset -= least);

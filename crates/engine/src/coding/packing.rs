@@ -1,14 +1,15 @@
-//! Bit packing in groups of 32 numbers, each group at the width of its largest number or in a Rice code.
+//! Bit packing in groups of 32 numbers, each group at the width of its largest number or in an exponential Golomb code.
 //!
 //! ```text
 //! group     code:u8                    numbers    every number
 //!         | REPEATS|code:u8  mask:u32  numbers    only those that differ from the one before, as the mask says
 //! numbers   number ...                            each in `code` bits
-//!         | quotients  remainder ...              if `code` is RICE + the bits of a remainder
+//!         | prefix ...  suffix ...                if `code` is GOLOMB + the code's order
 //! ```
 //!
-//! A Rice code gives each number its own length, so that a group's largest does not widen the rest. The quotients are in
-//! unary, and the remainders are so wide that all quotients fit in one word.
+//! An exponential Golomb code of order `k` gives each number its own length, so that a group's largest does not widen the rest.
+//! A number's suffix is all but the leading bit of `number + 2^k`, and its prefix says in unary how much longer than `k` that is.
+//! The prefixes come first, and the order is so high that 16 of them fit in one word. So no number waits for the one before it to be decoded.
 //!
 //! The mask is for real crawls. Neighbouring pages of a site often have the same in-links, so half of a crawl's
 //! values can equal the one before them.
@@ -20,16 +21,57 @@ pub const GROUP: usize = 32;
 pub type Group = [u64; GROUP];
 
 const REPEATS: u8 = 0x80;
-const RICE: usize = 65;
+const GOLOMB: usize = 65;
 
-/// A Rice code saves about one bit a number. Narrower numbers than this are quicker to send than to code so.
-const LEAST_RICE_WIDTH: usize = 12;
+/// So many prefixes of a Golomb code are read as one word.
+const WORD_PREFIXES: usize = 16;
+/// Wider numbers are beyond [`floor_log2`].
+const MOST_GOLOMB_WIDTH: usize = 51;
 
 /// A number of up to this many bits lies within one word that starts at a whole byte. Wider ones are stored in 64.
 const MOST_PACKED_BITS: usize = 56;
 
-/// Has room for a group's numbers, and for a whole word to be read or written at the last of them.
+/// This has room for a group's numbers, and for a whole word to be read or written at the last of them.
 type Buffer = [u8; 8 * GROUP + 8];
+
+/// Fills a buffer with numbers of up to [`MOST_PACKED_BITS`].
+struct BitWriter<'a> {
+    buffer: &'a mut Buffer,
+    /// This holds the bits of the last byte, which are fewer than eight.
+    pending: u64,
+    bits: usize,
+}
+
+impl BitWriter<'_> {
+    /// Appends to `out` the bits that `write` puts.
+    #[inline(always)]
+    fn append(out: &mut Vec<u8>, write: impl FnOnce(&mut BitWriter)) {
+        let start = out.len();
+        out.extend_from_slice(&[0; size_of::<Buffer>()]);
+        let buffer = out.last_chunk_mut().expect("it has just been added");
+        let mut writer = BitWriter { buffer, pending: 0, bits: 0 };
+        write(&mut writer);
+        let bytes = writer.bits.div_ceil(8);
+        out.truncate(start + bytes);
+    }
+
+    /// The `number` must fit in that `width`.
+    #[inline(always)]
+    fn put(&mut self, number: u64, width: usize) {
+        let (start, taken) = (self.bits / 8 % (8 * GROUP), self.bits % 8);
+        self.pending |= number << taken;
+        self.buffer[start..start + 8].copy_from_slice(&self.pending.to_le_bytes());
+        self.pending >>= (taken + width) & 56;
+        self.bits += width;
+    }
+}
+
+/// Returns at least [`MOST_PACKED_BITS`] from this `bit` on.
+#[inline(always)]
+fn word_at(buffer: &Buffer, bit: usize) -> u64 {
+    let start = bit / 8 % (8 * GROUP);
+    u64::from_le_bytes(buffer[start..start + 8].try_into().expect("a word has eight bytes")) >> (bit % 8)
+}
 
 /// Appends the first `count` of the `numbers`, which is at least one. The others must be 0.
 #[inline(always)]
@@ -61,54 +103,136 @@ pub fn put_group(numbers: &Group, count: usize, out: &mut Vec<u8>) {
 /// Appends the first `count` of the `numbers`, whose largest has this `width`, and returns their code.
 #[inline(always)]
 fn put_numbers(numbers: &Group, count: usize, width: usize, out: &mut Vec<u8>) -> u8 {
-    let (code, width) = match remainder_bits(numbers, count, width) {
-        None => (width, width),
-        Some(low_bits) => {
-            let (mut quotients, mut end) = (0u64, 0);
-            for number in &numbers[..count] {
-                end += (number >> low_bits) as usize + 1;
-                quotients |= 1 << ((end - 1) % 64);
-            }
-            out.extend_from_slice(&quotients.to_le_bytes());
-            out.truncate(out.len() - (64 - end) / 8);
-            (RICE + low_bits, low_bits)
+    if let Some((order, suffix_widths)) = golomb_code(numbers, count, width) {
+        // The loops over a whole group are unrolled.
+        match count {
+            GROUP => put_golomb(numbers, order, &suffix_widths, out),
+            _ => put_golomb(&numbers[..count], order, &suffix_widths[..count], out),
         }
-    };
-    put_bits(&numbers[..count], width, out);
-    code as u8
+        return (GOLOMB as u64 + order) as u8;
+    }
+    match width {
+        64 => out.extend_from_slice(bytemuck::cast_slice(&numbers[..count])),
+        _ => BitWriter::append(
+            out,
+            #[inline(always)]
+            |writer| numbers[..count].iter().for_each(|&number| writer.put(number, width)),
+        ),
+    }
+    width as u8
 }
 
-/// Returns the width of the remainders, if a Rice code is the shorter one.
+/// Returns the order of a Golomb code and the width of each suffix, if that code is the shorter one.
 #[inline(always)]
-fn remainder_bits(numbers: &Group, count: usize, width: usize) -> Option<usize> {
-    if !(LEAST_RICE_WIDTH..=MOST_PACKED_BITS).contains(&width) {
+fn golomb_code(numbers: &Group, count: usize, width: usize) -> Option<(u64, Group)> {
+    if !(2..=MOST_GOLOMB_WIDTH).contains(&width) {
         return None;
     }
-    let sum = |low_bits: usize| numbers.iter().map(|number| number >> low_bits).sum::<u64>() as usize;
-    // The quotients then add up to less than 64, or to less than 32 with one bit more.
-    let low_bits = (sum(0).ilog2() - count.ilog2()) as usize;
-    let low_bits = low_bits + usize::from(count + sum(low_bits) > 64);
-    (count * low_bits + (count + sum(low_bits)).next_multiple_of(8) < count * width).then_some(low_bits)
+    // The best order is about the mean of the numbers' logarithms.
+    let logarithms: u64 = numbers.iter().map(|number| floor_log2(number | 1)).sum();
+    let (mut order, mut widths) =
+        (u64::from((logarithms as u32 + count as u32 / 2) / count as u32), [0; GROUP]);
+    loop {
+        let (mut all_excess, mut most_excess) = (0, 0);
+        for (widths, numbers) in
+            widths.chunks_exact_mut(WORD_PREFIXES).zip(numbers.chunks_exact(WORD_PREFIXES))
+        {
+            let mut excess = 0;
+            for (width, number) in widths.iter_mut().zip(numbers) {
+                *width = floor_log2(number + (1 << order));
+                excess += (*width - order) as usize;
+            }
+            (all_excess, most_excess) = (all_excess + excess, most_excess.max(excess));
+        }
+        if WORD_PREFIXES + most_excess <= MOST_PACKED_BITS {
+            return (count * (order as usize + 1) + 2 * all_excess < count * width)
+                .then_some((order, widths));
+        }
+        order += 1;
+    }
+}
+
+/// The `number` must be from 1 to below 2^52. Unlike counting its leading zeros, this way has a vector form.
+#[inline(always)]
+fn floor_log2(number: u64) -> u64 {
+    const INTEGERS: f64 = (1u64 << 52) as f64;
+    ((f64::from_bits(INTEGERS.to_bits() | number) - INTEGERS).to_bits() >> 52) - 1023
+}
+
+#[inline(always)]
+fn put_golomb(numbers: &[u64], order: u64, suffix_widths: &[u64], out: &mut Vec<u8>) {
+    let (mut suffixes, mut prefix_widths) = ([0; GROUP], [0; GROUP]);
+    for (nth, (number, width)) in numbers.iter().zip(suffix_widths).enumerate().take(GROUP) {
+        (suffixes[nth], prefix_widths[nth]) =
+            ((number + (1 << order)) ^ 1 << (width % 64), width + 1 - order);
+    }
+    BitWriter::append(
+        out,
+        #[inline(always)]
+        |writer| {
+            for widths in prefix_widths[..numbers.len()].chunks(WORD_PREFIXES) {
+                let (mut prefixes, mut last) = (0, 1u64);
+                for width in widths {
+                    last <<= width % 64;
+                    prefixes |= last;
+                }
+                writer.put(prefixes >> 1, last.trailing_zeros() as usize);
+            }
+            suffixes
+                .iter()
+                .zip(suffix_widths)
+                .for_each(|(&suffix, &width)| writer.put(suffix, width as usize));
+        },
+    );
+}
+
+/// Returns how many bits the `numbers` took.
+#[inline(always)]
+fn take_golomb(buffer: &Buffer, order: usize, numbers: &mut [u64]) -> Option<usize> {
+    let (mut widths, mut bit) = ([0; GROUP], 0);
+    for widths in widths[..numbers.len()].chunks_mut(WORD_PREFIXES) {
+        let (mut prefixes, mut end) = (word_at(buffer, bit), 0);
+        for width in widths {
+            let one = prefixes.trailing_zeros() as usize;
+            (*width, end) = ((order + one).wrapping_sub(end) % 64, one + 1);
+            prefixes &= prefixes.wrapping_sub(1);
+        }
+        bit += Some(end).filter(|&end| end <= MOST_PACKED_BITS)?;
+    }
+    for (number, width) in numbers.iter_mut().zip(&widths) {
+        (*number, bit) = (word_at(buffer, bit), bit + width);
+    }
+    for (number, &width) in numbers.iter_mut().zip(&widths) {
+        *number = (*number & ((1 << width) - 1) | 1 << width).wrapping_sub(1 << order);
+    }
+    Some(bit)
 }
 
 #[inline(always)]
 fn take_numbers(input: &mut &[u8], code: usize, numbers: &mut [u64]) -> Option<()> {
-    let Some(low_bits) = code.checked_sub(RICE) else { return take_bits(input, code, numbers) };
-    let padded = || input.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-    let mut unary = input.first_chunk().map_or_else(padded, |&word| u64::from_le_bytes(word));
-    let (mut quotients, mut end) = ([0; GROUP], 0);
-    for quotient in &mut quotients[..numbers.len()] {
-        let one = unary.trailing_zeros();
-        (*quotient, end) = (one.wrapping_sub(end), one + 1);
-        unary &= unary.wrapping_sub(1);
-    }
-    take_bytes(input, end.div_ceil(8) as usize).filter(|_| end <= u64::BITS)?;
-    take_bits(input, low_bits, numbers)?;
-    numbers
-        .iter_mut()
-        .zip(&quotients)
-        .for_each(|(number, &quotient)| *number |= u64::from(quotient) << low_bits);
-    Some(())
+    let (rest, mut padded) = (*input, None);
+    // Whole words are read, so only the last groups of an input are copied, to where there is room behind them.
+    let buffer: &Buffer = rest.first_chunk().unwrap_or_else(|| {
+        let buffer: &mut Buffer = padded.insert([0; _]);
+        buffer[..rest.len()].copy_from_slice(rest);
+        buffer
+    });
+    let bits = match code {
+        GOLOMB.. if numbers.len() == GROUP => take_golomb(buffer, code - GOLOMB, &mut numbers[..GROUP])?,
+        GOLOMB.. => take_golomb(buffer, code - GOLOMB, numbers)?,
+        0 => {
+            numbers.fill(0);
+            0
+        }
+        width @ (..=MOST_PACKED_BITS | 64) => {
+            for (nth, number) in numbers.iter_mut().enumerate() {
+                *number = word_at(buffer, nth * width) & u64::MAX >> (64 - width);
+            }
+            numbers.len() * width
+        }
+        _ => return None,
+    };
+    take_bytes(input, bits.div_ceil(8)).map(drop)
 }
 
 /// Fills the first `count` of the `numbers`. Returns `None` if the `input` does not start with such a group.
@@ -128,55 +252,6 @@ pub fn take_group(input: &mut &[u8], count: usize, numbers: &mut Group) -> Optio
     for (nth, number) in numbers.iter_mut().enumerate() {
         seen += (mask >> nth & 1) as usize;
         *number = kept[(seen - 1) % GROUP];
-    }
-    Some(())
-}
-
-/// Appends the low `width` bits of each number.
-#[inline(always)]
-fn put_bits(numbers: &[u64], width: usize, out: &mut Vec<u8>) {
-    match width {
-        0 => {}
-        64 => out.extend_from_slice(bytemuck::cast_slice(numbers)),
-        _ => {
-            let mut buffer: Buffer = [0; _];
-            // `pending` holds the bits of the byte at `start` that are already taken, which are fewer than eight.
-            let (mut pending, mut bits) = (0, 0);
-            for &number in numbers {
-                let (start, end) = (bits / 8 % (8 * GROUP), bits % 8 + width);
-                pending |= (number & ((1 << width) - 1)) << (bits % 8);
-                buffer[start..start + 8].copy_from_slice(&pending.to_le_bytes());
-                pending >>= end / 8 * 8;
-                bits += width;
-            }
-            out.extend_from_slice(&buffer[..bits.div_ceil(8)]);
-        }
-    }
-}
-
-#[inline(always)]
-fn take_bits(input: &mut &[u8], width: usize, numbers: &mut [u64]) -> Option<()> {
-    let ones = match width {
-        0 => {
-            numbers.fill(0);
-            return Some(());
-        }
-        1..=MOST_PACKED_BITS => (1 << width) - 1,
-        64 => u64::MAX,
-        _ => return None,
-    };
-    let (rest, mut padded) = (*input, None);
-    let packed = take_bytes(input, (numbers.len() * width).div_ceil(8))?;
-    // Whole words are read, so only the last groups of an input are copied, to where there is room behind them.
-    let buffer: &Buffer = rest.first_chunk().unwrap_or_else(|| {
-        let buffer: &mut Buffer = padded.insert([0; _]);
-        buffer[..packed.len()].copy_from_slice(packed);
-        buffer
-    });
-    for (nth, number) in numbers.iter_mut().enumerate() {
-        let start = nth * width / 8 % (8 * GROUP);
-        let word = buffer[start..start + 8].try_into().expect("a word has eight bytes");
-        *number = u64::from_le_bytes(word) >> (nth * width % 8) & ones;
     }
     Some(())
 }
@@ -213,8 +288,8 @@ mod tests {
 
     #[test]
     fn a_few_large_numbers_do_not_widen_their_group_and_it_reads_back() {
-        for (width, count) in (LEAST_RICE_WIDTH..=MOST_PACKED_BITS)
-            .flat_map(|width| (1..=GROUP).map(move |count| (width, count)))
+        for (width, count) in
+            (12..=MOST_GOLOMB_WIDTH).flat_map(|width| (1..=GROUP).map(move |count| (width, count)))
         {
             let number = |nth: usize| {
                 (!(nth as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - width)) >> (nth % 16).min(4)

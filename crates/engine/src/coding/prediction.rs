@@ -3,68 +3,100 @@
 //! As an iteration converges, each change approaches a constant multiple of the one before. The sender estimates that
 //! *ratio* for each parcel and sends it along, and only the error of the prediction is packed.
 //!
-//! This takes no memory. The last change is kept as a *trend*, a float of 12 bits, in the low bits that rounding has
+//! This takes no memory. The last change is kept as a *trend*, a short float, in the low bits that rounding has
 //! freed in the history. So values that are not rounded are not predicted.
 //!
 //! Invariant: both ends compute the same prediction from the same bits, because each step is one IEEE operation on finite
 //! numbers. A poor prediction costs bytes and nothing else.
 
-/// A trend has a sign, six bits of exponent, and five of mantissa.
-pub const TREND_BITS: u32 = 12;
+use std::ops::RangeInclusive;
 
-const SIGN: u64 = 1 << (TREND_BITS - 1);
-/// A trend's exponent and mantissa begin at this bit of an `f64`.
-const SHIFT: u32 = 47;
+/// A trend has a sign and six bits of exponent. The rest is its mantissa.
+const HEAD_BITS: u32 = 7;
+const TREND_BITS: RangeInclusive<u32> = 10..=20;
+
 /// Changes are multiplied by this. A trend cannot be 0, but the least one is then too small to predict any change.
 const SCALE: f64 = 256.0;
 /// Floats near this are the integers, so adding it converts either way in instructions that have vector forms.
 const INTEGERS: f64 = (3u64 << 51) as f64;
 /// The ratio is a multiple of this.
-const RATIO_UNIT: f64 = 1.0 / 128.0;
+const RATIO_UNIT: f64 = 1.0 / 32768.0;
 /// The ratio is estimated from up to this many slots.
-const SAMPLES: usize = 31;
+const SAMPLES: usize = 32;
 
-#[inline(always)]
-pub fn trend_of(change: u64) -> u64 {
-    let bits =
-        ((f64::from_bits(INTEGERS.to_bits().wrapping_add(narrowed(change))) - INTEGERS) * SCALE).to_bits();
-    bits >> 63 << (TREND_BITS - 1) | bits >> SHIFT & (SIGN - 1)
+/// The form of the trends in some histories.
+#[derive(Clone, Copy)]
+pub struct Predictor {
+    trend_bits: u32,
+}
+
+impl Predictor {
+    /// Returns `None` if rounding frees too few bits for a trend.
+    pub fn within(dropped_bits: u32) -> Option<Predictor> {
+        (dropped_bits >= *TREND_BITS.start())
+            .then(|| Predictor { trend_bits: dropped_bits.min(*TREND_BITS.end()) })
+    }
+
+    /// Returns a trend's sign bit, and the bit of an `f64` at which the rest of the trend begins.
+    #[inline(always)]
+    fn sign_and_shift(self) -> (u64, u32) {
+        (1 << (self.trend_bits - 1), 52 + HEAD_BITS - self.trend_bits)
+    }
+
+    #[inline(always)]
+    pub fn trend_of(self, change: u64) -> u64 {
+        let (sign, shift) = self.sign_and_shift();
+        let bits = ((f64::from_bits(INTEGERS.to_bits().wrapping_add(narrowed(change))) - INTEGERS) * SCALE)
+            .to_bits();
+        bits >> 63 << (self.trend_bits - 1) | bits >> shift & (sign - 1)
+    }
+
+    /// Returns the change that is expected of a slot whose history is `last`.
+    #[inline(always)]
+    pub fn predict(self, last: u64, ratio: i16) -> u64 {
+        let (sign, shift) = self.sign_and_shift();
+        let trend = f64::from_bits(
+            (last & sign) << (64 - self.trend_bits)
+                | 1 << 62
+                | (last & (sign - 1)) << shift
+                | 1 << (shift - 1),
+        );
+        (trend * (f64::from(ratio) * (RATIO_UNIT / SCALE)) + INTEGERS)
+            .to_bits()
+            .wrapping_sub(INTEGERS.to_bits())
+    }
+
+    /// Returns the quartile of the ratios in a sample of so many `slots` that shrinks their changes most, or 0 if none
+    /// does. `look_at` returns a slot's history and its change.
+    #[inline(always)]
+    pub fn fit_ratio(self, slots: usize, look_at: impl Fn(usize) -> (u64, u64)) -> i16 {
+        let (mut lasts, mut changes, mut ratios, mut count) = ([0; SAMPLES], [0; SAMPLES], [0; SAMPLES], 0);
+        for (nth, slot) in (0..slots).step_by(slots.div_ceil(SAMPLES).max(1)).enumerate() {
+            (lasts[nth], changes[nth]) = look_at(slot);
+            let trend = -self.predict(lasts[nth], i16::MIN).cast_signed();
+            ratios[count] = (changes[nth].cast_signed() as f64 / trend as f64 / RATIO_UNIT) as i16;
+            count += usize::from(trend != 0);
+        }
+        ratios[..count].sort_unstable();
+        let (mut best, mut least_bits) = (0, u32::MAX);
+        for ratio in [0, ratios[count / 4], ratios[count / 2], ratios[count * 3 / 4]] {
+            let mut bits = 0;
+            for (&last, change) in lasts.iter().zip(&changes) {
+                let error = change.wrapping_sub(self.predict(last, ratio)).cast_signed();
+                bits += u64::BITS - error.unsigned_abs().leading_zeros();
+            }
+            if bits < least_bits {
+                (best, least_bits) = (ratio, bits);
+            }
+        }
+        best
+    }
 }
 
 /// Extends the sign of the low 50 bits, which alters only changes that are too large to predict anything.
 #[inline(always)]
 fn narrowed(change: u64) -> u64 {
     ((change & ((1 << 50) - 1)) ^ 1 << 49).wrapping_sub(1 << 49)
-}
-
-/// Returns the change that is expected of a slot whose history is `last`.
-#[inline(always)]
-pub fn predict(last: u64, ratio: i8) -> u64 {
-    let trend = f64::from_bits(
-        (last & SIGN) << (64 - TREND_BITS) | 1 << 62 | (last & (SIGN - 1)) << SHIFT | 1 << (SHIFT - 1),
-    );
-    (trend * (f64::from(ratio) * (RATIO_UNIT / SCALE)) + INTEGERS).to_bits().wrapping_sub(INTEGERS.to_bits())
-}
-
-/// Returns the median ratio of a sample of so many `slots`, or 0 if that would not shrink their changes. `look_at` gives a
-/// slot's history and its change.
-pub fn fit_ratio(slots: usize, look_at: impl Fn(usize) -> (u64, u64)) -> i8 {
-    let sample = (0..slots).step_by(slots.div_ceil(SAMPLES).max(1)).map(look_at);
-    let sample = Vec::from_iter(sample);
-    let ratio_of = |&(last, change): &(u64, u64)| {
-        let trend = -predict(last, i8::MIN).cast_signed() as f64;
-        (change.cast_signed() as f64 / trend / RATIO_UNIT).round() as i8
-    };
-    let mut ratios =
-        Vec::from_iter(sample.iter().filter(|&&(last, _)| predict(last, i8::MIN) != 0).map(ratio_of));
-    ratios.sort_unstable();
-    let error_bits = |&ratio: &i8| -> u32 {
-        let error = |&(last, change): &(u64, u64)| {
-            change.wrapping_sub(predict(last, ratio)).cast_signed().unsigned_abs()
-        };
-        sample.iter().map(|slot| u64::BITS - error(slot).leading_zeros()).sum()
-    };
-    [0].into_iter().chain(ratios.get(ratios.len() / 2).copied()).min_by_key(error_bits).unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -74,11 +106,17 @@ mod tests {
     #[test]
     fn a_prediction_is_within_two_percent_of_the_ratio_times_the_last_change() {
         for change in (0..48).flat_map(|bits| [0, 1i64 << bits, -(1 << bits), (2 << bits) - 1]) {
-            for ratio in [i8::MIN, -1, 0, 70, i8::MAX] {
+            for ratio in [i16::MIN, -1, 0, 18_000, i16::MAX] {
                 let exact = change as f64 * f64::from(ratio) * RATIO_UNIT;
-                let predicted =
-                    predict(!0 << TREND_BITS | trend_of(change.cast_unsigned()), ratio).cast_signed();
-                assert!((predicted as f64 - exact).abs() <= 0.5 + exact.abs() * 0.02, "{change} by {ratio}");
+                for bits in [12, 16, 40] {
+                    let predictor = Predictor::within(bits).unwrap();
+                    let last = !0 << bits | predictor.trend_of(change.cast_unsigned());
+                    let predicted = predictor.predict(last, ratio).cast_signed();
+                    assert!(
+                        (predicted as f64 - exact).abs() <= 0.5 + exact.abs() * 0.02,
+                        "{change} by {ratio}"
+                    );
+                }
             }
         }
     }

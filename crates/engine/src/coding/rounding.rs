@@ -19,7 +19,20 @@
 //! A share depends only on the superstep's number. A superstep that runs again after a rollback replaces the first run's
 //! sums and so spends nothing more, even if the new attempt has other routes.
 //!
+//! # An absolute error that does not add up
+//!
+//! A program may [declare](lockstep_program::Program::teleport) that each vertex adds a constant `t` to its sum, as PageRank
+//! does. If the sum is off by the factor `1 ± e` and by another `± δt`, then the two together are off by the factor
+//! `1 ± max(e, δ)`. So an absolute error of `δt` can be made in every superstep, and yet counts only once in the budget.
+//!
+//! Such a program spends [half](TELEPORT_PART) of its messages' part on `δ`. A *bias* `b` is added to each sum before it is rounded, and
+//! subtracted afterwards. That adds an error of `b * 2^-(m+1)` at most, and `b` is such that those of all sums for one vertex stay within `δt`.
+//! Most sums are far below `b`, and keep that many fewer bits. Since `δ` is the same in every attempt, a rollback adds nothing.
+//!
 //! [`Precision::NonNegative`]: lockstep_program::Precision::NonNegative
+
+use lockstep_program::Datum;
+use multiversion::multiversion;
 
 /// Of an `f64`.
 const MANTISSA_BITS: u32 = 52;
@@ -29,6 +42,64 @@ const USUAL_SUPERSTEPS: f64 = 32.0;
 
 /// Messages may spend this part of a program's error. The rest is for rounding checkpoints.
 pub const MESSAGES_PART: f64 = 7.0 / 8.0;
+
+/// In a program with a teleport term, this much of the [`MESSAGES_PART`] goes to the absolute error.
+pub const TELEPORT_PART: f64 = MESSAGES_PART / 2.0;
+
+/// A bias travels as the bits of an `f64` from this one up.
+const BIAS_SHIFT: u32 = 48;
+/// Adding no more than this leaves any sum that [`can_round`] finite.
+const MOST_BIAS: f64 = 1e100;
+
+/// How the sums of one batch are rounded. The default keeps all bits, and so suits data that are no floats.
+#[derive(Clone, Copy, Default)]
+pub struct Quantiser {
+    pub dropped_bits: u32,
+    /// This has none of the dropped bits, so no sum becomes negative, and 0 stays 0.
+    bias: f64,
+}
+
+impl Quantiser {
+    /// A sum will be off by the relative error of so many `dropped_bits`, and by no more than the `absolute_error` besides.
+    pub fn new(dropped_bits: u32, absolute_error: f64) -> Quantiser {
+        // Adding the bias is itself rounded, in the last place.
+        let bias = absolute_error / (error_of(dropped_bits) + f64::EPSILON);
+        let bias = if dropped_bits > 0 && bias >= f64::MIN_POSITIVE { bias.min(MOST_BIAS) } else { 0.0 };
+        let shift = dropped_bits.max(BIAS_SHIFT);
+        Quantiser { dropped_bits, bias: f64::from_bits(bias.to_bits() >> shift << shift) }
+    }
+
+    /// Returns the number of the step that is nearest to a `field`.
+    #[inline(always)]
+    pub fn step_of(self, field: [u8; 8]) -> u64 {
+        match self.dropped_bits {
+            0 => u64::from_le_bytes(field),
+            bits => round((f64::from_le_bytes(field) + self.bias).to_bits(), bits),
+        }
+    }
+
+    /// Returns the field that a `step` stands for.
+    #[inline(always)]
+    pub fn field_at(self, step: u64) -> [u8; 8] {
+        match self.dropped_bits {
+            0 => step.to_le_bytes(),
+            bits => (f64::from_bits(step << bits) - self.bias).to_le_bytes(),
+        }
+    }
+
+    pub fn put(self, out: &mut Vec<u8>) {
+        out.push(self.dropped_bits as u8);
+        if self.dropped_bits > 0 {
+            ((self.bias.to_bits() >> BIAS_SHIFT) as u16).encode(out);
+        }
+    }
+
+    pub fn take(input: &mut &[u8]) -> Option<Quantiser> {
+        let dropped_bits = Some(u8::decode(input)?.into()).filter(|&bits| bits <= MANTISSA_BITS)?;
+        let bias = if dropped_bits > 0 { u16::decode(input)? } else { 0 };
+        Some(Quantiser { dropped_bits, bias: f64::from_bits(u64::from(bias) << BIAS_SHIFT) })
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct ErrorBudget {
@@ -84,6 +155,11 @@ pub fn can_round(bits: u64) -> bool {
     (bits == 0) | (bits.wrapping_sub(LEAST) <= MOST - LEAST)
 }
 
+#[multiversion(targets("x86_64+avx2"))]
+pub fn can_round_all(floats: &[[u8; 8]]) -> bool {
+    floats.iter().fold(0, |flaws, &float| flaws | u64::from(!can_round(u64::from_le_bytes(float)))) == 0
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -109,6 +185,29 @@ mod tests {
         };
         assert_eq!(MANTISSA_BITS - dropped_for(8.5e-10), 35);
         assert_eq!([0.0, -1e-3, -2.0, f64::NAN].map(dropped_for), [0; 4]);
+    }
+
+    #[test]
+    fn a_biased_sum_keeps_to_both_errors_and_never_turns_negative() {
+        for (dropped, absolute_error) in
+            (1..=MANTISSA_BITS).flat_map(|it| [0.0, 3e-20, 1e300].map(|error| (it, error)))
+        {
+            let mut bytes = Vec::new();
+            let sender = Quantiser::new(dropped, absolute_error);
+            sender.put(&mut bytes);
+            let receiver = Quantiser::take(&mut &bytes[..]).unwrap();
+            let sent = |sum: f64| f64::from_le_bytes(receiver.field_at(sender.step_of(sum.to_le_bytes())));
+            assert_eq!(sent(0.0).to_bits(), 0);
+            for sum in
+                (0..4000).map(|nth| 1e-25 * 1.0171f64.powi(nth)).chain([f64::MIN_POSITIVE, f64::MAX / 2.0])
+            {
+                let allowed = absolute_error + sum * (error_of(dropped) + 2.0 * f64::EPSILON);
+                assert!(
+                    sent(sum) >= 0.0 && (sent(sum) - sum).abs() <= allowed,
+                    "{sum:e} less {dropped} bits"
+                );
+            }
+        }
     }
 
     #[test]

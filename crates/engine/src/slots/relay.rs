@@ -252,7 +252,7 @@ mod tests {
         let junctions = Junctions(vec![Junction { key, lane: Lane::Main, inflows, slots: 1, coding }]);
         let routes = Routes::new([0; 8].into(), 2);
         let encoder = Policy::new(&Parameters::build::<PageRank>([].into()).unwrap(), Compression::NONE);
-        let encoder = encoder.encoder(&routes, Rank(0), 0);
+        let encoder = encoder.encoder(&routes, Rank(0), 0, 1);
         let frame_of = |messages, value: f64| {
             let mut frame = vec![BY_SLOT];
             let (state, filled) = (SenderState::default(), Filled { slots: 1, listed: &[] });

@@ -240,7 +240,7 @@ impl<P: Program> Strict<P> {
         let plan = self.plan.clone();
         let drops_unknown_ids = Chore::Building.run(|| self.program.drops_unknown_ids());
         let unknown_ids = if drops_unknown_ids { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
-        let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep);
+        let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep, plan.vertices);
         let arrivals = Watched::new(Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder));
         let for_mirrors = MirrorFrames::default();
         let receive = |from, messages, frame: Vec<u8>, forward: Forward| {

@@ -47,6 +47,23 @@ fn a_thousand_roundings_in_one_direction_stay_within_the_declared_error() {
     assert!(worst > 1e-10, "{worst:e} is too far from the bound to test it");
 }
 
+/// Every vertex gets the same sum from every member, so all roundings go one way. With so little damping a rank is nearly
+/// all teleport, and the absolute error counts in full.
+#[test]
+fn absolute_errors_from_every_member_in_one_direction_stay_within_their_part_of_the_declared_error() {
+    let edges = Vec::from_iter((0..120 * 120).map(|edge| (edge / 120, edge % 120, 1.0)));
+    for (members, exchange) in [(3, Direct), (6, Relayed)] {
+        let error_with = |percent: u32| {
+            let damping = (f64::from(percent) / 100.0).to_string();
+            let new = || program::<PageRank>(&[("iterations", "8"), ("damping", &damping)]);
+            let cluster = Cluster { members, exchange, compression: ROUNDING, ..THREE };
+            worst_error(&cluster.run(new(), &edges).unwrap(), serial::run(new(), &edges).0)
+        };
+        let worst = (0..30).map(error_with).fold(0.0, f64::max);
+        assert!((1.5e-10..=4e-10).contains(&worst), "{worst:e} on {members} members");
+    }
+}
+
 #[test]
 fn ranks_stay_within_the_error_through_relays_and_across_a_rollback_to_other_routes() {
     let new = || program::<PageRank>(&[("iterations", "50")]);
