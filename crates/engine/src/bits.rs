@@ -150,6 +150,14 @@ impl Set {
         self.words[word] |= bits;
     }
 
+    pub fn insert_range(&mut self, Range { mut start, end }: Range<usize>) {
+        while start < end {
+            let count = (end - start).min(64 - start % 64);
+            self.insert_word(start / 64, u64::MAX >> (64 - count) << (start % 64));
+            start += count;
+        }
+    }
+
     pub fn insert_all(&mut self, words: &[u64]) {
         words.iter().enumerate().for_each(|(word, &bits)| self.insert_word(word, bits));
     }

@@ -96,7 +96,12 @@ pub fn put_parcel(
 
 /// The parcels of a whole `BY_SLOT` frame.
 pub fn parcels(frame: &[u8]) -> Option<Vec<Parcel>> {
-    let (mut input, mut parcels) = (frame.get(1..)?, Vec::new());
+    parcels_from(frame, 1)
+}
+
+/// Returns the parcels that fill a `frame` from its byte `first` on.
+pub fn parcels_from(frame: &[u8], first: usize) -> Option<Vec<Parcel>> {
+    let (mut input, mut parcels) = (frame.get(first..)?, Vec::new());
     while !input.is_empty() {
         let both = take_count(&mut input)?;
         let (partition, lane) = (PartitionId((both >> 1).try_into().ok()?), LANES[both as usize & 1]);

@@ -25,7 +25,7 @@ pub(crate) struct Note {
     /// An encoded [`Aggregate`].
     #[serde(with = "serde_bytes")]
     pub aggregate: Vec<u8>,
-    /// Encoded pairs of a hub's number and its message, one after another.
+    /// These are the hubs' messages: batches in a strict superstep, and otherwise pairs of a hub's number and its message.
     #[serde(with = "serde_bytes")]
     pub from_hubs: Vec<u8>,
 }

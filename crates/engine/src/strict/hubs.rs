@@ -3,9 +3,12 @@
 //! A shard passes over all its edges from hubs only if a fair share of them carry a message. Otherwise it
 //! walks those of the hubs that sent.
 
-use lockstep_graph::{BLOCK_SENDERS, EdgeOrder, OutEdges, Sender};
+use std::ops::Range;
+
+use lockstep_graph::{BLOCK_SENDERS, Cuts, EdgeOrder, OutEdges, Sender};
 use lockstep_program::{Combiner, Datum, Program};
 
+use super::hub_batches::HubBatches;
 use super::received::Received;
 use crate::bits::Set;
 use crate::partition::BlockPage;
@@ -13,7 +16,7 @@ use crate::plan::shard::Shard;
 use crate::slots::outgoing::Broadcast;
 use crate::slots::rows::RowMap;
 use crate::slots::totals::{All, Masked, Pass, Source, along};
-use crate::{Error, Page, PageBuffer, Result};
+use crate::{Page, PageBuffer, Result};
 
 /// Walking an edge costs about as much as passing over this many.
 const WALK_COST: u64 = 16;
@@ -31,8 +34,8 @@ impl<M: Datum> FromHubs<M> {
         FromHubs { hubs, may_index, layers: Vec::new() }
     }
 
-    /// `input` has pairs of a hub's number and its message.
-    pub fn replace(&mut self, mut input: &[u8]) -> Result<()> {
+    /// Takes the messages in the `input`, which has all members' batches of one superstep.
+    pub fn replace(&mut self, batches: &mut HubBatches, cuts: &Cuts, input: &[u8]) -> Result<()> {
         for layer in &mut self.layers {
             layer
                 .senders
@@ -40,25 +43,28 @@ impl<M: Datum> FromHubs<M> {
                 .for_each(|hubs| layer.mask[hubs.start..hubs.end.min(self.hubs)].fill(false));
             layer.senders.clear();
         }
-        while !input.is_empty() {
-            let (hub, message) = <(u32, M)>::decode(&mut input)
-                .filter(|(hub, _)| (*hub as usize) < self.hubs)
-                .ok_or_else(Error::malformed_frame)?;
-            self.add(hub as usize, message);
-        }
+        batches.read(cuts, input, |hubs, messages| self.add(hubs, messages))?;
         self.layers.iter_mut().for_each(|layer| layer.senders.sort());
         Ok(())
     }
 
-    fn add(&mut self, hub: usize, message: M) {
-        let layer = self.layers.partition_point(|layer| layer.mask[hub]);
+    fn add(&mut self, hubs: Range<usize>, messages: &mut [M]) {
+        let layer = self
+            .layers
+            .partition_point(|layer| layer.mask[hubs.clone()].iter().fold(false, |any, sent| any | sent));
+        if layer > 0 && hubs.len() > 1 {
+            return hubs
+                .zip(messages.chunks_mut(1))
+                .for_each(|(hub, message)| self.add(hub..hub + 1, message));
+        }
         if layer == self.layers.len() {
             self.layers
                 .push(Broadcast { mask: vec![false; self.hubs], ..Broadcast::new(self.hubs, self.hubs) });
         }
         let layer = &mut self.layers[layer];
-        (layer.messages[hub], layer.mask[hub]) = (message, true);
-        layer.senders.insert(hub);
+        layer.messages[hubs.clone()].swap_with_slice(messages);
+        layer.mask[hubs.clone()].fill(true);
+        layer.senders.insert_range(hubs);
     }
 
     /// Returns the pages that a pass over the shard's edges from hubs reads, if all hubs have sent.

@@ -18,6 +18,7 @@
 //! are rounded (`../coding/`).
 
 mod computed;
+mod hub_batches;
 mod hubs;
 mod inbox;
 mod neighbours;
@@ -41,6 +42,7 @@ use lockstep_program::host::{Superstep, lumps_sinks_until};
 use lockstep_program::{Datum, Edges, Fold, InEdges, Program};
 
 use self::computed::Computed;
+use self::hub_batches::HubBatches;
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Trays};
 use self::outbox::{Outbox, Sent};
@@ -79,6 +81,7 @@ pub(crate) struct Strict<P: Program> {
     broadcasts: Vec<Broadcast<P::Message>>,
     /// The last superstep's.
     from_hubs: FromHubs<P::Message>,
+    hub_batches: HubBatches,
     /// The first step makes this, if the program uses in-edges.
     from_mirrors: Option<MirrorMessages<P::Message>>,
     in_edges: InEdges,
@@ -130,7 +133,7 @@ impl<P: Program> Engine<P> for Strict<P> {
             self.lumping.check_end(superstep.number)?;
         }
         tally.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
-        Chore::Data.run(|| self.from_hubs.replace(&all.from_hubs))?;
+        Chore::Data.run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.cuts, &all.from_hubs))?;
         Ok(step)
     }
 
@@ -188,7 +191,7 @@ impl<P: Program> Engine<P> for Strict<P> {
         };
         let (rows, ..) = self.exchange(mesh, superstep, &regenerated, &Note::default)?;
         let (all, _) = Note::merge::<P>(rows)?;
-        Chore::Data.run(|| self.from_hubs.replace(&all.from_hubs))?;
+        Chore::Data.run(|| self.from_hubs.replace(&mut self.hub_batches, &self.plan.cuts, &all.from_hubs))?;
         Ok(all.sent)
     }
 
@@ -224,6 +227,7 @@ impl<P: Program> Strict<P> {
             states,
             broadcasts,
             trays: Trays::default(),
+            hub_batches: HubBatches::default(),
             only_broadcast: true,
         })
     }
@@ -260,7 +264,8 @@ impl<P: Program> Strict<P> {
         self.send_to_neighbours(&mut shards, &round)?;
         self.send_by_slot(&shards, &round, encoder, superstep)?;
         let work = self.work(&shards);
-        let start = note();
+        let from_hubs = Chore::Data.run(|| self.batch_hubs(&mut shards, &encoder))?;
+        let start = Note { from_hubs, ..note() };
         let (crossing, row) = round.turn(Chore::Aggregating.run(|| self.note(shards.into_inner(), start)))?;
         arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
         let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
@@ -396,6 +401,19 @@ impl<P: Program> Strict<P> {
         .map(drop)
     }
 
+    fn batch_hubs(&mut self, shards: &mut [Outcome<P>], encoder: &Encoder) -> Result<Vec<u8>> {
+        let mut batches = Vec::new();
+        for (shard, outcome) in self.plan.shards.iter().zip(shards) {
+            self.hub_batches.put(
+                (&self.plan.cuts, shard.id),
+                &mut outcome.sent.from_hubs,
+                encoder,
+                &mut batches,
+            )?;
+        }
+        Ok(batches)
+    }
+
     /// Roughly what the superstep took, in edges. A shard that goes by slot passes over all its edges,
     /// whoever sent. Messages that are read singly are as dear to receive as to send.
     fn work(&self, shards: &[Outcome<P>]) -> u64 {
@@ -424,7 +442,6 @@ impl<P: Program> Strict<P> {
             note.any_awake |= computed.any_awake;
             note.sent += by_slot + sent.addressed + sent.along_hub_edges + sent.along_in_edges;
             P::Aggregator::fold(&mut aggregate, computed.aggregate);
-            Datum::encode_all(&sent.from_hubs, &mut note.from_hubs);
         }
         aggregate.encode(&mut note.aggregate);
         note

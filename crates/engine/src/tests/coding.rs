@@ -153,6 +153,20 @@ fn lossless_coding_saves_bytes_and_rounding_saves_more_directly_and_through_rela
 }
 
 #[test]
+fn the_messages_of_hubs_are_compressed_and_keep_to_the_error() {
+    let edges = Vec::from_iter((0..1_000_000).map(|edge| (edge / 1000, scramble(edge) % 1000, 1.0)));
+    let [plain, lossless, rounded] = [Compression::NONE, LOSSLESS, ROUNDING].map(|compression| {
+        Cluster { members: 4, exchange: Relayed, compression, ..THREE }
+            .run(program::<PageRank>(&[("iterations", "30")]), &edges)
+            .unwrap()
+    });
+    assert!(plain.arrivals == 0, "every vertex is meant to be a hub");
+    assert!(lossless.values == plain.values);
+    assert!(rounded.totals.network_bytes < plain.totals.network_bytes / 4);
+    assert!((1e-14..=5e-10).contains(&worst_error(&rounded, plain.values)));
+}
+
+#[test]
 fn coding_without_history_gives_the_same_bits_and_still_saves_bytes() {
     for (members, exchange, compression, percent) in
         [(3, Direct, ROUNDING, 75), (4, Relayed, ROUNDING, 75), (3, Direct, LOSSLESS, 97)]

@@ -87,13 +87,24 @@ fn slots_must_come_to_their_owner_or_its_relay() {
 
 #[test]
 fn a_note_must_name_only_hubs_that_there_are() {
-    let peer = |mesh: &Mesh| {
-        plan(mesh)?;
-        let mut note = Note { aggregate: vec![0; 64], ..Note::default() };
-        (1_000_000u32, 0.5f64).encode(&mut note.from_hubs);
-        mesh.round(&|_, _, _| Result::Ok(())).turn(note).map(drop)
-    };
-    assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
+    for partition in [0, 1_000_000] {
+        let peer = |mesh: &Mesh| {
+            plan(mesh)?;
+            let mut note = Note { aggregate: vec![0; 64], ..Note::default() };
+            frames::put_parcel(
+                &mut note.from_hubs,
+                (PartitionId(partition), frames::Lane::Main),
+                0,
+                1,
+                |body| {
+                    (crate::coding::PLAIN, 1_000_000u32, 0.5f64).encode(body);
+                    Ok(())
+                },
+            )?;
+            mesh.round(&|_, _, _| Result::Ok(())).turn(note).map(drop)
+        };
+        assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
+    }
 }
 
 #[test]
