@@ -78,10 +78,22 @@ pub struct Parcel {
 /// Appends a parcel with so many `entries`, which stand for so many `messages`.
 pub fn put_parcel(
     frame: &mut Vec<u8>,
+    place: (PartitionId, Lane),
+    messages: u64,
+    entries: usize,
+    put_body: impl FnOnce(&mut Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    begin_parcel(frame, place, messages, entries, put_body, 0)
+}
+
+/// Does what [`put_parcel`] does, for a body whose last `later_bytes` the caller will add.
+pub fn begin_parcel(
+    frame: &mut Vec<u8>,
     (partition, lane): (PartitionId, Lane),
     messages: u64,
     entries: usize,
     put_body: impl FnOnce(&mut Vec<u8>) -> Result<()>,
+    later_bytes: usize,
 ) -> Result<()> {
     for count in [u64::from(partition.0) << 1 | lane as u64, messages, entries as u64] {
         put_count(frame, count);
@@ -89,7 +101,8 @@ pub fn put_parcel(
     let length_at = frame.len();
     0u32.encode(frame);
     put_body(frame)?;
-    let length = u32::try_from(frame.len() - length_at - 4).expect("a parcel is shorter than 4 GiB");
+    let length =
+        u32::try_from(frame.len() - length_at - 4 + later_bytes).expect("a parcel is shorter than 4 GiB");
     frame[length_at..][..4].copy_from_slice(&length.to_le_bytes());
     Ok(())
 }

@@ -120,19 +120,17 @@ impl SharedMemory {
         arenas.map(|arena| arena.0.len()).sum()
     }
 
-    /// Copies the `payload` to where member `to` can [borrow](Self::borrow) it, if there is room.
-    pub fn lend(&self, to: Rank, payload: &[u8]) -> Option<Ticket> {
-        let (arena, blocks) = self.outgoing.get(&to)?;
-        let block = arena.allocate(&mut blocks.lock(), Self::block_bytes(payload.len()))?;
-        // SAFETY: the block lies within the arena, and neither a peer nor another thread uses it before its state is set below.
-        unsafe {
-            arena
-                .0
-                .as_mut_ptr()
-                .add(block + HEAD_BYTES)
-                .copy_from_nonoverlapping(payload.as_ptr(), payload.len())
-        };
-        arena.own_state(block).store(payload.len() as u64, Release);
+    /// Joins the `pieces` of a payload where member `to` can [borrow](Self::borrow) it, if there is room.
+    pub fn lend(&self, to: Rank, pieces: &[&[u8]]) -> Option<Ticket> {
+        let ((arena, blocks), len) = (self.outgoing.get(&to)?, pieces.iter().map(|piece| piece.len()).sum());
+        let block = arena.allocate(&mut blocks.lock(), Self::block_bytes(len))?;
+        let mut start = block + HEAD_BYTES;
+        for piece in pieces {
+            // SAFETY: the block lies within the arena, and neither a peer nor another thread uses it before its state is set below.
+            unsafe { arena.0.as_mut_ptr().add(start).copy_from_nonoverlapping(piece.as_ptr(), piece.len()) };
+            start += piece.len();
+        }
+        arena.own_state(block).store(len as u64, Release);
         Some((block as u64).to_le_bytes())
     }
 
@@ -231,19 +229,19 @@ mod tests {
     #[test]
     fn a_block_is_reused_only_once_it_is_returned_and_a_full_arena_refuses_without_waiting() {
         let [sender, receiver] = pair([1 << 20; 2]);
-        let tickets = [1, 2].map(|byte| sender.lend(RECEIVER, &[byte; 1000]).unwrap());
-        assert_eq!(sender.lend(RECEIVER, &[3]), None);
+        let tickets = [1, 2].map(|byte| sender.lend(RECEIVER, &[&[byte; 1000]]).unwrap());
+        assert_eq!(sender.lend(RECEIVER, &[&[3]]), None);
         let [first, second] = tickets.map(|ticket| receiver.borrow(SENDER, ticket).unwrap());
-        assert_eq!((sender.lend(RECEIVER, &[3]), &*first), (None, &[1; 1000][..]));
+        assert_eq!((sender.lend(RECEIVER, &[&[3]]), &*first), (None, &[1; 1000][..]));
         drop(first);
-        let third = receiver.borrow(SENDER, sender.lend(RECEIVER, &[3; 900]).unwrap()).unwrap();
+        let third = receiver.borrow(SENDER, sender.lend(RECEIVER, &[&[3; 900]]).unwrap()).unwrap();
         assert_eq!((&*second, &*third), (&[2; 1000][..], &[3; 900][..]));
     }
 
     #[test]
     fn a_payload_outlives_its_sender_and_a_ticket_is_good_only_once() {
         let [sender, receiver] = pair([1 << 20; 2]);
-        let ticket = sender.lend(RECEIVER, b"ranks").unwrap();
+        let ticket = sender.lend(RECEIVER, &[b"ran", b"", b"ks"]).unwrap();
         drop(sender);
         assert_eq!(receiver.borrow(SENDER, ticket).as_deref(), Some(&b"ranks"[..]));
         for ticket in
@@ -257,7 +255,7 @@ mod tests {
     fn nothing_is_shared_if_either_end_lacks_the_memory() {
         for most_bytes in [[1000, 1 << 20], [1 << 20, 1000]] {
             let [sender, receiver] = pair(most_bytes);
-            assert_eq!((sender.lend(RECEIVER, &[1]), sender.bytes(), receiver.bytes()), (None, 0, 0));
+            assert_eq!((sender.lend(RECEIVER, &[&[1]]), sender.bytes(), receiver.bytes()), (None, 0, 0));
         }
     }
 

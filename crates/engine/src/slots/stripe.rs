@@ -14,8 +14,8 @@ use lockstep_protocol::{PartitionId, Rank};
 
 use super::outgoing::Broadcast;
 use super::totals::{Pass, Source};
-use crate::coding::{Encoder, Filled, SenderState};
-use crate::frames::{BY_SLOT, LENT, Lane, put_parcel};
+use crate::coding::{Encoder, Filled, PLAIN, SenderState};
+use crate::frames::{BY_SLOT, LENT, Lane, begin_parcel, put_parcel};
 use crate::partition::BlockPage;
 use crate::{Caller, Error, Page, PageBuffer, ReadAhead, Result};
 
@@ -74,13 +74,37 @@ impl<'a, P: Program> Sending<'a, P> {
 
     /// A frame that is coded is small, and takes the link.
     fn send(&self, to: Rank, messages: u64, frame: Vec<u8>) -> Result<()> {
-        let ticket = if self.encoder.codes_for(to) { None } else { self.shared_memory.lend(to, &frame) };
-        Caller::waiting(|| match ticket {
-            Some(ticket) => {
-                self.round.send_reference(to, messages, [&[LENT], &ticket[..]].concat(), frame.len())
-            }
-            None => self.round.send(to, messages, frame),
-        })
+        if self.encoder.codes_for(to) || !self.lend(to, messages, &[&frame])? {
+            Caller::waiting(|| self.round.send(to, messages, frame))?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the frame that has these `pieces` could be sent through shared memory.
+    fn lend(&self, to: Rank, messages: u64, pieces: &[&[u8]]) -> Result<bool> {
+        let Some(ticket) = self.shared_memory.lend(to, pieces) else { return Ok(false) };
+        let (frame, bytes) = ([&[LENT], &ticket[..]].concat(), pieces.iter().map(|piece| piece.len()).sum());
+        Caller::waiting(|| self.round.send_reference(to, messages, frame, bytes)).map(|()| true)
+    }
+
+    /// Sends the `totals` of some `outflows` without coding them, and copies them only once.
+    fn send_plain(&self, to: Rank, messages: u64, outflows: &[Outflow], totals: &[P::Message]) -> Result<()> {
+        let (mut heads, mut bodies) = (Vec::new(), Vec::new());
+        for &Outflow { partition, lane, ref slots, edges, .. } in outflows {
+            let (start, body) = (heads.len(), Datum::encoded(&totals[slots.clone()]));
+            let put_kind = |head: &mut Vec<u8>| {
+                head.push(PLAIN);
+                Ok(())
+            };
+            begin_parcel(&mut heads, (partition, lane), edges, slots.len(), put_kind, body.len())?;
+            bodies.push((start..heads.len(), body));
+        }
+        let mut pieces = vec![&[BY_SLOT][..]];
+        pieces.extend(bodies.iter().flat_map(|(head, body)| [&heads[head.clone()], body]));
+        if !self.lend(to, messages, &pieces)? {
+            Caller::waiting(|| self.round.send(to, messages, pieces.concat()))?;
+        }
+        Ok(())
     }
 
     /// Returns whether a pass of this kind goes over the tile.
@@ -129,10 +153,12 @@ impl Stripe {
     /// Sends the slots' `totals`, in a superstep in which every sender sent.
     pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &[P::Message]) -> Result<()> {
         for (relay, outflows) in by_relay(&self.outflows) {
-            let plain_bytes = frame_bytes(outflows, size_of::<P::Message>());
-            let mut frame =
-                Vec::with_capacity(if sending.encoder.codes_for(relay) { 0 } else { plain_bytes });
-            frame.push(BY_SLOT);
+            let messages = outflows.iter().map(|outflow| outflow.edges).sum();
+            if !sending.encoder.codes_for(relay) {
+                sending.send_plain(relay, messages, outflows, totals)?;
+                continue;
+            }
+            let mut frame = vec![BY_SLOT];
             for outflow in outflows {
                 outflow.put(
                     &sending.encoder,
@@ -142,7 +168,6 @@ impl Stripe {
                     &mut frame,
                 )?;
             }
-            let messages = outflows.iter().map(|outflow| outflow.edges).sum();
             sending.send(relay, messages, frame)?;
         }
         Ok(())
