@@ -151,8 +151,8 @@ impl Counts {
 
 /// Returns [`PlanRoom::wave_rows`](crate::PlanRoom::wave_rows) for supersteps whose pager will be allowed so many bytes.
 pub fn wave_rows(page_bytes: u64, message_bytes: u64) -> u64 {
-    // Bins may take half of the allowance. In a masked pass each holds a count too.
-    (page_bytes / 2 / (message_bytes.next_multiple_of(8) + 8)).max(LEAST_WAVE_ROWS)
+    // Bins may take a third of the allowance. In a masked pass each holds a count too.
+    (page_bytes / 3 / (message_bytes.next_multiple_of(8) + 8)).max(LEAST_WAVE_ROWS)
 }
 
 impl Need {
@@ -227,11 +227,14 @@ impl Need {
         let busy_page_bytes = busy_page_bytes + in_edge_bytes + property_bytes;
         let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
         let all_page_bytes = busy_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes;
-        // Waves shrink with the memory for their bins, and a full parcel lists no slots.
+        // Waves shrink with the memory for their bins, a full parcel lists no slots, and send indexes are compressed.
         let folded_bytes =
             counts.inflow_slots.saturating_sub(vertices * WAITING_MESSAGES_A_VERTEX) * message_bytes;
-        let optional_bytes =
-            if by_slot { bin_bytes + counts.inflow_slots * 6 + folded_bytes + rows / 2 } else { 0 };
+        let optional_bytes = if by_slot {
+            bin_bytes + counts.inflow_slots * 6 + folded_bytes + rows / 2 + outlet_bytes / 4 * 3
+        } else {
+            0
+        };
         // The plan copies the edges to the tape, and the rows' targets to lists that last until those have slots.
         let copied_bytes =
             edges * (2 + weight_bytes) + all_target_bytes.saturating_sub(counts.compression_gain_bytes);

@@ -10,6 +10,7 @@ use lockstep_protocol::PartitionId;
 use crate::frames::Lane;
 use crate::slots::inflow::{Inflows, SlotLists};
 use crate::slots::rows::{Piece, RowMap, by_partition};
+use crate::spill::send_index_codec::SendIndexCodec;
 use crate::{Page, PageBuffer, PageKind, PagedPartition, Pager, Result, bits};
 
 pub struct Shard {
@@ -143,8 +144,11 @@ impl Shard {
         Ok(Shard {
             id,
             ids: Arc::new(Packed::new(&numbering.distinct)),
-            outlets: pager
-                .keep(PageKind::Vertices, outlets(vertices, senders, table.degrees, hub_vertices))?,
+            outlets: pager.keep_coded(
+                PageKind::SendIndexes,
+                outlets(vertices, senders, table.degrees, hub_vertices),
+                Some(Box::new(SendIndexCodec)),
+            )?,
             hubs: hub_numbers.zip(hub_vertices).map(hub).collect(),
             inflows: Inflows::new(&slots, slot_vertices, pager)?,
             reached,

@@ -23,6 +23,8 @@ use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
 const LEAST_GROUP_SLOTS: usize = if cfg!(test) { 1 } else { 1 << 15 };
 /// It also has a slot for one in this many places, since folding it brings all their totals into the cache.
 const PLACES_A_GROUP_SLOT: usize = 2;
+/// The batches of fewer groups take no more memory than their totals and one group do, so they are not folded early.
+const LEAST_EARLY_GROUPS: usize = 4;
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
 #[derive(Default)]
@@ -208,10 +210,17 @@ impl Inflows {
         self.groups.iter().flat_map(|group| &group.inflows).map(|inflow| (inflow.from, inflow.slots.len()))
     }
 
-    /// Returns whether [`Self::fold_early`] would fold any of the `parcels`. Those of a lone group are not worth it.
+    /// Returns whether [`Self::fold_early`] would fold any of the `parcels`.
     pub fn can_fold_early(&self, parcels: &Parcels) -> bool {
-        self.groups.len() > 1
+        self.groups.len() >= LEAST_EARLY_GROUPS
             && self.groups.get(parcels.folded_groups).is_some_and(|it| it.is_filled_by(parcels))
+    }
+
+    /// Begins to read the places of the next group that the `parcels` need, if the `others` have had more groups folded.
+    pub fn read_ahead_if_behind(&self, parcels: &Parcels, others: &Parcels) {
+        let next =
+            self.groups.get(parcels.folded_groups).filter(|_| parcels.folded_groups < others.folded_groups);
+        next.filter(|_| self.groups.len() >= LEAST_EARLY_GROUPS).inspect(|group| group.places.read_next());
     }
 
     /// Folds the next groups into `combined`, as far as the `parcels` fill them. [`Self::fold`] must go on with the same array.

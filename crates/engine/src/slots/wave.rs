@@ -16,7 +16,7 @@ use super::rows::{self, RowMap, Span};
 use super::stripe::{Sending, Stripe, Tile};
 use super::totals::Pass;
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
-use crate::{Page, PageBuffer, ReadAhead, Result, parallel_chores};
+use crate::{Page, PageBuffer, Pager, ReadAhead, Result, parallel_chores};
 
 /// Bins are written and read in chunks of this many, between which later ones are prefetched.
 const CHUNK_BINS: usize = 128;
@@ -40,13 +40,15 @@ enum Sparse<'a, T> {
 
 /// Folds each stripe of the `waves` into its slots' totals, and hands those to `send`. A wave for which there are too few `bins` does without.
 pub fn run_all<P: Program, K: Pass<P>>(
-    waves: &[Wave],
+    (waves, pager): (&[Wave], &Pager),
     sending: &Sending<P>,
     bins: &mut [K::Total],
     send: impl Fn(&Stripe, &mut [K::Total]) -> Result<()> + Sync,
 ) -> Result<()> {
     let included = Vec::from_iter(sending.broadcasts.iter().map(K::includes));
-    let ahead = read_ahead(waves, &included);
+    // Pages do not fill the buffers that they share.
+    let window_bytes = pager.open_window()? as usize / 5 * 4;
+    let ahead = ReadAhead::within(window_bytes, pages_of(waves, &included));
     for wave in waves {
         let mut buffers = Vec::new();
         let sparse = match bins.get_mut(..wave.bins()) {
@@ -60,11 +62,22 @@ pub fn run_all<P: Program, K: Pass<P>>(
             send(stripe, totals)
         })?;
     }
+    // The next pass most likely begins as this one did, and the disk has little to do until then.
+    let mut bytes = 0;
+    for page in
+        pages_of(waves, &included).take_while(|_| window_bytes > 0).filter(|page| page.is_on_scratch())
+    {
+        bytes += page.len();
+        if bytes > window_bytes {
+            break;
+        }
+        page.read_ahead();
+    }
     Ok(())
 }
 
-/// The pass goes over the tiles of the shards that are `included`.
-fn read_ahead<'a>(waves: &'a [Wave], included: &'a [bool]) -> ReadAhead<'a> {
+/// Returns what a pass reads, which goes over the tiles of the shards that are `included`.
+fn pages_of<'a>(waves: &'a [Wave], included: &'a [bool]) -> impl Iterator<Item = &'a Page> + Send {
     fn pages<'a>(tiles: &'a [Tile], included: &'a [bool]) -> impl Iterator<Item = &'a Page> {
         tiles.iter().filter(|tile| included[tile.shard as usize]).map(|tile| tile.edges.page())
     }
@@ -72,7 +85,7 @@ fn read_ahead<'a>(waves: &'a [Wave], included: &'a [bool]) -> ReadAhead<'a> {
         move |stripe: &'a Stripe| std::iter::once(&stripe.rows).chain(pages(&stripe.tiles, included));
     let of_wave =
         move |wave: &'a Wave| pages(&wave.tiles, included).chain(wave.stripes.iter().flat_map(of_stripe));
-    ReadAhead::new(waves.iter().flat_map(of_wave))
+    waves.iter().flat_map(of_wave)
 }
 
 impl Wave {

@@ -5,5 +5,6 @@ pub mod pager;
 mod prefetcher;
 pub mod read_ahead;
 pub mod scratch;
+pub mod send_index_codec;
 pub mod sorter;
 pub mod usage;

@@ -17,15 +17,19 @@ use lockstep_graph::ListPlace;
 use parking_lot::Mutex;
 
 use super::folder::{Folder, MakeRoom};
-use super::prefetcher::Prefetcher;
+use super::prefetcher::{Prefetcher, Urgency};
 use super::scratch::AlignedBuffer;
 use crate::{Caller, Error, Extent, Result, SCRATCH_USAGE, Scratch};
 
 /// A new file is begun once the last has this share of what its kind has on scratch, which keeps the open files few.
 const FILE_SHARE: u64 = 8;
 const LEAST_FILE_BYTES: u64 = 1 << 20;
-/// The buffers for reading ahead take up to this share of the allowance.
+/// The buffers for reading ahead take up to this share of the allowance, and no more than so many bytes.
 const PREFETCH_SHARE: u64 = 4;
+const PREFETCH_BYTES: u64 = 8 << 20;
+/// A tape on scratch has buffers for this share of the allowance or of itself besides, and for no more than so many bytes.
+const WINDOW_SHARE: u64 = 8;
+const MOST_WINDOW_BYTES: u64 = 512 << 20;
 /// The heap is trimmed whenever this share of the allowance has been evicted, or so many bytes if that is more.
 const TRIMMED_SHARE: u64 = 64;
 const LEAST_TRIMMED_BYTES: u64 = 4 << 20;
@@ -39,6 +43,8 @@ pub enum PageKind {
     Temporary,
     /// The part of the tape that leads to sinks, which most supersteps skip.
     SinkTape,
+    /// The vertices' send indexes, which take an eighth of their size on scratch.
+    SendIndexes,
     /// What every busy superstep reads.
     Tape,
     /// A partition's edges from hubs, which busy supersteps read as they are.
@@ -64,6 +70,24 @@ impl PageKind {
     }
 }
 
+/// Compresses a page while that is on scratch.
+pub(crate) trait Codec: Send + Sync {
+    fn compress(&self, bytes: &[u8]) -> Vec<u8>;
+
+    /// Restores the `bytes`, which are aligned for any plain type.
+    fn decompress(&self, compressed: &[u8], bytes: &mut [u8]);
+}
+
+impl Codec for ListPlace {
+    fn compress(&self, bytes: &[u8]) -> Vec<u8> {
+        ListPlace::compress(*self, bytes)
+    }
+
+    fn decompress(&self, compressed: &[u8], bytes: &mut [u8]) {
+        ListPlace::decompress(*self, compressed, bytes);
+    }
+}
+
 pub struct Pager {
     folder: Folder,
     allowance_bytes: AtomicU64,
@@ -71,6 +95,8 @@ pub struct Pager {
     most_held_bytes: AtomicU64,
     held_bytes: AtomicU64,
     prefetcher: Arc<Prefetcher>,
+    /// See [`Self::open_window`].
+    window_bytes: AtomicU64,
     trim: OnceLock<fn()>,
     /// This much has been evicted since the heap was last trimmed.
     untrimmed_bytes: AtomicU64,
@@ -108,8 +134,7 @@ struct Entry {
     pager: Arc<Pager>,
     key: Key,
     len: usize,
-    /// These are compressed while the page is on scratch.
-    ids: Option<ListPlace>,
+    codec: Option<Box<dyn Codec>>,
     /// See [`PageKind::is_freed_singly`].
     is_freed_singly: bool,
     /// It is taken only when the entry is dropped.
@@ -156,6 +181,7 @@ impl Pager {
             most_held_bytes: u64::MAX.into(),
             held_bytes: 0.into(),
             prefetcher: Arc::default(),
+            window_bytes: 0.into(),
             trim: OnceLock::new(),
             untrimmed_bytes: 0.into(),
             peak_scratch_bytes: 0.into(),
@@ -169,7 +195,27 @@ impl Pager {
     /// Sets how much memory the pages and reservations may take together, and evicts the pages that exceed it.
     pub fn allow(&self, bytes: u64) -> Result<()> {
         self.allowance_bytes.store(bytes, Relaxed);
-        let bytes = bytes - self.prefetcher.allow(bytes / PREFETCH_SHARE);
+        self.divide_allowance(0)
+    }
+
+    /// Sets memory aside for reading far ahead, if much of the tape is on scratch, and returns how much. A superstep alternates
+    /// between mostly reading and mostly sending, and this lets the disk work through both. It lasts until the next allowance.
+    pub(crate) fn open_window(&self) -> Result<u64> {
+        let tape_bytes = self.files[PageKind::Tape as usize].bytes.load(Relaxed);
+        let bytes = (self.allowance_bytes().min(tape_bytes) / WINDOW_SHARE).min(MOST_WINDOW_BYTES);
+        let has_room =
+            || Scratch::disk_bytes(self.folder()).is_ok_and(|(free, _)| free >= self.allowance_bytes() / 2);
+        if bytes > (2 * self.window_bytes.load(Relaxed)).max(PREFETCH_BYTES) && has_room() {
+            self.divide_allowance(bytes)?;
+        }
+        Ok(self.window_bytes.load(Relaxed))
+    }
+
+    fn divide_allowance(&self, window_bytes: u64) -> Result<()> {
+        self.window_bytes.store(window_bytes, Relaxed);
+        let bytes = self.allowance_bytes();
+        let bytes =
+            bytes - self.prefetcher.allow((bytes / PREFETCH_SHARE).min(PREFETCH_BYTES) + window_bytes);
         self.most_held_bytes.store(bytes, Relaxed);
         while self.held_bytes() > bytes && self.evict_one_below(PageKind::Working)? {}
         Ok(())
@@ -231,23 +277,38 @@ impl Pager {
 
     /// Makes a page of the `items`, without copying them if there is room in memory.
     pub fn keep<T: Pod + Send + Sync>(self: &Arc<Self>, kind: PageKind, items: Vec<T>) -> Result<Page> {
-        self.keep_with_ids(kind, items, None)
+        self.keep_coded(kind, items, None)
     }
 
     /// As [`Self::keep`], for items that may hold a list of `ids`, which then takes less room on scratch.
     pub fn keep_with_ids<T: Pod + Send + Sync>(
         self: &Arc<Self>,
         kind: PageKind,
-        mut items: Vec<T>,
+        items: Vec<T>,
         ids: Option<ListPlace>,
+    ) -> Result<Page> {
+        self.keep_coded(kind, items, ids.map(|ids| Box::new(ids) as _))
+    }
+
+    /// As [`Self::keep`], for items that a `codec` makes smaller on scratch.
+    pub(crate) fn keep_coded<T: Pod + Send + Sync>(
+        self: &Arc<Self>,
+        kind: PageKind,
+        mut items: Vec<T>,
+        codec: Option<Box<dyn Codec>>,
     ) -> Result<Page> {
         let len = items.bytes().len();
         let Some(_reservation) = self.reserve(kind, len as u64)? else {
-            return Ok(self.page(kind, len, ids, self.append(kind, items.bytes(), ids)?));
+            let place = self.append(kind, items.bytes(), codec.as_deref())?;
+            return Ok(self.page(kind, len, codec, place));
         };
         items.shrink_to_fit();
-        let page =
-            self.page(kind, len, ids, Place::Memory(Arc::new(Held { items: Box::new(items), _reservation })));
+        let page = self.page(
+            kind,
+            len,
+            codec,
+            Place::Memory(Arc::new(Held { items: Box::new(items), _reservation })),
+        );
         self.held.lock().insert(page.0.key, Arc::downgrade(&page.0));
         Ok(page)
     }
@@ -257,21 +318,27 @@ impl Pager {
         Ok(self.page(kind, bytes.len(), None, self.append(kind, bytes, None)?))
     }
 
-    fn page(self: &Arc<Self>, kind: PageKind, len: usize, ids: Option<ListPlace>, place: Place) -> Page {
+    fn page(
+        self: &Arc<Self>,
+        kind: PageKind,
+        len: usize,
+        codec: Option<Box<dyn Codec>>,
+        place: Place,
+    ) -> Page {
         let key = (kind, self.serials.fetch_add(1, Relaxed).reverse_bits());
         let place = Mutex::new(Some(place));
         Page(Arc::new(Entry {
             pager: self.clone(),
             key,
             len,
-            ids,
+            codec,
             is_freed_singly: kind.is_freed_singly(),
             place,
         }))
     }
 
-    fn append(&self, kind: PageKind, bytes: &[u8], ids: Option<ListPlace>) -> Result<Place> {
-        let compressed = ids.map(|ids| ids.compress(bytes));
+    fn append(&self, kind: PageKind, bytes: &[u8], codec: Option<&dyn Codec>) -> Result<Place> {
+        let compressed = codec.map(|codec| codec.compress(bytes));
         let bytes = compressed.as_deref().unwrap_or(bytes);
         let files = &self.files[kind as usize];
         let mut file = Caller::waiting(|| files.newest.lock());
@@ -292,7 +359,7 @@ impl Pager {
         if let Some(entry) = victim.upgrade()
             && let Place::Memory(held) = entry.place()
         {
-            let written = self.append(entry.key.0, held.items.bytes(), entry.ids);
+            let written = self.append(entry.key.0, held.items.bytes(), entry.codec.as_deref());
             *entry.place.lock() =
                 Some(written.inspect_err(|_| _ = self.held.lock().insert(entry.key, victim))?);
             drop(held);
@@ -383,7 +450,7 @@ impl Page {
             Place::Memory(held) => return Ok(buffer.held.insert(held).items.bytes()),
             Place::Scratch(extent, _) => extent,
         };
-        let Entry { pager, key: (kind, serial), len, ids, .. } = &*self.0;
+        let Entry { pager, key: (kind, serial), len, codec, .. } = &*self.0;
         let blocks = buffer.from_scratch.blocks(extent.bytes());
         let read = || match extent.is_direct() {
             true => pager.prefetcher.read(*serial, &extent, blocks),
@@ -396,9 +463,9 @@ impl Page {
                 Error::broken(format!("cannot read a page of the graph back from {folder}: {error}"))
             },
         )?;
-        let Some(ids) = ids else { return Ok(&buffer.from_scratch.blocks(*len)[..*len]) };
+        let Some(codec) = codec else { return Ok(&buffer.from_scratch.blocks(*len)[..*len]) };
         let bytes = &mut buffer.decompressed.blocks(*len)[..*len];
-        ids.decompress(&blocks[..extent.bytes()], bytes);
+        codec.decompress(&blocks[..extent.bytes()], bytes);
         if kind.is_read_once() {
             // The plan holds many of these at once.
             buffer.from_scratch = AlignedBuffer::default();
@@ -418,9 +485,18 @@ impl Page {
 
     /// Begins to read the page in the background if it is on scratch, and returns whether it is.
     pub fn read_ahead(&self) -> bool {
+        self.request(Urgency::InTurn)
+    }
+
+    /// As [`Self::read_ahead`], but before the pages that have been asked for already.
+    pub(crate) fn read_next(&self) {
+        self.request(Urgency::Next);
+    }
+
+    fn request(&self, urgency: Urgency) -> bool {
         let Place::Scratch(extent, _) = self.0.place() else { return false };
         Caller::waiting(|| match extent.is_direct() {
-            true => self.0.pager.prefetcher.request(self.0.key.1, &extent),
+            true => self.0.pager.prefetcher.request(self.0.key.1, &extent, urgency),
             false => extent.read_ahead(),
         });
         true
@@ -485,6 +561,21 @@ mod tests {
                 });
             }
         });
+    }
+
+    #[test]
+    fn small_pages_that_share_buffers_and_reads_come_back_whole_through_a_window() {
+        let (pager, _folder) = pager(80 << 20);
+        let bytes = |nth: usize| vec![nth as u8; nth * 7919 % 200_000];
+        let pages = Vec::from_iter((0..800).map(|nth| pager.write(Tape, &bytes(nth)).unwrap()));
+        assert!(pager.open_window().unwrap() > PREFETCH_BYTES);
+        pages.iter().for_each(|page| assert!(page.read_ahead()));
+        for (nth, page) in pages.iter().enumerate().filter(|(nth, _)| nth % 50 != 7) {
+            pages[nth * 13 % pages.len()].read_next();
+            assert!(contents(page) == bytes(nth), "page {nth}");
+        }
+        pager.allow(0).unwrap();
+        assert!(pager.open_window().unwrap() == 0 && contents(&pages[7]) == bytes(7));
     }
 
     #[test]

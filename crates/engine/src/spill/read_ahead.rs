@@ -14,11 +14,21 @@ struct Lead<'a> {
     later: Box<dyn Iterator<Item = &'a Page> + Send + 'a>,
     /// The size of the pages that have been asked for and not yet read.
     bytes: usize,
+    most_bytes: usize,
 }
 
 impl<'a> ReadAhead<'a> {
     pub fn new(pages: impl IntoIterator<Item = &'a Page, IntoIter: Send + 'a>) -> Self {
-        ReadAhead(Mutex::new(Lead { later: Box::new(pages.into_iter().fuse()), bytes: 0 }))
+        ReadAhead::within(LEAD_BYTES, pages)
+    }
+
+    /// Returns one that asks for so many `window_bytes` ahead, if that is more than usual.
+    pub(crate) fn within(
+        window_bytes: usize,
+        pages: impl IntoIterator<Item = &'a Page, IntoIter: Send + 'a>,
+    ) -> Self {
+        let most_bytes = window_bytes.max(LEAD_BYTES);
+        ReadAhead(Mutex::new(Lead { later: Box::new(pages.into_iter().fuse()), bytes: 0, most_bytes }))
     }
 
     /// Reads one of the pages as [`Page::read`] does, after asking for later ones.
@@ -33,7 +43,7 @@ impl<'a> ReadAhead<'a> {
         if page.is_on_scratch() {
             lead.bytes = lead.bytes.saturating_sub(page.len());
         }
-        while lead.bytes < LEAD_BYTES
+        while lead.bytes < lead.most_bytes
             && let Some(later) = lead.later.next()
         {
             lead.bytes += if later.read_ahead() { later.len() } else { 0 };

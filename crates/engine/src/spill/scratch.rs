@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
@@ -60,15 +61,29 @@ impl AlignedBuffer {
     /// Returns whole blocks with room for so many `bytes`. They keep their contents unless the buffer has to grow.
     pub fn blocks(&mut self, bytes: usize) -> &mut [u8] {
         let block_bytes = BLOCK_BYTES as usize;
-        let bytes = bytes.next_multiple_of(block_bytes);
+        let bytes = whole_blocks(bytes);
         if self.0.len() < bytes + block_bytes {
             // The old memory is freed first.
             self.0 = Vec::new();
             self.0 = vec![0; bytes + block_bytes];
         }
-        let start = self.0.as_ptr().addr().wrapping_neg() % block_bytes;
+        let start = self.start();
         &mut self.0[start..start + bytes]
     }
+
+    /// Returns bytes that begin with the last [blocks](Self::blocks).
+    pub fn contents(&self) -> &[u8] {
+        &self.0[self.start()..]
+    }
+
+    fn start(&self) -> usize {
+        self.0.as_ptr().addr().wrapping_neg() % BLOCK_BYTES as usize
+    }
+}
+
+/// Rounds `bytes` up to what direct I/O reads for them.
+pub(super) fn whole_blocks(bytes: usize) -> usize {
+    bytes.next_multiple_of(BLOCK_BYTES as usize)
 }
 
 impl OpenFile {
@@ -202,12 +217,19 @@ impl Extent {
             .map_err(|it| self.spoil(it))
     }
 
-    /// Reads as much of a [direct](Self::is_direct) extent from `start` on as the `blocks` of an [`AlignedBuffer`] hold.
-    pub(super) fn read_directly(&self, start: usize, blocks: &mut [u8]) -> io::Result<()> {
-        let (file, bytes) =
-            (self.file.direct.as_ref().expect("it is direct"), blocks.len().min(self.bytes - start));
+    /// Returns whether a `position` from this extent's start is the same place as one from the `other`'s.
+    pub(super) fn coincides(&self, position: usize, other: &Extent, other_position: usize) -> bool {
+        Arc::ptr_eq(&self.file, &other.file)
+            && self.offset + position as u64 == other.offset + other_position as u64
+    }
+
+    /// Reads a `range` of a [direct](Self::is_direct) extent into the `blocks` of an [`AlignedBuffer`]. The range begins with a
+    /// block, and may go on into the extents that follow.
+    pub(super) fn read_directly(&self, range: Range<usize>, blocks: &mut [u8]) -> io::Result<()> {
+        let (file, start, bytes) =
+            (self.file.direct.as_ref().expect("it is direct"), range.start, range.len());
         // The file may end within the last block, so that cannot be read exactly.
-        let (blocks, mut done) = (&mut blocks[..bytes.next_multiple_of(BLOCK_BYTES as usize)], 0);
+        let (blocks, mut done) = (&mut blocks[..whole_blocks(bytes)], 0);
         while done < bytes {
             match self.file.call(|_| file.read_at(&mut blocks[done..], self.offset + (start + done) as u64)) {
                 Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),

@@ -30,6 +30,9 @@ use crate::{
     Caller, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Spill, bits, parallel_chores,
 };
 
+/// Early folding reads ahead for this many shards.
+const SHARDS_AHEAD: usize = 4;
+
 pub(super) struct Inbox<M> {
     /// What is still to be folded into the rest.
     pub unopened: Option<Arrived<M>>,
@@ -234,7 +237,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             if let Some(shard) = self.plan.shard_index(partition) {
                 let mut arrived = self.lock(shard);
                 arrived.parcels[lane as usize].push(delivered);
-                self.fold_early::<P>(&self.plan.shards[shard], lane, &mut arrived)?;
+                self.fold_early::<P>(shard, lane, &mut arrived)?;
             } else {
                 let owner = self.plan.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
                 for_others.push(((*owner, partition), delivered));
@@ -246,10 +249,11 @@ impl<'a, M: Datum> Arrivals<'a, M> {
     /// Folds those of a `lane`'s batches whose turn has come, if memory is short but has room for the shard's totals.
     fn fold_early<P: Program<Message = M>>(
         &self,
-        shard: &Shard,
+        index: usize,
         lane: Lane,
         arrived: &mut Arrived<M>,
     ) -> Result<()> {
+        let shard = &self.plan.shards[index];
         let (inflows, _) = shard.lane(lane).ok_or_else(Error::malformed_frame)?;
         let (pager, parcels) = (&self.plan.pager, &mut arrived.parcels[lane as usize]);
         let is_short = pager.has_on_scratch(PageKind::Tape);
@@ -264,6 +268,12 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         let mut buffers = self.buffers.lock().pop().unwrap_or_default();
         inflows.fold_early::<P>(parcels, totals, &mut buffers)?;
         self.buffers.lock().push(buffers);
+        // A sender serves the shards in order, so the next ones will soon be as far.
+        for (shard, later) in self.plan.shards.iter().zip(&self.by_shard).skip(index + 1).take(SHARDS_AHEAD) {
+            if let Some(((inflows, _), later)) = shard.lane(lane).zip(later.try_lock()) {
+                inflows.read_ahead_if_behind(&later.parcels[lane as usize], parcels);
+            }
+        }
         Ok(())
     }
 

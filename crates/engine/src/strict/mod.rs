@@ -381,7 +381,7 @@ impl<P: Program> Strict<P> {
         };
         if !all_sent {
             return wave::run_all::<P, Masked>(
-                &plan.waves,
+                (&plan.waves, &plan.pager),
                 &sending,
                 self.bins.counted()?,
                 |stripe, totals| stripe.send_masked(&sending, totals),
@@ -389,7 +389,7 @@ impl<P: Program> Strict<P> {
         }
         let lumps = self.lumping.lumps_messages_of(superstep);
         let waves = if lumps { &plan.waves[..plan.main_waves] } else { &plan.waves };
-        wave::run_all::<P, All>(waves, &sending, self.bins.plain(), |stripe, totals| {
+        wave::run_all::<P, All>((waves, &plan.pager), &sending, self.bins.plain(), |stripe, totals| {
             stripe.send_all(&sending, totals)
         })?;
         let lumped = plan.shards.iter().zip(&self.broadcasts).filter(|_| lumps);

@@ -3,11 +3,12 @@
 use lockstep_program::Program;
 use lockstep_programs::{PageRank, ShortestPaths, WeightedPageRank};
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::Footprint;
+use lockstep_protocol::{Compress, Footprint};
 
 use super::cluster::{Cluster, THREE};
 use super::plain_components::Components;
-use super::{Erratic, Trails, VERTICES, graph, program};
+use super::{Erratic, Trails, VERTICES, graph, program, scramble};
+use crate::Compression;
 
 /// Runs with all, some and none of the pages in memory, from the start and from a snapshot.
 fn assert_paging_changes_nothing<P: Program>(cluster: Cluster, options: &[(&str, &str)]) {
@@ -30,6 +31,24 @@ fn assert_paging_changes_nothing<P: Program>(cluster: Cluster, options: &[(&str,
 fn sums_of_floats_have_the_same_bits_from_scratch_directly_and_through_relays() {
     for (members, exchange, threads) in [(1, Direct, 1), (3, Direct, 3), (5, Relayed, 2)] {
         assert_paging_changes_nothing::<PageRank>(Cluster { members, exchange, threads, ..THREE }, &[]);
+    }
+}
+
+#[test]
+fn batches_give_the_same_bits_whether_they_wait_in_memory_or_on_scratch_or_are_folded_as_they_come() {
+    let edges = Vec::from_iter((0..200_000).map(|edge| (edge / 50, scramble(edge) % 4000, 1.0)));
+    for (threads, with_history) in [(1, false), (2, true)] {
+        let compression = Compression { when: Compress::Always, may_round: true, with_history };
+        let cluster = Cluster { members: 6, threads, compression, ..THREE };
+        let ranks = |page_bytes| {
+            Cluster { page_bytes, ..cluster }
+                .run(program::<PageRank>(&[("iterations", "4")]), &edges)
+                .unwrap()
+        };
+        let ample = ranks(u64::MAX);
+        for paged in [0, 8000, 60_000].map(ranks) {
+            assert!(paged.values == ample.values && paged.paged_out_bytes > 0);
+        }
     }
 }
 

@@ -125,7 +125,10 @@ impl Budget {
         let beyond_bytes = spare.beyond(all_bytes + all_bytes / 4 + PAGE_SLACK_BYTES);
         let replicas = self.room_for_replicas(self.limit_bytes - beyond_bytes - message_bytes);
         message_bytes += spare.take(beyond_bytes);
-        self.pager.allow(need.least_page_bytes + without_holes(spare.for_pages()))?;
+        // An attempt that restores nothing decodes no fragments. That memory first makes up for any slack that is lacking.
+        let unused_bytes =
+            if assignment.resumes_midway() { 0 } else { self.decoding_bytes(counts).min(spare.free_bytes) };
+        self.pager.allow(need.least_page_bytes + without_holes(spare.for_pages() + unused_bytes))?;
         // Spools give way to pages when those are written, but the worker's checkpoints cannot evict them.
         let unplaced_bytes =
             need.tight_page_bytes.saturating_sub(self.pager.allowance_bytes() + self.pager.scratch_bytes());
