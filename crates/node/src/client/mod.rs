@@ -23,6 +23,7 @@ use lockstep_security::{Introduction, Stream};
 use lockstep_store::Store;
 use submission::upload_code;
 pub use submission::{Submission, Submitted};
+use timeouts::{LONGEST_RETRY_DELAY, SHORTEST_RETRY_DELAY, outlast_outage};
 
 use self::finder::Finder;
 use self::log_check::LogCheck;
@@ -38,8 +39,6 @@ const FIRST_REPLY_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_REPLY_PATIENCE: Duration = Duration::from_secs(30);
 
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
-const SHORTEST_RETRY_DELAY: Duration = Duration::from_millis(2);
-const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The remedy for a job that is done, but has not left what the user wants.
 pub const RUN_ANEW: &str =
@@ -393,22 +392,6 @@ impl Client {
         let socket = connection::dial(&leader.address, FIRST_REPLY_PATIENCE)?;
         connection::secure(socket, &identity, Introduction::default(), patience)
             .inspect_err(|failure| keyring.heed(failure))
-    }
-}
-
-/// Repeats a call to storage through an outage of limited length, and says what it is waiting for.
-fn outlast_outage<T>(what: &str, call: impl Fn() -> lockstep_store::Result<T>) -> Result<T, Error> {
-    let (began, mut has_complained) = (Instant::now(), false);
-    loop {
-        match announcing(what.to_owned(), &call) {
-            Err(lockstep_store::Error::Unavailable(why)) if began.elapsed() < CHANGE_PATIENCE => {
-                if !std::mem::replace(&mut has_complained, true) {
-                    tracing::warn!("waiting for {what}: {why}");
-                }
-                std::thread::sleep(LONGEST_RETRY_DELAY)
-            }
-            result => return Ok(result?),
-        }
     }
 }
 

@@ -3,7 +3,7 @@
 use lockstep_protocol::{Build, JobId, JobSpec, JobStatus};
 use lockstep_store::{Bytes, Store, cluster, code};
 
-use super::outlast_outage;
+use super::timeouts::outlast_outage;
 use crate::{Error, host};
 
 #[derive(Clone)]
