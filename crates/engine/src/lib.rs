@@ -51,7 +51,7 @@ pub(crate) use parallel::parallel_chores;
 pub use parallel::{parallel_map, parallel_map_on};
 pub use partition::PagedPartition;
 pub use plan::shard::Shard;
-pub use plan::vertices::KnownVertices;
+pub use plan::vertices::VertexList;
 pub use plan::{Plan, PlanRoom};
 pub use properties::RowSender;
 pub use property_table::PropertyTable;

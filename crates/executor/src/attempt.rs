@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Error, InitialValues, KnownVertices, Links, Plan, Result, Settings,
-    Spill, Traits, Watched, settling_pays,
+    AnyProgram, Compression, Computation, Error, InitialValues, Links, Plan, Result, Settings, Spill, Traits,
+    Watched, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
@@ -17,10 +17,11 @@ use lockstep_store::{Store, outputs};
 use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
 use crate::load::tables::Tables;
-use crate::load::{self, Loader, Partitions, Purpose};
+use crate::load::{Loader, Partitions};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
+use crate::plan::{self, Purpose};
 use crate::replicas::{self, Holdings};
 use crate::save;
 use crate::scratch::Warden;
@@ -44,8 +45,6 @@ pub struct Executor {
     loader: Loader,
     /// The one that runs the job's supersteps. It is known once there is a plan.
     engine: Engine,
-    /// Those of the last plan.
-    vertices: KnownVertices,
     holdings: Holdings,
     /// The seeds that are passed over, once this executor has read them.
     missing_seeds: Option<MissingIds>,
@@ -77,7 +76,6 @@ impl Executor {
             missing_seeds: None,
             failure: None,
             engine: Engine::Strict,
-            vertices: KnownVertices::default(),
             holdings: Holdings::new(resources.scratch.clone()),
             spill: Arc::new(Spill::new(resources.scratch)),
             job,
@@ -93,12 +91,13 @@ impl Executor {
 
     pub fn run(&mut self, assignment: &Arc<Assignment>, build: BuildProgram) -> Result<()> {
         const IN_ORDER: &str = "the state machine gives the tasks in order";
-        let (mut planned, mut running) = (None, None);
+        let (mut planned, mut running, mut computes) = (None, None, true);
         assignment.perform_tasks(|task| match task {
             Task::Link => self.link(assignment),
-            Task::Plan { partitions, resumes_at_end } => {
+            Task::Plan { partitions, only_writes } => {
+                computes = !only_writes;
                 self.holdings.shed();
-                let (_, room) = planned.insert(self.plan(assignment, partitions, resumes_at_end, build)?);
+                let (_, room) = planned.insert(self.plan(assignment, partitions, only_writes, build)?);
                 self.holdings.allow_memory(room.replicas.copy_bytes);
                 self.holdings.shed();
                 Ok(Event::Planned)
@@ -109,7 +108,7 @@ impl Executor {
                 let spills_as_a_rule = !self.combine || self.traits.sends_by_id;
                 let warden = Warden::start(assignment, folder, spools, spills_as_a_rule)?;
                 self.spill.when_full(Arc::new(warden.clone()));
-                let computation = self.restore(assignment, plan, room)?;
+                let computation = self.restore(assignment, plan, room, computes)?;
                 let (started, restored) = self.start(assignment, computation)?;
                 warden.include(self.loader.segments.clone());
                 running = Some(started);
@@ -122,8 +121,9 @@ impl Executor {
                 .map_err(|error| self.defer_failure(error)),
             Task::Checkpoint(name) => {
                 running.as_mut().expect(IN_ORDER).checkpoint(|computation, on_taken| {
-                    let grouping = self.loader.survey().grouping;
-                    self.loader.segments.write(assignment, name, grouping, computation, on_taken)
+                    let ((plan, _), grouping) =
+                        (planned.as_ref().expect(IN_ORDER), self.loader.survey().grouping);
+                    self.loader.segments.write(assignment, name, (plan, grouping), computation, on_taken)
                 })
             }
             Task::Copy(outgoing) => {
@@ -143,7 +143,6 @@ impl Executor {
                 // Loading plans with all the memory that there is, and counts on freed edges leaving the process.
                 self.holdings.allow_memory(0);
                 self.holdings.shed();
-                self.vertices = KnownVertices::default();
                 memory::free_eagerly();
                 self.loader.perform(assignment, task)
             }
@@ -177,26 +176,25 @@ impl Executor {
         &mut self,
         assignment: &Assignment,
         partitions: Partitions,
-        resumes_at_end: bool,
+        only_writes: bool,
         build: BuildProgram,
     ) -> Result<(Arc<Plan>, Room)> {
         assignment.begin(Activity::Plan);
         let survey = self.loader.survey();
-        let settles = self.traits.may_settle(&self.job.spec)
-            && settling_pays(&assignment.mesh, &survey.cuts, &partitions)?;
-        self.engine = if settles { Engine::Settling } else { Engine::Strict };
-        let only_writes = assignment.mesh.all_reduce(resumes_at_end, |a, b| a || b)?;
         // Either engine can hold the results, and the strict one takes less to set up.
-        self.budget.settles = settles && !only_writes;
-        let purpose = match only_writes {
-            _ if self.traits.contracts => {
-                self.vertices = KnownVertices::default();
-                Purpose::Contracting
-            }
-            true => Purpose::Writing(&self.vertices),
-            false => {
-                // The budget has room for the ids of one plan.
-                self.vertices = KnownVertices::default();
+        let settles = !only_writes
+            && self.traits.may_settle(&self.job.spec)
+            && settling_pays(&assignment.mesh, &survey.cuts, &partitions)?;
+        self.budget.settles = settles;
+        let has_settled = match only_writes {
+            true => assignment.mesh.all_reduce(self.engine == Engine::Settling, |a, b| a || b)?,
+            false => settles,
+        };
+        self.engine = if has_settled { Engine::Settling } else { Engine::Strict };
+        let purpose = match &assignment.plan.resume_from {
+            Some(from) if only_writes => Purpose::Writing(&self.loader.segments, from),
+            _ if self.traits.contracts => Purpose::Contracting,
+            _ => {
                 // Whether sinks are lumped depends on the memory at hand, and changes the order of sums.
                 let may_lump = self.combine && !self.job.spec.repeatable;
                 // A later attempt must decide as the first did, or a replacement would change the answer's bits.
@@ -204,8 +202,7 @@ impl Executor {
                 Purpose::Supersteps { by_slot: self.combine && !settles, lumps_sinks_for }
             }
         };
-        let mut plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, purpose)?;
-        self.vertices = plan.known_vertices();
+        let mut plan = plan::agree(assignment, &self.budget, survey, partitions, purpose)?;
         if self.has_string_ids()
             && let Some(why) = strings::spell_message(&assignment.mesh, &plan, self.failure.clone())?
         {
@@ -218,13 +215,9 @@ impl Executor {
                 "{program} was given {id}, which is not a vertex; choose an id that occurs in an edge or in --vertices"
             )));
         }
-        let own_edges = match self.traits.contracts {
-            true => assignment.partitions().map(|id| plan.cuts.edges()[id.index()]).sum(),
-            false => plan.own_edges(),
-        };
         assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) =
-                (plan.own_vertices(), own_edges / self.loader.copies_of_edge());
+                (plan.own_vertices(), plan.own_edges() / self.loader.copies_of_edge());
             progress.last_superstep = self.traits.supersteps.map(|count| count.saturating_sub(1));
         });
         let compression = Compression {
@@ -303,10 +296,11 @@ impl Executor {
         assignment: &Assignment,
         plan: &Arc<Plan>,
         room: &Room,
+        computes: bool,
     ) -> Result<Box<dyn Computation>> {
         assignment.begin(Activity::Restore);
         self.spill.allow(room.message_bytes);
-        let initial = self.read_tables(assignment, plan, !assignment.resumes_midway())?;
+        let initial = self.read_tables(assignment, plan, computes)?;
         memory::keep_freed_memory();
         let settings = Settings {
             settle: self.budget.settles,
@@ -327,16 +321,17 @@ impl Executor {
         Ok(computation)
     }
 
-    /// An attempt that resumes needs only the missing seeds, for the report, and a peer may know them.
-    fn read_tables(&mut self, assignment: &Assignment, plan: &Plan, is_first: bool) -> Result<InitialValues> {
+    /// Only an attempt that `computes` needs the properties. One that resumes needs no initial values, but it needs the missing
+    /// seeds for the report, and a peer may know those.
+    fn read_tables(&mut self, assignment: &Assignment, plan: &Plan, computes: bool) -> Result<InitialValues> {
         let (job, store, budget) = (&*self.job, &self.store, &self.budget);
         let tables = Tables { assignment, job, store, budget, plan, ids: self.loader.survey().ids };
-        if !self.traits.properties.is_empty() {
+        if computes && !self.traits.properties.is_empty() {
             let properties =
                 tables.properties(&self.traits.properties, self.loader.layout().both_ways, &self.spill)?;
             plan.properties.get_or_init(|| Arc::new(properties));
         }
-        let (initial, missing) = if is_first {
+        let (initial, missing) = if !assignment.resumes_midway() {
             tables.read()?
         } else if !job.spec.input.skips_missing_seeds {
             Default::default()

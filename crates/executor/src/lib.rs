@@ -17,6 +17,7 @@ mod member;
 mod memory;
 mod output;
 mod parameters;
+mod plan;
 mod post;
 mod prepare;
 mod replicas;

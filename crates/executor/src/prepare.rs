@@ -13,10 +13,11 @@ use lockstep_protocol::{
 };
 use lockstep_store::{Store, outputs};
 
-use crate::load::{self, Loader, Partitions, StringNumbers};
+use crate::load::{Loader, Partitions, StringNumbers};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
+use crate::plan;
 use crate::storage::{failure, open_store};
 
 /// About the most that goes in one file, and so is written again after an outage.
@@ -71,8 +72,8 @@ impl Preparer {
     fn plan(&self, assignment: &Assignment, partitions: Partitions) -> Result<(Plan, Room)> {
         assignment.begin(Activity::Plan);
         let (budget, copies) = (self.loader.budget(), self.loader.copies_of_edge());
-        let purpose = load::Purpose::Supersteps { by_slot: false, lumps_sinks_for: 0 };
-        let plan = load::agree_on_plan(assignment, &budget, self.loader.survey(), partitions, purpose)?;
+        let purpose = plan::Purpose::Supersteps { by_slot: false, lumps_sinks_for: 0 };
+        let plan = plan::agree(assignment, &budget, self.loader.survey(), partitions, purpose)?;
         let room = budget.admit_planned(assignment, self.loader.survey(), &plan, Compression::NONE)?;
         assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) = (plan.own_vertices(), plan.own_edges() / copies);

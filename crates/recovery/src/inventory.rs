@@ -29,6 +29,8 @@ pub struct Inventory {
     pub has_failed_to_rebuild: bool,
     /// See [`lockstep_protocol::Progress::graph_missed_by`].
     pub graph_missed_by: Option<Rank>,
+    /// Whether it knows that the attempt resumes from a checkpoint of the finished computation, which has its numbering.
+    pub resumes_at_end: bool,
     /// The splits of the input that it has in spools. The driver fills this in.
     pub spooled: Vec<usize>,
 }
@@ -36,6 +38,13 @@ pub struct Inventory {
 /// Whether the members have all partitions, and all under the same ids.
 pub fn is_complete(all: &[Inventory]) -> bool {
     all.iter().all(|inventory| inventory.missing.is_empty() && inventory.numbering == all[0].numbering)
+}
+
+/// Whether the members can write the output from the checkpoint alone. No survey may have other ids than that has.
+pub(crate) fn only_writing_is_left(all: &[Inventory]) -> bool {
+    let fits_all =
+        |witness: &Inventory| all.iter().all(|it| [None, witness.numbering].contains(&it.numbering));
+    all.iter().find(|inventory| inventory.resumes_at_end).is_some_and(fits_all)
 }
 
 /// Whether to read the saved graph, rather than build all that is missing, in a job of so many `partitions`.

@@ -15,7 +15,7 @@ pub struct Kept<D: Data> {
     pub partitions: Partitions<D>,
     pub replicas: Replicas<D::Copy>,
     pub schedule: Schedule,
-    /// The checkpoint of the finished computation, if this member has taken or restored one.
+    /// The checkpoint of the finished computation, if this member has taken or restored one under its present numbering.
     pub final_checkpoint: Option<CheckpointId>,
     /// See [`Inventory::has_failed_to_rebuild`].
     pub has_failed_to_rebuild: bool,
@@ -92,6 +92,7 @@ impl<D: Data> Kept<D> {
     fn take_up_survey(&mut self, numbering: Option<Numbering>) {
         if self.partitions.numbering().is_some_and(|before| Some(before) != numbering) {
             self.replicas.forget_graph();
+            self.final_checkpoint = None;
         }
         self.partitions.adopt(numbering);
     }

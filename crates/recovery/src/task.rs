@@ -62,9 +62,9 @@ pub enum Task<D: Data> {
     /// Agree on how messages reach these partitions, which are all of this member's. Collective; ends with [`Event::Planned`].
     Plan {
         partitions: Vec<(PartitionId, D::Partition)>,
-        /// Whether this member knows that the attempt resumes from a checkpoint of the finished computation. If any
-        /// member does, no message will be sent, and the plan may leave them out.
-        resumes_at_end: bool,
+        /// Whether the attempt resumes from a checkpoint of the finished computation. All members are told the same. If so, the
+        /// plan takes the vertices from that checkpoint, and any of the partitions may be missing.
+        only_writes: bool,
     },
     /// Bring the computation to the checkpoint that the plan names, or else to superstep 0, and wait until all members have.
     /// Collective; ends with [`Event::Restored`].

@@ -472,3 +472,23 @@ fn a_large_graph_is_saved_only_by_a_long_job_and_sooner_on_idle_links() {
     assert_eq!([saved_after(10, 20), saved_after(30, 90)], [Some(2), Some(2)]);
     PARTITION_BYTES.set(1);
 }
+
+#[test]
+fn lost_partitions_are_built_only_if_the_attempt_goes_back_beyond_the_final_checkpoint() {
+    let mut team = Team::start();
+    team.run(1);
+    let (earlier, position) =
+        (team.written, Position { superstep: 2, finished: true, ..Position::default() });
+    (0..2).for_each(|rank| team.tell(rank, Event::Stepped { position, is_unanimous: false }));
+    assert!(team.run_until(|_| false).is_none() && team.written != earlier);
+
+    team.lose(0);
+    let plans_or_loads = |task: &Task<Team>| is_loading(task) || matches!(task, Task::Plan { .. });
+    let task = team.run_until(plans_or_loads);
+    assert!(matches!(task, Some(Task::Plan { partitions, only_writes: true }) if partitions.is_empty()));
+
+    team.written = earlier;
+    team.begin();
+    let Some(Task::Build(all)) = team.run_until(plans_or_loads) else { panic!("the spare has no edges") };
+    assert_eq!([&all[0].missing, &all[1].missing], [&own(0), &Vec::new()]);
+}

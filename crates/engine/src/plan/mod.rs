@@ -26,7 +26,7 @@ use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use self::outline::Placement;
-use self::shard::{Finding, Use};
+use self::shard::Finding;
 use self::tiling::Tiling;
 use crate::calls::OriginalIds;
 use crate::slots::inflow::{SlotLists, turn_of};
@@ -111,8 +111,7 @@ impl Plan {
             .iter()
             .map(|(_, partition, lists)| named_ids(partition, lists) + inner_rows(partition));
         let threads = threads_for(room.working_bytes, named_ids);
-        let purpose = if by_slot { Use::BySlot } else { Use::WithoutSlots };
-        let finding = Finding { cuts: &cuts, hub_degrees, pager: &room.pager, purpose };
+        let finding = Finding { cuts: &cuts, hub_degrees, pager: &room.pager, by_slot };
         let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
             mesh.interrupt().check()?;
             Shard::new(id, partition, lists, &finding, memory)
@@ -197,7 +196,7 @@ impl Plan {
     }
 
     pub fn own_edges(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.partition.edges()).sum()
+        self.shards.iter().map(|shard| shard.edges).sum()
     }
 
     /// How many values this member receives in a busy superstep, for itself or to pass on.
@@ -310,7 +309,7 @@ fn exchange_slots(placement: &Placement, by_slot: bool, room: &PlanRoom) -> Resu
 /// that all partitions are of one renumbering, since otherwise there would be wrong answers and no other sign.
 fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64, Option<PartitionId>)> {
     let vertices: u64 = shards.iter().map(|shard| shard.ids.len() as u64).sum();
-    let edges: u64 = shards.iter().map(|shard| shard.partition.edges()).sum();
+    let edges: u64 = shards.iter().map(|shard| shard.edges).sum();
     let renumberings: BTreeSet<_> = shards.iter().map(|shard| shard.partition.renumbering()).collect();
     let first_occupied = shards.iter().find(|shard| !shard.ids.is_empty()).map(|shard| shard.id);
     let (vertices, edges, renumberings, first_occupied) = mesh

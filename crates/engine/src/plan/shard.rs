@@ -18,6 +18,8 @@ pub struct Shard {
     pub partition: Arc<PagedPartition>,
     /// The vertices, ascending. Within the shard a vertex is known by its index here.
     pub ids: Arc<Packed>,
+    /// The graph has this many edges in the partition, even if the shard does not hold them.
+    pub(super) edges: u64,
     /// This holds an [`Outlet`] for each vertex.
     pub(crate) outlets: Page,
     /// Those among the vertices, ascending.
@@ -76,21 +78,13 @@ pub(crate) struct Hub {
     pub degree: u64,
 }
 
-/// What a shard is for.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Use {
-    BySlot,
-    /// Its inner rows are in no list of slots, and the other lists only name vertices.
-    WithoutSlots,
-    OnlyVertices,
-}
-
 /// What all of a plan's shards are made from.
 pub(super) struct Finding<'a> {
     pub cuts: &'a Cuts,
     pub hub_degrees: &'a [u64],
     pub pager: &'a Arc<Pager>,
-    pub purpose: Use,
+    /// Otherwise a shard's inner rows are in no list of slots, and the other lists only name vertices.
+    pub by_slot: bool,
 }
 
 impl Shard {
@@ -100,7 +94,7 @@ impl Shard {
         id: PartitionId,
         partition: Arc<PagedPartition>,
         slots: SlotLists,
-        &Finding { cuts, hub_degrees, pager, purpose }: &Finding,
+        &Finding { cuts, hub_degrees, pager, by_slot }: &Finding,
         (ids, numbering, [table_buffer, buffer]): &mut (Vec<u64>, Numbering, [PageBuffer; 2]),
     ) -> Result<Shard> {
         let (hub_numbers, table) = (cuts.hubs_in(id), partition.read_table(table_buffer)?);
@@ -113,7 +107,7 @@ impl Shard {
             hub_pieces.extend(block.classes().map(|rows| Piece { source, rows: rows.range() }));
         })?;
         slots.append_to(ids, buffer)?;
-        if purpose == Use::WithoutSlots {
+        if !by_slot {
             partition.own.visit(buffer, |source, block| {
                 for (_, rows) in by_partition(block, cuts).filter(|&(target, _)| target == id) {
                     ids.extend(block.targets.slice(rows.range()));
@@ -129,8 +123,7 @@ impl Shard {
         let (senders, hub_vertices) = (next(table.senders.len()), next(hub_numbers.len()));
         let (hub_targets, slot_vertices) = (next(partition.hub_rows() as usize), next(slots.ids()));
         let inner_targets = next(inner_pieces.iter().map(|piece| piece.rows.len()).sum());
-        let (slots, slot_vertices) =
-            if purpose == Use::BySlot { (slots, slot_vertices) } else { Default::default() };
+        let (slots, slot_vertices) = if by_slot { (slots, slot_vertices) } else { Default::default() };
 
         let vertices = numbering.distinct.len();
         let hub = |(number, &vertex): (usize, &u32)| Hub {
@@ -144,6 +137,7 @@ impl Shard {
         Ok(Shard {
             id,
             ids: Arc::new(Packed::new(&numbering.distinct)),
+            edges: partition.edges(),
             outlets: pager.keep_coded(
                 PageKind::SendIndexes,
                 outlets(vertices, senders, table.degrees, hub_vertices),
@@ -166,6 +160,7 @@ impl Shard {
         id: PartitionId,
         partition: Arc<PagedPartition>,
         ids: Arc<Packed>,
+        edges: u64,
         pager: &Arc<Pager>,
     ) -> Result<Shard> {
         let no_rows = RowMap::write(Vec::new(), &[], pager, PageKind::Vertices)?;
@@ -173,6 +168,7 @@ impl Shard {
             id,
             partition,
             ids,
+            edges,
             outlets: pager.keep(PageKind::Vertices, Vec::<Outlet>::new())?,
             hubs: Vec::new(),
             inflows: Inflows::new(&SlotLists::default(), &[], pager)?,

@@ -1,35 +1,88 @@
-//! A plan for an attempt that resumes from the final checkpoint, and so only writes the results.
+//! Plans that have only vertices. They serve a contracted graph, and an attempt that resumes from the final checkpoint and
+//! so only writes the results.
 //!
-//! It needs no slots, but only each partition's vertices. Those never change, so a member remembers them from its last
-//! plan, and only the edges that lead into the partitions that have a new owner are looked at.
+//! The final checkpoint has a *vertex list* for each partition, so that such an attempt needs no edge of any partition:
+//!
+//! ```text
+//! input digest  edge count  ids  names  strings
+//! ```
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lockstep_graph::{Cuts, Packed, Renumbering};
+use lockstep_graph::bytes::{put_count, take_count};
+use lockstep_graph::{Ascending, Cuts, Names, Packed, Partition, Strings};
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 
-use super::outline::Placement;
-use super::shard::{Finding, Use};
-use super::threads::threads_for;
-use super::{Slots, exchange_slots};
-use crate::{PagedPartition, Pager, Plan, PlanRoom, Result, Shard, parallel_map, parallel_map_on};
+use crate::{Error, PagedPartition, Pager, Plan, Result, Shard, WritePieces, parallel_map};
 
-/// The vertices of some partitions, as an earlier plan of the same job found them.
-#[derive(Default)]
-pub struct KnownVertices(BTreeMap<(PartitionId, Option<Renumbering>), Arc<Packed>>);
+/// A decoded vertex list.
+pub struct VertexList {
+    shard: Shard,
+    input_digest: u64,
+}
 
-impl KnownVertices {
-    fn of(&self, id: PartitionId, partition: &PagedPartition) -> Option<&Arc<Packed>> {
-        self.0.get(&(id, partition.renumbering()))
+impl VertexList {
+    /// If the member `holds` the partition, the list shares its names and strings.
+    pub fn decode(
+        id: PartitionId,
+        mut bytes: &[u8],
+        holds: Option<Arc<PagedPartition>>,
+        pager: &Arc<Pager>,
+    ) -> Result<VertexList> {
+        let take = |input: &mut &[u8]| {
+            let (input_digest, edges, mut ids) = (take_count(input)?, take_count(input)?, Vec::new());
+            Ascending::borrow(input)?.append_to(&mut ids);
+            let (names, strings) = (Names::take(input)?, Strings::take(input)?);
+            Some((
+                input_digest,
+                edges,
+                Packed::new(&ids),
+                Partition { names, strings, ..Partition::default() },
+            ))
+        };
+        let (input_digest, edges, ids, without_edges) =
+            take(&mut bytes).ok_or_else(|| Error::misfit(format!("the vertex list of partition {id}")))?;
+        let partition = match holds.filter(|held| held.renumbering() == without_edges.renumbering()) {
+            Some(held) => held,
+            None => Arc::new(PagedPartition::new(without_edges, pager)?),
+        };
+        Ok(VertexList {
+            shard: Shard::of_vertices(id, partition, Arc::new(ids), edges, pager)?,
+            input_digest,
+        })
     }
 }
 
 impl Plan {
-    pub fn known_vertices(&self) -> KnownVertices {
-        let entry = |shard: &Shard| ((shard.id, shard.partition.renumbering()), shard.ids.clone());
-        KnownVertices(self.shards.iter().map(entry).collect())
+    /// Hands the vertex list of each shard to `write`, as one piece.
+    pub fn save_vertex_lists(&self, write: &WritePieces) -> Result<()> {
+        parallel_map(&self.shards, |(ids, bytes): &mut (Vec<u64>, Vec<u8>), shard| {
+            ids.clear();
+            ids.extend(shard.ids.iter());
+            bytes.clear();
+            put_count(bytes, self.digest_with_properties());
+            put_count(bytes, shard.edges);
+            Ascending::put(ids, bytes);
+            Names::put(shard.partition.names.as_ref(), bytes);
+            shard.partition.strings.put(bytes);
+            write(shard.id, &[bytes])
+        })
+        .map(drop)
+    }
+
+    /// As [`Self::agree`], for a computation that will be restored at its end and run no superstep. The plan needs no properties,
+    /// since its input digest already covers them.
+    pub fn agree_on_vertex_lists(
+        mesh: &Mesh,
+        cuts: Arc<Cuts>,
+        owners: Vec<Rank>,
+        lists: Vec<VertexList>,
+        pager: &Arc<Pager>,
+    ) -> Result<Plan> {
+        let input_digest = lists.first().map_or(0, |list| list.input_digest);
+        let shards = lists.into_iter().map(|list| list.shard).collect();
+        Ok(Plan { input_digest, ..Plan::of_shards(mesh, cuts, owners, shards, pager)? })
     }
 
     /// As [`Self::agree`], for a contracted graph. Its partitions list all their vertices, and its `cuts` count its edges.
@@ -42,43 +95,8 @@ impl Plan {
     ) -> Result<Plan> {
         let shards = parallel_map(partitions, |buffer, (id, partition)| {
             let ids = partition.read_table(buffer)?.listed.with_own_bytes();
-            Shard::of_vertices(id, partition, Arc::new(ids), pager)
+            Shard::of_vertices(id, partition, Arc::new(ids), cuts.edges()[id.index()], pager)
         })?;
-        let edges = cuts.edges().iter().sum();
-        Ok(Plan { edges, ..Plan::of_shards(mesh, cuts, owners, shards, pager)? })
-    }
-
-    /// As [`Self::agree`], for a computation that will be restored at its end and run no superstep.
-    pub fn agree_on_vertices(
-        mesh: &Mesh,
-        cuts: Arc<Cuts>,
-        owners: Vec<Rank>,
-        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
-        known: &KnownVertices,
-        room: &PlanRoom,
-    ) -> Result<Plan> {
-        let unknown = partitions.iter().filter(|(id, partition)| known.of(*id, partition).is_none());
-        let unknown: BTreeSet<PartitionId> =
-            mesh.all_reduce(unknown.map(|&(id, _)| id).collect(), |a, b| &a | &b)?;
-        let (own, wants) =
-            (if unknown.is_empty() { &[] } else { &partitions[..] }, &|_, target| unknown.contains(&target));
-        let placement = Placement { mesh, own, cuts: &cuts, owners: &owners, wants };
-        let Slots { mut lists, .. } = exchange_slots(&placement, false, room)?;
-
-        let with_lists =
-            |(id, partition)| (id, partition, lists.remove(&(mesh.rank(), id)).unwrap_or_default());
-        let partitions = Vec::from_iter(partitions.into_iter().map(with_lists));
-        let named_ids = partitions.iter().map(|(_, partition, lists)| super::named_ids(partition, lists));
-        let threads = threads_for(room.working_bytes, named_ids);
-        let hub_degrees = &vec![0; cuts.hubs().ids().len()];
-        let finding = Finding { cuts: &cuts, hub_degrees, pager: &room.pager, purpose: Use::OnlyVertices };
-        let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
-            let ids = match known.of(id, &partition) {
-                Some(ids) => ids.clone(),
-                None => Shard::new(id, partition.clone(), lists, &finding, memory)?.ids,
-            };
-            Shard::of_vertices(id, partition, ids, &room.pager)
-        })?;
-        Plan::of_shards(mesh, cuts, owners, shards, &room.pager)
+        Plan::of_shards(mesh, cuts, owners, shards, pager)
     }
 }

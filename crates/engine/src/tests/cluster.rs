@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 
 use super::snapshot::Snapshot;
 use crate::{
-    AnyProgram, Compression, InitialValues, KnownVertices, Links, PagedPartition, Pager, Plan, PlanRoom,
-    PropertyTable, Result, Settings, Shard, Spill, Traits, erase,
+    AnyProgram, Compression, InitialValues, Links, PagedPartition, Pager, Plan, PlanRoom, PropertyTable,
+    Result, Settings, Shard, Spill, Traits, VertexList, erase,
 };
 
 const PARTITIONS: u32 = 12;
@@ -44,8 +44,8 @@ pub struct Cluster<'a> {
     /// Each is a source, a target and one property.
     pub edge_rows: &'a [[u64; 3]],
     pub resume_from: &'a [Snapshot],
-    /// If it is set, the plan has only the vertices, of which the member of each rank knows these already.
-    pub known_vertices: Option<&'a [KnownVertices]>,
+    /// If it is set, the plan is made of these, and the members hold only every second partition.
+    pub vertex_lists: Option<&'a BTreeMap<PartitionId, Vec<u8>>>,
     /// For a partition that has one, a vertex's name is the complement of its id.
     pub renumbering: fn(PartitionId) -> Option<Renumbering>,
 }
@@ -68,7 +68,7 @@ pub const THREE: Cluster = Cluster {
     initial: |_| None,
     edge_rows: &[],
     resume_from: &[],
-    known_vertices: None,
+    vertex_lists: None,
     renumbering: |_| None,
 };
 
@@ -79,8 +79,7 @@ pub struct Outcome {
     pub supersteps: u64,
     pub totals: Totals,
     pub snapshots: Vec<Snapshot>,
-    /// By rank.
-    pub vertices: Vec<KnownVertices>,
+    pub vertex_lists: BTreeMap<PartitionId, Vec<u8>>,
     /// Of each superstep that was run.
     pub work: Vec<u64>,
     pub restore_spilled_bytes: u64,
@@ -115,7 +114,7 @@ impl Cluster<'_> {
             let room = PlanRoom { pager, working_bytes: 1 << 30, wave_rows: self.wave_rows };
             let (cuts, owners) = (cuts.clone(), owners.clone());
             let (contracts, mut links) = (program.traits().contracts, Links::default());
-            let mut plan = match self.known_vertices {
+            let mut plan = match self.vertex_lists {
                 _ if contracts => {
                     let listed;
                     (listed, links) = contract(
@@ -125,8 +124,17 @@ impl Cluster<'_> {
                     Plan::agree_on_listed(mesh, cuts, owners, paged(listed, &room.pager), &room.pager)?
                 }
                 None => Plan::agree(mesh, cuts, owners, own, combine && !settle, &room)?,
-                Some(known) => {
-                    Plan::agree_on_vertices(mesh, cuts, owners, own, &known[mesh.rank().index()], &room)?
+                Some(lists) => {
+                    let decode = |(id, partition): (PartitionId, _)| {
+                        VertexList::decode(
+                            id,
+                            &lists[&id],
+                            id.0.is_multiple_of(2).then_some(partition),
+                            &room.pager,
+                        )
+                    };
+                    let lists = own.into_iter().map(decode).collect::<Result<_>>()?;
+                    Plan::agree_on_vertex_lists(mesh, cuts, owners, lists, &room.pager)?
                 }
             };
             plan.set_sinks_apart(mesh, if self.sets_sinks_apart { u64::MAX } else { 0 })?;
@@ -180,6 +188,11 @@ impl Cluster<'_> {
                 work.push(computation.step(mesh, &|| false)?.work);
             }
             let snapshot = Snapshot::of(&mut *computation, mesh)?;
+            let vertex_lists = Mutex::new(BTreeMap::new());
+            plan.save_vertex_lists(&|id, pieces| {
+                vertex_lists.lock().insert(id, pieces.concat());
+                Ok(())
+            })?;
             let shards =
                 plan.shards.iter().enumerate().filter(|_| !contracts || computation.position().finished);
             let values = shards.flat_map(|(index, shard)| {
@@ -193,7 +206,7 @@ impl Cluster<'_> {
                 supersteps: computation.position().superstep,
                 totals: computation.position().totals,
                 snapshots: vec![snapshot],
-                vertices: vec![plan.known_vertices()],
+                vertex_lists: vertex_lists.into_inner(),
                 work,
                 restore_spilled_bytes,
                 arrivals: plan.arrivals,
@@ -220,7 +233,7 @@ impl Cluster<'_> {
             all.paged_out_bytes += outcome.paged_out_bytes;
             all.waves = all.waves.max(outcome.waves);
             all.snapshots.extend(outcome.snapshots);
-            all.vertices.extend(outcome.vertices);
+            all.vertex_lists.extend(outcome.vertex_lists);
             all.work.resize(outcome.work.len(), 0);
             all.work.iter_mut().zip(outcome.work).for_each(|(all, own)| *all += own);
             (all.supersteps, all.totals) = (outcome.supersteps, outcome.totals);

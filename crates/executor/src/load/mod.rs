@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lockstep_engine::{Error, KnownVertices, Links, PagedPartition, Plan, Result};
+use lockstep_engine::{Links, PagedPartition, Result};
 use lockstep_graph::{Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Resources};
@@ -317,115 +317,6 @@ impl Loader {
     }
 }
 
-/// What a plan is for.
-pub enum Purpose<'a> {
-    /// See [`Plan::agree`] and [`Plan::set_sinks_apart`].
-    Supersteps { by_slot: bool, lumps_sinks_for: u64 },
-    /// See [`Plan::agree_on_vertices`].
-    Writing(&'a KnownVertices),
-    /// See [`Plan::agree_on_listed`].
-    Contracting,
-}
-
-/// What loading leads to. All members call this together, with what they have acquired.
-pub fn agree_on_plan(
-    assignment: &Assignment,
-    budget: &Budget,
-    survey: &Survey,
-    partitions: Partitions,
-    purpose: Purpose,
-) -> Result<Plan> {
-    let admit = || budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it));
-    let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
-    let mesh = &assignment.mesh;
-    // A member that has missed an attempt may have its graph from an earlier reading of the input than the others.
-    mesh.all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
-        .ok_or_else(Error::input_changed)?;
-    let mut plan = budget.returning_holes(|| match purpose {
-        Purpose::Supersteps { by_slot, lumps_sinks_for } => {
-            let mut plan = Plan::agree(mesh, cuts, owners, partitions.clone(), by_slot, &admit()?)?;
-            plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| plan)
-        }
-        Purpose::Writing(known) => {
-            Plan::agree_on_vertices(mesh, cuts, owners, partitions.clone(), known, &admit()?)
-        }
-        Purpose::Contracting => Plan::agree_on_listed(mesh, cuts, owners, partitions.clone(), budget.pager),
-    })?;
-    plan.signedness = survey.ids.signedness();
-    plan.input_digest = survey.input_digest;
-    Ok(plan)
-}
-
 pub fn numbering_of(survey: &Survey) -> Numbering {
     Numbering(survey.renumbering.map(|renumbering| renumbering.0))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use lockstep_formats::IdsSeen;
-    use lockstep_graph::{Alone, Chunk};
-    use lockstep_net::Mesh;
-    use lockstep_protocol::{Exchange, Rank};
-
-    use super::*;
-    use crate::member::fixture;
-
-    /// Two members plan with partitions that fit together, and with these digests of what they were built from.
-    fn plan_with(digests: [u64; 2]) -> Vec<Result<u64, String>> {
-        let ring =
-            Chunk { sources: (0..100).collect(), targets: (1..100).chain([0]).collect(), ..Chunk::default() };
-        let cuts = Arc::new(Alone::cut(&ring, 1, 2, false));
-        let pager = lockstep_engine::Pager::new(Default::default());
-        let paged = |partition| Arc::new(PagedPartition::new(partition, &pager).unwrap());
-        let partitions = Vec::from_iter(Alone::build(&ring, &cuts).into_iter().map(paged));
-        let meshes = Mesh::on_loopback(2, Exchange::Direct, Duration::from_secs(60)).unwrap();
-        let resources = Resources {
-            local_address: String::new(),
-            worker: String::new(),
-            store_url: String::new(),
-            threads: 1,
-            memory_bytes: 1 << 40,
-            scratch_bytes: 1 << 40,
-            scratch: Default::default(),
-            build: Default::default(),
-        };
-        let member = |mesh: Mesh| {
-            let rank = mesh.rank().index();
-            let (line, plan) = fixture::job_on([Rank(0), Rank(1)]);
-            let survey = Survey {
-                cuts: cuts.clone(),
-                chunk_bytes: 0,
-                renumbering: None,
-                grouping: None,
-                ids: IdsSeen::default().decide().unwrap(),
-                input_digest: digests[rank],
-                leaving_fraction: 1.0,
-            };
-            let (assignment, budget) =
-                (Assignment::new(plan, mesh, line), Budget::for_preparing(&resources, false));
-            let own = vec![(PartitionId(rank as u32), partitions[rank].clone())];
-            let plan = agree_on_plan(
-                &assignment,
-                &budget,
-                &survey,
-                own,
-                Purpose::Supersteps { by_slot: false, lumps_sinks_for: 0 },
-            );
-            // Its links must stay up until the other member has its answer too.
-            (assignment, plan.map(|plan| plan.vertices).map_err(|error| format!("{error:?}")))
-        };
-        std::thread::scope(|scope| {
-            let threads = Vec::from_iter(meshes.into_iter().map(|mesh| scope.spawn(move || member(mesh))));
-            let ended = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
-            ended.into_iter().map(|(_, outcome)| outcome).collect()
-        })
-    }
-
-    #[test]
-    fn a_member_whose_partitions_are_from_another_reading_of_the_input_fails_the_job() {
-        assert_eq!(plan_with([7, 7]), [Ok(100), Ok(100)]);
-        assert_eq!(plan_with([7, 8]), [(); 2].map(|()| Err(format!("{:?}", Error::input_changed()))));
-    }
 }

@@ -8,6 +8,7 @@ mod read;
 mod segment;
 mod write;
 
+use lockstep_protocol::PartitionId;
 pub use read::read_graph;
 pub use segment::Segments;
 pub use write::start_uploads;
@@ -16,3 +17,8 @@ const HEADER_KEY: u64 = u64::MAX;
 
 /// In a checkpoint's files: how the vertices were renumbered, if they were. It outlasts the workers and the saved graph.
 const GROUPING_KEY: u64 = u64::MAX - 1;
+
+/// The final checkpoint has each partition's vertex list under this key.
+fn vertex_list_key(partition: PartitionId) -> u64 {
+    1 << u32::BITS | u64::from(partition.0)
+}

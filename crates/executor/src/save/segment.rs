@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lockstep_checkpoint::Client;
-use lockstep_engine::{Computation, Error, Result};
+use lockstep_engine::{Computation, Error, Plan, Result, VertexList, parallel_map};
 use lockstep_protocol::{
     JobKey, JobSetup, PartitionId, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble,
 };
@@ -16,8 +16,8 @@ use lockstep_store::{Pace, Store};
 use parking_lot::Mutex;
 
 use super::read::transfer;
-use super::{GROUPING_KEY, HEADER_KEY};
-use crate::load::Grouping;
+use super::{GROUPING_KEY, HEADER_KEY, vertex_list_key};
+use crate::load::{Grouping, Partitions};
 use crate::member::Assignment;
 use crate::memory::Budget;
 use crate::storage::failure;
@@ -68,19 +68,25 @@ impl Segments {
         &self,
         assignment: &Assignment,
         name: SegmentName,
-        grouping: Option<Grouping>,
+        (plan, grouping): (&Plan, Option<Grouping>),
         computation: &mut dyn Computation,
         on_taken: &dyn Fn(&dyn Computation),
     ) -> Result<()> {
         let unkept = |error: lockstep_store::Error| Error::Unavailable(error.to_string());
         let bundle =
             Mutex::new(self.client(assignment).create_segment(&self.worker_address, name).map_err(unkept));
-        let append = |id: PartitionId, pieces: &[&[u8]]| {
+        let append = |key: u64, pieces: &[&[u8]]| {
             let mut bundle = bundle.lock();
             let bundle = bundle.as_mut().map_err(|error| error.clone())?;
-            pieces.iter().try_for_each(|piece| bundle.append(id.0.into(), piece).map_err(unkept))
+            pieces.iter().try_for_each(|piece| bundle.append(key, piece).map_err(unkept))
         };
-        let saved = computation.save(&assignment.mesh, &append);
+        let saved = computation.save(&assignment.mesh, &|id, pieces| append(id.0.into(), pieces));
+        let saved = saved.and_then(|header| {
+            if computation.position().finished {
+                plan.save_vertex_lists(&|id, pieces| append(vertex_list_key(id), pieces))?;
+            }
+            Ok(header)
+        });
         if matches!(saved, Ok(_) | Err(Error::Unavailable(_))) {
             on_taken(computation);
         }
@@ -109,18 +115,37 @@ impl Segments {
         from: &ResumeFrom,
         computation: &mut dyn Computation,
     ) -> Result<()> {
-        let incomplete = || failure::damaged("the checkpoint lacks a partition");
         self.read(assignment, budget, from, &from.segments, |segments| {
             let header = segments.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?;
             computation.restore(&header, &|partition, take| {
-                let segment = segments.iter().find(|it| it.wanted.partitions.contains(&partition));
-                let segment = segment.ok_or_else(incomplete)?;
+                let segment = segment_with(segments, partition)?;
                 for piece in segment.open()?.pieces(partition.0.into()) {
                     assignment.check()?;
                     take(&piece.map_err(|error| segment.failure(error))?)?;
                 }
                 segment.close_if_done();
                 Ok(())
+            })
+        })
+    }
+
+    /// Reads the vertex list of each of this member's partitions from a final checkpoint. It still has the `held` ones.
+    pub fn read_vertex_lists(
+        &self,
+        assignment: &Assignment,
+        budget: &Budget,
+        from: &ResumeFrom,
+        held: &Partitions,
+    ) -> Result<Vec<VertexList>> {
+        self.read(assignment, budget, from, &from.segments, |segments| {
+            parallel_map(Vec::from_iter(assignment.partitions()), |(), id| {
+                assignment.check()?;
+                let segment = segment_with(segments, id)?;
+                let bytes = segment.only_piece(vertex_list_key(id))?;
+                segment.close_if_done();
+                let partition =
+                    held.binary_search_by_key(&id, |&(id, _)| id).ok().map(|nth| held[nth].1.clone());
+                VertexList::decode(id, &bytes, partition, budget.pager)
             })
         })
     }
@@ -186,6 +211,14 @@ impl Segments {
             }
         }
     }
+}
+
+fn incomplete() -> Error {
+    failure::damaged("the checkpoint lacks a partition")
+}
+
+fn segment_with<'a, 'b>(segments: &'a [Segment<'b>], partition: PartitionId) -> Result<&'a Segment<'b>> {
+    segments.iter().find(|it| it.wanted.partitions.contains(&partition)).ok_or_else(incomplete)
 }
 
 /// One segment in one try at reading. It is open only while it is needed, since a reader of fragments has large buffers.

@@ -21,7 +21,7 @@ pub struct Names {
 }
 
 impl Names {
-    pub(crate) fn put(names: Option<&Names>, out: &mut Vec<u8>) {
+    pub fn put(names: Option<&Names>, out: &mut Vec<u8>) {
         out.push(names.is_some().into());
         if let Some(Names { renumbering, by_vertex }) = names {
             put_count(out, renumbering.0);
@@ -29,7 +29,7 @@ impl Names {
         }
     }
 
-    pub(crate) fn take(input: &mut &[u8]) -> Option<Option<Names>> {
+    pub fn take(input: &mut &[u8]) -> Option<Option<Names>> {
         if *input.split_off_first()? == 0 {
             return Some(None);
         }

@@ -9,7 +9,7 @@ use super::{Course, Stage};
 use crate::inventory::{self, Inventory};
 use crate::kept::Kept;
 use crate::task::Data;
-use crate::transfers::{Arrangement, arrange};
+use crate::transfers::{Arrangement, Item, arrange};
 
 /// Each transfer after the first is for a copy that turned out damaged, so this many have some other cause.
 const MOST_TRANSFERS: u32 = 4;
@@ -53,20 +53,25 @@ impl<D: Data> Course<D> {
         self.plan.graph.iter().any(|file| file.partitions.contains(&id))
     }
 
-    /// A partition comes from another member if any has it, or else from the saved graph, or else it is built.
+    /// A partition comes from another member if any has it, or else from the saved graph, or else it is built. An attempt
+    /// that only writes needs no partitions, but a new member still needs the survey.
     pub(super) fn take_stock(&mut self, all: Arc<[Inventory]>, kept: &mut Kept<D>) -> Stage {
         let has_read = self.has_arranged;
         if let Some(rank) = all.iter().find_map(|inventory| inventory.graph_missed_by) {
             kept.announce().graph_missed_by.get_or_insert(rank);
         }
         if !has_read {
-            let arrangement = arrange(&self.plan, &all);
+            self.only_writes = inventory::only_writing_is_left(&all);
+            let mut arrangement = arrange(&self.plan, &all);
+            arrangement.transfers.retain(|transfer| !self.only_writes || transfer.item == Item::Survey);
             if !arrangement.transfers.is_empty() {
                 return self.transfer(&arrangement, kept);
             }
             self.follow(arrangement, &all, kept);
         }
-        if inventory::is_complete(&all) {
+        if self.only_writes {
+            Stage::Plan
+        } else if inventory::is_complete(&all) {
             self.repair_graph(kept)
         } else if !has_read && kept.progress.uses_prepared_partitions {
             Stage::ReadPrepared

@@ -60,7 +60,6 @@ impl<D: Data> Course<D> {
         let id = self.segment().checkpoint.id();
         self.checkpoint_at = now;
         kept.schedule.count_checkpoint(now, outcome.cost);
-        kept.final_checkpoint = self.position().finished.then_some(id);
         if self.position().finished {
             Stage::AwaitLastCheckpoint { id, deadline: now + self.patience_for(id, orders, kept) }
         } else if let Some(stopping) = outcome.stopping {

@@ -44,6 +44,8 @@ pub struct Course<D: Data> {
     transfers: u32,
     /// Whether the members have made all the transfers.
     has_arranged: bool,
+    /// See [`Task::Plan`].
+    only_writes: bool,
     /// When the computing thread was given its present task.
     task_began: Duration,
     /// This is `None` until the computation is restored.
@@ -99,6 +101,7 @@ impl<D: Data> Course<D> {
             stage: Stage::Link,
             transfers: 0,
             has_arranged: false,
+            only_writes: false,
             task_began: Duration::ZERO,
             position: None,
             has_dropped_spools: false,
@@ -126,7 +129,8 @@ impl<D: Data> Course<D> {
             Stage::Exchange => {
                 let missing = kept.partitions.missing(&self.own);
                 let missing_but_saved = missing.iter().filter(|&&id| self.is_saved(id)).count();
-                Task::Exchange(Inventory { missing, missing_but_saved, ..kept.inventory() })
+                let resumes_at_end = self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint);
+                Task::Exchange(Inventory { missing, missing_but_saved, resumes_at_end, ..kept.inventory() })
             }
             Stage::Transfer(sends) => {
                 Task::Transfer(sends.iter().map(|&(item, to)| kept.outgoing(item, to)).collect())
@@ -137,10 +141,7 @@ impl<D: Data> Course<D> {
             }
             Stage::ReadPrepared => Task::ReadPrepared { missing: kept.partitions.missing(&self.own) },
             Stage::Build(rebuild) => Task::Build(rebuild.inventories.clone()),
-            Stage::Plan => Task::Plan {
-                partitions: kept.partitions.all(),
-                resumes_at_end: self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint),
-            },
+            Stage::Plan => Task::Plan { partitions: kept.partitions.all(), only_writes: self.only_writes },
             Stage::Restore | Stage::Restoring => {
                 self.stage = Stage::Restoring;
                 Task::Restore
@@ -273,6 +274,7 @@ impl<D: Data> Course<D> {
                 };
             }
             Event::CheckpointWritten => {
+                kept.final_checkpoint = self.position().finished.then(|| self.segment().checkpoint.id());
                 self.stage = Stage::ConcludeCheckpoint(self.review_checkpoint(now, orders, kept))
             }
             Event::SpoolsDropped => self.has_dropped_spools = true,

@@ -94,10 +94,10 @@ impl Executor {
             }
             Task::Exchange(inventory) => Event::Inventories(assignment.all_gather(inventory).await?),
             Task::Build(inventories) => self.build(assignment, &inventories).await?,
-            Task::Plan { partitions, resumes_at_end } => {
-                self.only_writes = resumes_at_end;
+            Task::Plan { partitions, only_writes } => {
+                self.only_writes = only_writes;
                 assert!(
-                    partitions.iter().map(|&(_, id)| id).eq(assignment.partitions()),
+                    only_writes || partitions.iter().map(|&(_, id)| id).eq(assignment.partitions()),
                     "a member plans with its own partitions"
                 );
                 self.admit(assignment)?;

@@ -24,4 +24,5 @@ mod shared_memory;
 mod silence;
 mod sleepers;
 mod slow_links;
+mod writing;
 mod yielding;

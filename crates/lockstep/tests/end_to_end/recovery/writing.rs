@@ -1,0 +1,77 @@
+//! A loss while the output is written needs only the final checkpoint, and no edges.
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use crate::support::Storage::Bucket;
+use crate::support::graphs::long_road;
+use crate::support::network_rig::{Job, NetworkRig, WCC};
+use crate::support::side_by_side;
+
+const CHECKSUM: (&str, &str) = ("checksum --iterations 5", "");
+
+fn workers(rig: &NetworkRig) -> impl Iterator<Item = String> {
+    rig.names().into_iter().filter(|name| name.starts_with('w'))
+}
+
+/// Runs a job on four workers until its only checkpoint, the final one, is protected. Nothing reaches the store or the output.
+fn hold_while_writing(rig: &NetworkRig, program: (&str, &str), how: &str) -> (Job, JobStatus) {
+    let is_held =
+        |line: &str| line.starts_with('P') && ["/jobs/job/", "/staging-"].iter().any(|it| line.contains(it));
+    workers(rig).for_each(|name| rig.store_proxy(&name).hold_requests(is_held));
+    let job = rig.submit("job", program, [2, 4], &format!("--checkpoint-every 1000000 {how}"));
+    rig.network().set_gate_open(true);
+    let status = job.until(|it| it.state == JobState::Writing && it.peer_checkpoint_superstep.is_some());
+    (job, status)
+}
+
+#[track_caller]
+fn finish_without_loading(rig: &NetworkRig, mut job: Job, before: &JobStatus) {
+    workers(rig).for_each(|name| rig.store_proxy(&name).heal());
+    let report = job.finish_with_the_same_rows();
+    let loading =
+        |it: &JobStatus| (it.input_bytes_read, it.phases.read, it.phases.build, it.vertices, it.edges);
+    assert_eq!((loading(&report), report.supersteps_redone), (loading(before), 0));
+    assert_eq!(report.workers.iter().map(|worker| worker.edges).sum::<u64>(), report.edges);
+    assert!(report.attempt > before.attempt);
+}
+
+#[test]
+fn survivors_and_spares_take_ids_names_and_strings_from_the_final_checkpoint() {
+    let renumbered = ("sssp --source 0", "");
+    let cases = [
+        (CHECKSUM, "", 4),
+        (CHECKSUM, "--exchange relayed", 5),
+        (WCC, "", 4),
+        (renumbered, "", 4),
+        (renumbered, "", 5),
+        (("checksum --iterations 5 --ids string", ""), "--output-format tsv", 5),
+        (("wcc --ids string", ""), "--output-format tsv", 4),
+    ];
+    side_by_side(cases, |(program, how, workers)| {
+        let mut rig = NetworkRig::start(Bucket, workers);
+        if program == renumbered {
+            rig.put_edges(long_road().tsv());
+        }
+        let (job, before) = hold_while_writing(&rig, program, how);
+        assert_eq!(before.phases.regions > 0.0, program == renumbered);
+        rig.lose_with_disks(&[&before.workers[0].name]);
+        finish_without_loading(&rig, job, &before);
+    });
+}
+
+#[test]
+fn a_second_worker_may_be_lost_while_the_vertex_lists_are_read_or_the_output_is_written_again() {
+    side_by_side([false, true], |is_writing| {
+        let mut rig = NetworkRig::start(Bucket, 4);
+        let (job, before) = hold_while_writing(&rig, CHECKSUM, "");
+        rig.network().set_gate_open(is_writing);
+        rig.lose_with_disks(&["w1"]);
+        let has_come = |it: &JobStatus| match is_writing {
+            true => it.state == JobState::Writing,
+            false => it.phases.plan > before.phases.plan,
+        };
+        job.creep_until(|_| 32, |it| it.attempt > before.attempt && has_come(it));
+        rig.lose_with_disks(&["w2"]);
+        finish_without_loading(&rig, job, &before);
+    });
+}
