@@ -67,7 +67,7 @@ def faults_of(options: argparse.Namespace, scenario: str) -> list[Fault]:
             Fault(signal.SIGTERM, "running", lean_superstep, is_replaced=True),
             Fault(freeze, "running", lean_superstep, is_replaced=True),
         ],
-        "two-early": [Fault(kill, "running", 3)] * 2,
+        "two-early": [Fault(kill, "running", 1)] * 2,
         "main": [Fault(kill, "loading"), Fault(freeze, "running"), Fault(kill, "writing")],
         "pause": [Fault(freeze, "running", wakes=True)],
         "two": [Fault(kill, "running", LATE_SUPERSTEP)] * 2,
