@@ -58,7 +58,8 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [arrays](arrays.md): Long records are copied on write, and compiled arrays lie on the stack unless they may get a second name.
 - [in-edges](in-edges.md): Messages go against the edges of the one layout, by way of mirrors; `scc`, `kcore` and `triangles`.
 - [properties](properties.md): Columns of the input lie in pages beside the layout, and each attempt reads them again.
-- [changing-the-graph](changing-the-graph.md): A design, not yet built, for deriving a new graph at a barrier.
+- [changing-the-graph](changing-the-graph.md): Why a changed graph is state, and is kept in the checkpoints.
+- [louvain](louvain.md): Views of neighbours, the schedule of moves, and the comparison with NetworKit.
 - [convergence](convergence.md): PageRank makes as many updates as its damping can need, and fails if they do not reach the tolerance.
 - [built-in-programs](built-in-programs.md): `lcc` keeps its lists in messages, which can spill, and each kind of PageRank is a type of its own.
 - [executor-process](executor-process.md): Each job runs in a child process, which is handed its peers' sockets.

@@ -92,6 +92,7 @@ impl Job {
         spill.allow(1 << 20);
         let compression = Compression { when: Compress::Always, may_round: true, with_history: true };
         let settings = Settings {
+            loader: None,
             settle,
             combine,
             compression,

@@ -11,3 +11,6 @@
 **Test.** `a_stage_that_is_short_of_memory_does_not_keep_the_pages_of_the_binary_that_earlier_ones_used`, and `hubs_and_dense_cores_are_clustered_and_labelled_within_the_memory_limit`, whose limit is unchanged.
 
 **Cost.** A few hundred page faults in each stage, and only for a worker that is short of memory.
+
+**Again.** When changing the graph added 3 MB to the development binary, that test peaked at 72.3 MiB. The worker itself now unmaps what it used to start.
+The linked binary's peak fell from 70 to 73 MiB to 67 or 68, and that of a fresh copy from 82 to 84 to 76 to 78, which is still too much.

@@ -25,6 +25,7 @@ cdlp = _client.default.cdlp
 harmonic = _client.default.harmonic
 kcore = _client.default.kcore
 lcc = _client.default.lcc
+louvain = _client.default.louvain
 pagerank = _client.default.pagerank
 prepare = _client.default.prepare
 run = _client.default.run
@@ -68,6 +69,7 @@ __all__ = [
     "kcore",
     "lcc",
     "local",
+    "louvain",
     "pagerank",
     "prepare",
     "program",

@@ -125,6 +125,23 @@ class Client:
         """Finds communities by label propagation, and gives each vertex's label, a vertex's id."""
         return self._run(["cdlp", f"--iterations={iterations}"], edges, options)
 
+    def louvain(
+        self,
+        edges: Data,
+        *,
+        resolution: float = 1,
+        weighted: bool = False,
+        seed: int = 0,
+        **options: Unpack[Options],
+    ) -> Result:
+        """Finds connected communities of high modularity, and gives each vertex the smallest id in its own.
+
+        Direction is ignored. A higher `resolution` gives smaller communities. The result's `aggregators` has
+        the `modularity`.
+        """
+        words = option_words({"resolution": resolution, "seed": seed}) + flag_words(weighted=weighted)
+        return self._run(["louvain", *words], edges, options)
+
     def scc(self, edges: Data, **options: Unpack[Options]) -> Result:
         """Gives each vertex the smallest id in its strong component."""
         return self._run(["scc"], edges, options)

@@ -9,6 +9,7 @@ from typing import Any, get_args, get_origin, get_type_hints
 
 from . import uncompiled
 from .arguments import values_of
+from .changes import PARALLEL_EDGES
 from .errors import UsageError
 from .folds import Fold, Max, Min, Sum
 from .inputs import EDGES, VERTICES, PropertyNames, Table
@@ -90,6 +91,8 @@ class Program:
     is_superseded: Function | None
     drops_unknown_ids: bool
     master: Function | None
+    parallel_edges: Function | None
+    expand: Function | None
     check: Function | None
     relative_error: float | Function | None
     lumps_sinks_until: int | Function | None
@@ -166,6 +169,8 @@ def program(
     is_superseded: Callable[[Any, Any], bool] | None = None,
     drops_unknown_ids: bool = False,
     master: Callable[..., None] | None = None,
+    parallel_edges: Function | None = None,
+    expand: Callable[[Any, Any], Any] | None = None,
     vertex_properties: type | None = None,
     edge_properties: type | None = None,
     # This refuses bad parameters before a job starts, a gain that was not measured. It is off because only
@@ -192,6 +197,10 @@ def program(
             now or later. The engine may then drop it, and save a call.
         drops_unknown_ids: Whether a message or a request to an id that is no vertex is dropped, and no error.
         master: Called after each superstep with a `Master`, and those of the parameters that it names.
+        parallel_edges: `sum`, `min` or `max`, by which each change of the graph merges the weights of all
+            edges with the same source and target. By default such edges are kept.
+        expand: The result of a vertex that was contracted into another, given the value that it had then and
+            the result of its group. By default it is the result of its group.
         vertex_properties: A `NamedTuple` whose fields are columns of `vertices`, for `vertex.properties`.
         edge_properties: A `NamedTuple` of `target: VertexId` and then columns of the edges, for
             `vertex.edge_properties`.
@@ -222,6 +231,8 @@ def program(
                 raise TypeError(
                     "the output's column `id` holds the vertex, so rename that field of the value"
                 )
+            if parallel_edges is not None and parallel_edges not in PARALLEL_EDGES:
+                raise TypeError("parallel_edges is sum, min or max")
             if priority and not fold:
                 raise TypeError("a program with a priority needs a combiner")
             if lumps_sinks_until and not fold:
@@ -243,6 +254,8 @@ def program(
                 is_superseded=is_superseded,
                 drops_unknown_ids=drops_unknown_ids,
                 master=master,
+                parallel_edges=parallel_edges,
+                expand=expand,
                 check=check,
                 relative_error=relative_error,
                 lumps_sinks_until=lumps_sinks_until,

@@ -141,6 +141,26 @@ def core_number(G: Any) -> dict[Node, int]:
     return _values(_client.kcore, G)
 
 
+def louvain_communities(
+    G: Any,
+    weight: Hashable = "weight",
+    resolution: float = 1,
+    threshold: float = 1e-7,
+    max_level: int | None = None,
+    seed: Any = None,
+) -> list[set[Node]]:
+    if G.is_directed() or threshold > 1e-7 or max_level is not None or not 0 <= resolution < math.inf:
+        raise NotImplementedError(
+            "Lockstep runs all levels, on an undirected graph, at a resolution of 0 or more"
+        )
+    if not G:
+        return []
+    edges = [(u, v, data.get(weight, 1)) for u, v, data in G.edges(data=True)]
+    seed = nx.utils.create_py_random_state(seed).randrange(2**32)
+    with _run(_client.louvain, G, edges, resolution=resolution, weighted=True, seed=seed) as result:
+        return list(_groups(_by_node(G, result)))
+
+
 def _chosen(graph: Any, nodes: Any, values: dict[Node, Value]) -> Value | dict[Node, Value]:
     """Returns the value of one node, or the values of several, or all of them for None."""
     return values[nodes] if nodes in graph else {node: values[node] for node in graph.nbunch_iter(nodes)}

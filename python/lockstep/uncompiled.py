@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 from . import graphs, tables
 from .arguments import column_names, flag
+from .changes import Changes
 from .errors import UsageError
 from .folds import Broadcast, Fold, greatest, least
 from .inputs import EDGES, INITIAL, ROLES, VERTICES, Role, Table
@@ -76,8 +77,7 @@ class Job:
             raise UsageError(f"cannot read the graph: {error}") from None
         if len(self.initial) < len(rows[INITIAL]) or None in self.initial.values():
             raise UsageError("`initial` must have one row for each id, with a number in it")
-        for its_edges in self.edges.values():
-            its_edges.sort(key=lambda edge: (ID.bits(edge.target), FLOAT.bits(edge.weight)))
+        self.sort_edges()
         self.values = {vertex: program.value.zero() for vertex in sorted(self.edges)}
         self.awake = set(self.edges)
         self.superstep = 0
@@ -86,6 +86,13 @@ class Job:
         self.responses: dict[int, Any] = {}
         self.aggregates: dict[Fold[Any], Any] = {}
         self.aggregated: dict[Fold[Any], Any] = {}
+        self.changes = Changes()
+        self.retired: list[list[tuple[int, int, Any]]] = []
+        """For each change of the graph, the vertices that left it, with their groups and their values."""
+
+    def sort_edges(self) -> None:
+        for edges in self.edges.values():
+            edges.sort(key=lambda edge: (ID.bits(edge.target), FLOAT.bits(edge.weight)))
 
     @cached_property
     def in_edges(self) -> dict[int, tuple[InEdge, ...]]:
@@ -179,14 +186,59 @@ class Job:
         program = self.program
         while self.awake or self.sent:
             self.compute(parameters)
+            if self.changes and self.requests:
+                raise RuntimeError("a superstep that changes the graph cannot have requests")
+            if self.changes:
+                self.awake.update(self.values)
             requests = self.requests.items()
             self.responses = {asker: self.values[asked] for asker, asked in requests if self.reaches(asked)}
             lasting = {fold: item for fold, item in self.aggregated.items() if isinstance(fold, Broadcast)}
             self.requests, self.aggregated, self.aggregates = {}, self.aggregates | lasting, {}
             if program.master:
                 program.master(PlainMaster(self), **program.named_by(program.master, parameters))
+            if self.changes:
+                self.change_graph()
             self.superstep += 1
-        return self.values
+        return self.expanded_values()
+
+    def change_graph(self) -> None:
+        changes, self.changes = self.changes, Changes()
+        heirs, values, sent = changes.heirs(self.values), self.values, self.sent
+        self.edges = changes.edges(self.edges, heirs, self.program.parallel_edges)
+        self.sort_edges()
+        vars(self).pop("in_edges", None)
+        self.retired.append([(it, changes.group_of(it), values[it]) for it in values if it not in self.edges])
+        self.values, self.sent = {it: values[it] for it in values if it in self.edges}, {}
+        self.awake.intersection_update(self.values)
+        for vertex in sorted(sent.keys() & heirs):
+            for message in sent[vertex]:
+                self.deliver(heirs[vertex], message)
+
+    def expanded_values(self) -> dict[int, Any]:
+        """A group has the smallest id of its members, so one that was removed comes before them."""
+        values, expand, convert = self.values, self.program.expand, self.program.value.convert
+        for retired in reversed(self.retired):
+            for vertex, group, own in retired:
+                values[vertex] = own
+                if group != vertex:
+                    of_group = convert(values[group])
+                    values[vertex] = convert(expand(own, of_group)) if expand else of_group
+        return {vertex: values[vertex] for vertex in sorted(values)}
+
+    def deliver(self, to: int, message: Any) -> None:
+        inbox = self.sent.setdefault(to, [])
+        if combiner := self.program.combiner:
+            inbox[:] = [combiner.merge(inbox[0] if inbox else combiner.identity, message)]
+        else:
+            inbox.append(self.program.message.convert(message))
+
+    def declared(self, properties: Layout | None) -> Layout:
+        """Gives the layout of some properties, if they can be read now."""
+        if not properties:
+            raise TypeError(UNDECLARED_PROPERTIES)
+        if self.retired:
+            raise RuntimeError("properties can be read only until the graph changes")
+        return properties
 
     def compute(self, parameters: dict[str, Any]) -> None:
         received, self.sent = self.sent, {}
@@ -279,15 +331,13 @@ class PlainVertex:
 
     @property
     def properties(self) -> Any:
-        if not (layout := self._job.program.vertex_properties):
-            raise TypeError(UNDECLARED_PROPERTIES)
+        layout = self._job.declared(self._job.program.vertex_properties)
         row = self._job.properties.get(self.id)
         return None if row is None else own_copy(layout, row)
 
     @property
     def edge_properties(self) -> tuple[Any, ...]:
-        if not (layout := self._job.program.edge_properties):
-            raise TypeError(UNDECLARED_PROPERTIES)
+        layout = self._job.declared(self._job.program.edge_properties)
         rows = sorted(self._job.edge_properties.get(self.id, ()), key=layout.bits)
         return tuple(own_copy(layout, row) for row in rows)
 
@@ -339,14 +389,28 @@ class PlainVertex:
             )
 
     def send(self, to: int, message: Any) -> None:
-        program = self._job.program
-        if not self._job.reaches(to):
-            return
-        inbox = self._job.sent.setdefault(to, [])
-        if combiner := program.combiner:
-            inbox[:] = [combiner.merge(inbox[0] if inbox else combiner.identity, message)]
-        else:
-            inbox.append(program.message.convert(message))
+        if self._job.reaches(to):
+            self._job.deliver(to, message)
+
+    def remove_edges(self, target: int) -> None:
+        self._job.changes.removed_edges.add((self.id, ID.convert(target)))
+
+    def add_edge(self, target: int, weight: float = 1.0) -> None:
+        weight = FLOAT.convert(weight)
+        if math.isnan(weight) or (self._job.program.non_negative_weights and weight < 0):
+            raise ValueError(f"it cannot add an edge of weight {weight}")
+        self._job.changes.added_edges.append((self.id, Edge(self._present(target), weight)))
+
+    def contract_with(self, other: int) -> None:
+        self._job.changes.contract(self.id, self._present(other))
+
+    def remove(self) -> None:
+        self._job.changes.removed_vertices.add(self.id)
+
+    def _present(self, vertex: int) -> int:
+        if (vertex := ID.convert(vertex)) not in self._job.values:
+            raise LookupError(f"{vertex} is not a vertex of the present graph")
+        return vertex
 
     def aggregate(self, aggregator: Fold[Any], item: Any) -> None:
         aggregates = self._job.aggregates

@@ -50,7 +50,7 @@ class Vertex(Protocol[Value, Sent]):
 
     @property
     def vertex_count(self) -> int:
-        """Of the whole graph."""
+        """The number of vertices in the whole graph, as it is now."""
 
     @property
     def out_degree(self) -> int:
@@ -110,6 +110,25 @@ class Vertex(Protocol[Value, Sent]):
         """Asks for the value that any vertex has at the end of this superstep, as its next `response`.
 
         A later request replaces an earlier one. Those for one id are merged, so all may ask for the same.
+        """
+
+    def remove_edges(self, target: VertexId) -> None:
+        """Removes all of this vertex's edges to `target` at the barrier, but none that lead back."""
+
+    def add_edge(self, target: VertexId, weight: float = 1.0) -> None:
+        """Adds an edge to any vertex at the barrier, but none that leads back."""
+
+    def contract_with(self, other: VertexId) -> None:
+        """Puts this vertex in one group with any other, and so with all that are contracted with either.
+
+        At the barrier a group becomes one vertex, with the id and the value of its smallest member, and the
+        edges and messages of all. The other members get their results from the program's `expand`.
+        """
+
+    def remove(self) -> None:
+        """Removes this vertex at the barrier, with its edges, its messages and any group that it has joined.
+
+        Its value is then its result.
         """
 
     def aggregate(self, aggregator: Fold[T], item: T) -> None:

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{
-    Declarations, Delivery, Edges, InEdges, NamedColumn, Output, Program, Properties, PropertyOwner, Rows,
-    VertexId, Weights,
+    Declarations, Delivery, Edges, InEdges, NamedColumn, Output, ParallelEdges, Program, Properties,
+    PropertyOwner, Rows, VertexId, Weights,
 };
 use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span, Summary};
 
-use crate::{Compression, InitialValues, Links, Plan, ReadPieces, Result, Spent, Spill, WritePieces};
+use crate::{
+    Compression, GraphLoader, InitialValues, Links, Plan, ReadPieces, Result, Spent, Spill, WritePieces,
+};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -30,6 +32,9 @@ pub struct Traits {
     /// Messages or requests.
     pub sends_by_id: bool,
     pub requests: bool,
+    pub views_neighbours: bool,
+    pub changes_graph: bool,
+    pub parallel_edges: ParallelEdges,
     /// Whether it only folds over components, so that its graph is contracted rather than laid out.
     pub contracts: bool,
     /// The output's columns after `id`, without any rows.
@@ -50,7 +55,7 @@ impl Traits {
     }
 
     pub(crate) fn declared<P: Program>(declarations: Declarations) -> Traits {
-        let Declarations { edges, in_edges, weights, delivery, combines, sends_by_id, requests } =
+        let Declarations { edges, in_edges, weights, delivery, combines, sends_by_id, requests, .. } =
             declarations;
         Traits {
             edges,
@@ -60,6 +65,9 @@ impl Traits {
             any_order: delivery == Delivery::AnyOrder,
             sends_by_id: sends_by_id || requests,
             requests,
+            views_neighbours: declarations.views_neighbours,
+            changes_graph: declarations.changes_graph,
+            parallel_edges: ParallelEdges::Keep,
             contracts: false,
             columns: P::Value::columns(&[]),
             id_columns: Vec::new(),
@@ -88,6 +96,8 @@ impl Traits {
     /// Whether no id is used as an address, so that the vertices may have others than the user's.
     pub fn allows_renumbering(&self) -> bool {
         !self.sends_by_id
+            && !self.views_neighbours
+            && !self.changes_graph
             && self.edges != Edges::Own
             && !self.in_edges.are_listed()
             && self.properties.is_empty()
@@ -95,7 +105,12 @@ impl Traits {
 
     /// Whether the edges of a hub may lie with their targets. The lists of in-edges bring them together again.
     pub fn allows_split_hubs(&self) -> bool {
-        self.edges != Edges::Own || self.in_edges.are_listed()
+        (self.edges != Edges::Own || self.in_edges.are_listed()) && !self.views_neighbours
+    }
+
+    /// Sums of parallel edges are weights even if the input's are ignored.
+    pub fn has_weights_once_changed(&self) -> bool {
+        self.weights != Weights::Ignored || self.parallel_edges == ParallelEdges::Sum
     }
 
     /// The layout on which a job runs best.
@@ -124,6 +139,16 @@ pub struct Settings {
     pub initial: InitialValues,
     /// A program that contracts its graph starts from these, unless it is restored.
     pub links: Links,
+    /// A program that changes its graph needs this.
+    pub loader: Option<Box<dyn GraphLoader>>,
+}
+
+impl Settings {
+    /// Returns those that are not tied to the input.
+    pub(crate) fn for_another_graph(&self) -> Settings {
+        let (initial, links) = Default::default();
+        Settings { spill: self.spill.clone(), initial, links, loader: None, ..*self }
+    }
 }
 
 /// One member's part in running a program. All members make the same calls with a mesh, in the same

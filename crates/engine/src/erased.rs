@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lockstep_program::{Delivery, Fold, Program};
 
+use crate::change::Changing;
 use crate::computation::{AnyProgram, Computation, Settings, Traits};
 use crate::settle::Settling;
 use crate::snapshot::Rounding;
@@ -25,12 +26,18 @@ impl<P: Program> AnyProgram for P {
             value_bytes: (size_of::<P::Value>() + self.heap_bytes().0) as u64,
             message_bytes: (size_of::<P::Message>() + self.heap_bytes().1) as u64,
             supersteps: self.supersteps(),
+            parallel_edges: self.parallel_edges(),
             lumps_sinks_until: lockstep_program::host::lumps_sinks_until(self),
             ..Traits::declared::<P>(self.declarations())
         })
     }
 
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>> {
+        if P::CHANGES_GRAPH
+            && let traits @ Traits { changes_graph: true, .. } = self.traits()
+        {
+            return Ok(Box::new(Changing::new(self, traits, plan, settings)?));
+        }
         let (program, own_plan) = (self.clone(), plan.clone());
         let rounding = Chore::Building.run(|| Rounding::new(&*self, settings.compression));
         let engine: Box<dyn Engine<P>> = match P::DELIVERY {

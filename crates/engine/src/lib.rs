@@ -7,20 +7,25 @@
 //! (`slots/`), compressed if that pays (`coding/`). A program that takes its messages in any order may *settle*
 //! instead (`settle/`). Both count messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot/`).
 //! So do the supersteps that *contract* a graph to its connected components (`contract/`), which call no vertex.
+//! A program may also change its graph between strict supersteps (`change/`).
 
 mod barrier;
 mod batching;
 mod bits;
 mod cache;
 mod calls;
+mod change;
+mod change_log;
 mod coding;
 mod computation;
 mod contract;
 mod erased;
 mod error;
 mod frames;
+mod graph_loader;
 mod in_edges;
 mod initial;
+mod mirrors;
 mod need;
 mod paged_lists;
 mod parallel;
@@ -39,11 +44,13 @@ mod weights;
 pub use barrier::Spent;
 pub use batching::Frames;
 pub use calls::{CallId, Caller, Chore, Watched};
+pub use change_log::EdgeLog;
 pub use coding::{Compression, history_bytes};
 pub use computation::{AnyProgram, Computation, Settings, Step, Traits};
 pub use contract::{CONTRACTION_VERTEX_BYTES, Exchange, Links, erase_component_program};
 pub use erased::erase;
 pub use error::{Error, Result};
+pub use graph_loader::{Admitted, ChangedGraph, GraphLoader};
 pub use initial::InitialValues;
 pub use lockstep_protocol::Position;
 pub use need::{Counts, Mode, Need, wave_rows};

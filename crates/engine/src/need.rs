@@ -35,6 +35,10 @@ const IN_DEGREE_BYTES: u64 = 8;
 const PROPERTY_PLACE_BYTES: u64 = 8;
 /// A batch of messages to in-neighbours takes this much with its frame.
 const IN_EDGE_BATCH_BYTES: u64 = 4 << 20;
+/// While the graph changes, a vertex's state is in pages. It has a fate instead, and a part in the contraction with its item.
+const CHANGING_VERTEX_BYTES: u64 = 36 + crate::CONTRACTION_VERTEX_BYTES;
+/// A thread numbers the targets of one partition's rows, and then sorts the rows or holds the targets' fates.
+const SUBSCRIBING_ROW_BYTES: u64 = MIRROR_NUMBERING_BYTES + 20;
 /// Every member keeps each hub's id and its place in an index, and handles its degree and its message.
 const HUB_BYTES: u64 = 96;
 
@@ -70,6 +74,9 @@ pub struct Counts {
     pub hubs: u64,
     /// This is the most that any partition of the graph has.
     pub largest_partition_vertices: u64,
+    /// These two are the most that any of this member's partitions has.
+    pub largest_partition_rows: u64,
+    pub largest_partition_edges: u64,
 }
 
 /// How a job's supersteps run.
@@ -85,6 +92,8 @@ pub struct Mode {
     /// The properties of a vertex and of an edge take this much.
     pub property_bytes: [u64; 2],
     pub requests: bool,
+    pub views_neighbours: bool,
+    pub changes_graph: bool,
     pub threads: u64,
     pub combine: bool,
     pub settle: bool,
@@ -127,6 +136,9 @@ impl Counts {
             weights = weights.merge(partition.weights);
             counts.rows += partition.rows();
             counts.hub_rows += partition.hub_rows();
+            counts.largest_partition_rows =
+                counts.largest_partition_rows.max(partition.rows() + partition.hub_rows());
+            counts.largest_partition_edges = counts.largest_partition_edges.max(partition.edges());
         }
         Counts { has_wide_weights: weights.is_wide(), ..counts }
     }
@@ -224,7 +236,18 @@ impl Need {
         };
         let property_bytes = vertices * mode.property_bytes[0] + edges * mode.property_bytes[1];
         share_bytes += if mode.property_bytes == [0; 2] { 0 } else { vertices * PROPERTY_PLACE_BYTES };
-        let busy_page_bytes = busy_page_bytes + in_edge_bytes + property_bytes;
+        let (mut view_bytes, mut mirroring_bytes) = (0, 0);
+        if mode.changes_graph {
+            share_bytes = share_bytes.max(counts.resident_bytes + vertices * CHANGING_VERTEX_BYTES);
+            mirroring_bytes = counts.largest_partition_rows * SUBSCRIBING_ROW_BYTES;
+        }
+        if mode.views_neighbours {
+            // An edge has its mirror's number. There is at most a mirror for each row, with an id, a subscription and a view.
+            view_bytes = vertices * 4 + edges * (4 + weight_bytes) + rows * (12 + message_bytes);
+            mirroring_bytes = counts.largest_partition_edges * 2 * (4 + weight_bytes)
+                + counts.largest_partition_rows * SUBSCRIBING_ROW_BYTES.max(16 + message_bytes);
+        }
+        let busy_page_bytes = busy_page_bytes + in_edge_bytes + property_bytes + view_bytes;
         let unread_bytes = if by_slot { 0 } else { rows * 3 } + if mode.settle { outlet_bytes } else { 0 };
         let all_page_bytes = busy_page_bytes.max(least_page_bytes) + unread_bytes + counts.partition_bytes;
         // Waves shrink with the memory for their bins, a full parcel lists no slots, and send indexes are compressed.
@@ -239,7 +262,7 @@ impl Need {
         let copied_bytes =
             edges * (2 + weight_bytes) + all_target_bytes.saturating_sub(counts.compression_gain_bytes);
         Need {
-            thread_bytes: stripe_bytes + reading_bytes + in_edge_thread_bytes,
+            thread_bytes: stripe_bytes + reading_bytes + in_edge_thread_bytes + mirroring_bytes,
             hub_bytes: hubs * HUB_BYTES,
             share_bytes: share_bytes + if needs_index { index_bytes } else { 0 },
             index_bytes: if needs_index {

@@ -9,6 +9,7 @@ use lockstep_graph::{
     BLOCK_SENDERS, Block, BlockView, EdgeOrder, Names, OutEdges, Packed, Partition, Renumbering, Sender,
     SenderIndex, Strings, words,
 };
+use parking_lot::Mutex;
 
 use crate::weights::WeightShape;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
@@ -38,7 +39,7 @@ pub(crate) struct VertexTable<'a> {
 /// Block `b` has the edges of the senders from `b * BLOCK_SENDERS` on.
 pub(crate) struct Blocks {
     pub pages: Vec<BlockPage>,
-    indexes: Vec<SenderIndex>,
+    indexes: Mutex<Arc<[SenderIndex]>>,
     pub edges: u64,
     pub rows: u64,
 }
@@ -166,6 +167,13 @@ impl PagedPartition {
         names + self.strings.heap_bytes() + self.hub_degrees.heap_bytes()
     }
 
+    /// Frees the indexes by sender, which are built again if they are needed.
+    pub(crate) fn forget_indexes(&self) {
+        for blocks in [&self.own, &self.from_hubs] {
+            *blocks.indexes.lock() = blocks.pages.iter().map(|_| SenderIndex::default()).collect();
+        }
+    }
+
     pub(crate) fn read_table<'a>(&self, buffer: &'a mut PageBuffer) -> Result<VertexTable<'a>> {
         let input = &mut self.table.read_as(buffer)?;
         Ok(VertexTable {
@@ -186,7 +194,7 @@ impl Blocks {
         Ok(Blocks {
             edges: blocks.iter().map(|block| block.view().senders().len() as u64).sum(),
             rows: blocks.iter().map(|block| block.view().row_count() as u64).sum(),
-            indexes: blocks.iter().map(|_| SenderIndex::default()).collect(),
+            indexes: Mutex::new(blocks.iter().map(|_| SenderIndex::default()).collect()),
             pages: blocks
                 .into_iter()
                 .map(|block| BlockPage::new(block, pager, kind))
@@ -207,6 +215,15 @@ impl Blocks {
             .try_for_each(|(number, page)| page.read(buffer).map(|block| visit(number, block)))
     }
 
+    /// Appends the target of each row.
+    pub fn append_targets(&self, ids: &mut Vec<u64>) -> Result<()> {
+        self.visit(&mut PageBuffer::default(), |_, block| ids.extend(block.targets.iter()))
+    }
+
+    fn indexes(&self) -> Arc<[SenderIndex]> {
+        self.indexes.lock().clone()
+    }
+
     /// Does [`SenderIndex::find`] for ascending `senders` of any blocks. It reads only blocks that have one of them.
     pub fn find_edges(
         &self,
@@ -214,11 +231,10 @@ impl Blocks {
         how: (EdgeOrder, bool),
         mut take: impl FnMut(OutEdges) -> Result<()>,
     ) -> Result<u64> {
-        let (mut buffer, mut cost) = (PageBuffer::default(), 0);
+        let (indexes, mut buffer, mut cost) = (self.indexes(), PageBuffer::default(), 0);
         for senders in senders.chunk_by(|a, b| a.number / BLOCK_SENDERS == b.number / BLOCK_SENDERS) {
             let block = senders[0].number / BLOCK_SENDERS;
-            cost +=
-                self.indexes[block].find(|| self.pages[block].read(&mut buffer), senders, how, &mut take)?;
+            cost += indexes[block].find(|| self.pages[block].read(&mut buffer), senders, how, &mut take)?;
         }
         Ok(cost)
     }
@@ -226,7 +242,7 @@ impl Blocks {
     /// Builds and keeps the indexes that an [`EdgeReader`] would otherwise build again in each superstep.
     pub fn index_by_target(&self) -> Result<()> {
         let mut buffer = PageBuffer::default();
-        self.indexes
+        self.indexes()
             .iter()
             .zip(&self.pages)
             .try_for_each(|(index, page)| index.build_by_target(|| page.read(&mut buffer)))
@@ -237,19 +253,20 @@ impl Blocks {
 /// vertices come block by block.
 pub(crate) struct EdgeReader<'a> {
     blocks: &'a Blocks,
+    lasting: Arc<[SenderIndex]>,
     /// This comes with the number of its block.
     latest: RefCell<(usize, SenderIndex)>,
 }
 
 impl EdgeReader<'_> {
     pub fn new(blocks: &Blocks) -> EdgeReader<'_> {
-        EdgeReader { blocks, latest: RefCell::default() }
+        EdgeReader { blocks, lasting: blocks.indexes(), latest: RefCell::default() }
     }
 
     /// See [`SenderIndex::out_edge`]. The program cannot be handed an error, so a block that cannot be read ends its call by unwinding.
     #[inline]
     pub fn out_edge(&self, sender: usize, nth: usize) -> (u64, f64) {
-        let lasting = &self.blocks.indexes[sender / BLOCK_SENDERS];
+        let lasting = &self.lasting[sender / BLOCK_SENDERS];
         lasting
             .out_edge(sender, nth)
             .unwrap_or_else(|| self.read_edge(sender, nth).unwrap_or_else(|error| error.unwind()))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lockstep_graph::bytes::{put_array, put_count, take_array, take_count};
 use lockstep_net::{Mesh, Round};
 use lockstep_program::PropertyOwner;
-use lockstep_program::host::PropertySource;
+use lockstep_program::host::{PROPERTIES_AFTER_CHANGE, PropertySource};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -127,7 +127,8 @@ pub(crate) struct PropertyReader {
 
 impl PropertyReader {
     pub fn new(plan: &Plan, shard: PartitionId) -> PropertyReader {
-        let tables = plan.properties.get().expect("the program has declared its properties").clone();
+        let tables =
+            plan.properties.get().unwrap_or_else(|| lockstep_program::fail(PROPERTIES_AFTER_CHANGE)).clone();
         PropertyReader {
             tables,
             shard: plan.shard_index(shard).expect("the plan has it"),

@@ -58,18 +58,18 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
     fn values_mut(&mut self) -> Vec<&mut [P::Value]>;
 }
 
-pub(crate) struct Supersteps<P: Program> {
+pub(crate) struct Supersteps<P: Program, E: Engine<P> + ?Sized> {
     program: Arc<P>,
-    plan: Arc<Plan>,
-    tally: Tally<P>,
-    engine: Watched<Box<dyn Engine<P>>>,
+    pub plan: Arc<Plan>,
+    pub tally: Tally<P>,
+    pub engine: Watched<Box<E>>,
     rounding: Rounding,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
 }
 
-impl<P: Program> Supersteps<P> {
-    pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<dyn Engine<P>>, rounding: Rounding) -> Self {
+impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
+    pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<E>, rounding: Rounding) -> Self {
         let engine = Watched::new(engine);
         Supersteps { program, tally: Tally::new(&plan), plan, engine, rounding, must_resend: false }
     }
@@ -108,7 +108,7 @@ impl<P: Program> Supersteps<P> {
     }
 }
 
-impl<P: Program> Computation for Supersteps<P> {
+impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
     fn position(&self) -> Position {
         self.tally.position
     }
@@ -117,7 +117,7 @@ impl<P: Program> Computation for Supersteps<P> {
         self.resend_if_restored(mesh)?;
         self.tally.begin();
         let step = self.engine.step(mesh, &mut self.tally, vote)?;
-        if self.tally.position.finished {
+        if self.tally.position.finished || self.tally.has_changes {
             self.reconcile(mesh)?;
         }
         Ok(step)

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Error, InitialValues, Links, Plan, Result, Settings, Spill, Traits,
-    Watched, settling_pays,
+    AnyProgram, Compression, Computation, Counts, Error, InitialValues, Links, Plan, Result, Settings, Spill,
+    Traits, Watched, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
@@ -17,7 +17,7 @@ use lockstep_store::{Store, outputs};
 use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
 use crate::load::tables::Tables;
-use crate::load::{Loader, Partitions};
+use crate::load::{ChangedGraphLoader, Loader, Partitions};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
@@ -103,12 +103,16 @@ impl Executor {
                 Ok(Event::Planned)
             }
             Task::Restore => {
-                let (plan, room) = planned.as_ref().expect(IN_ORDER);
+                let (plan, room) = planned.as_mut().expect(IN_ORDER);
                 let (folder, spools) = (self.spill.folder().into(), self.loader.spools().by_split());
                 let spills_as_a_rule = !self.combine || self.traits.sends_by_id;
                 let warden = Warden::start(assignment, folder, spools, spills_as_a_rule)?;
                 self.spill.when_full(Arc::new(warden.clone()));
                 let computation = self.restore(assignment, plan, room, computes)?;
+                if self.traits.changes_graph {
+                    // The computation frees the rest of the plan at its first change.
+                    *plan = Arc::new(plan.only_vertices()?);
+                }
                 let (started, restored) = self.start(assignment, computation)?;
                 warden.include(self.loader.segments.clone());
                 running = Some(started);
@@ -220,11 +224,7 @@ impl Executor {
                 (plan.own_vertices(), plan.own_edges() / self.loader.copies_of_edge());
             progress.last_superstep = self.traits.supersteps.map(|count| count.saturating_sub(1));
         });
-        let compression = Compression {
-            when: self.job.spec.compress,
-            may_round: !self.job.spec.repeatable,
-            with_history: true,
-        };
+        let compression = self.compression();
         if self.traits.contracts {
             let room = self.budget.admit_contracted(assignment, self.loader.survey(), &plan)?;
             return Ok((Arc::new(plan), room));
@@ -287,13 +287,17 @@ impl Executor {
         }
     }
 
+    fn compression(&self) -> Compression {
+        Compression { when: self.job.spec.compress, may_round: !self.job.spec.repeatable, with_history: true }
+    }
+
     fn has_string_ids(&self) -> bool {
         self.job.spec.input.ids.are_strings()
     }
 
     fn restore(
         &mut self,
-        assignment: &Assignment,
+        assignment: &Arc<Assignment>,
         plan: &Arc<Plan>,
         room: &Room,
         computes: bool,
@@ -310,6 +314,18 @@ impl Executor {
             spill: self.spill.clone(),
             initial,
             links: std::mem::take(&mut self.loader.links),
+            loader: self.traits.changes_graph.then(|| {
+                Box::new(ChangedGraphLoader {
+                    assignment: assignment.clone(),
+                    budget: self.budget,
+                    spill: self.spill.clone(),
+                    traits: self.program.traits(),
+                    combine: self.combine,
+                    compression: self.compression(),
+                    survey: self.loader.survey().clone(),
+                    counts: Counts::of_plan(plan),
+                }) as _
+            }),
         };
         let mut computation =
             memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings))?;

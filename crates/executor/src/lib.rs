@@ -39,7 +39,7 @@ use lockstep_engine::{Chore, Error, SCRATCH_USAGE, Watched, erase, erase_compone
 use lockstep_program::{ComponentProgram, Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
 pub use member::whereabouts::Whereabouts;
-pub use memory::never_keep_freed_memory;
+pub use memory::{never_keep_freed_memory, return_code_pages};
 pub use parameters::with_stand_ins;
 
 use crate::attempt::Executor;

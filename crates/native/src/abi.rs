@@ -58,6 +58,9 @@ pub type IsSuperseded = unsafe extern "C" fn(
     value: *const Word,
     out: *mut u64,
 ) -> Raised;
+/// Replaces the `own` value of a contracted vertex by its result.
+pub type Expand =
+    unsafe extern "C" fn(parameters: *const Word, own: *mut Word, of_group: *const Word) -> Raised;
 /// The master step. It may change the aggregate, and sets `end_job` to end the job.
 pub type Master = unsafe extern "C" fn(
     parameters: *const Word,
@@ -122,4 +125,8 @@ pub struct Callbacks {
     pub edge_properties: unsafe extern "C-unwind" fn(*mut Call, nth: u64, out: *mut Word),
     /// Writes the source and the weight of an in-edge, whose number is below the in-degree.
     pub in_edge: unsafe extern "C-unwind" fn(*mut Call, nth: u64, out: *mut [Word; 2]),
+    pub remove_edges: unsafe extern "C-unwind" fn(*mut Call, target: u64),
+    pub add_edge: unsafe extern "C-unwind" fn(*mut Call, target: u64, weight: Word),
+    pub contract_with: unsafe extern "C-unwind" fn(*mut Call, other: u64),
+    pub remove: unsafe extern "C-unwind" fn(*mut Call),
 }

@@ -1,6 +1,6 @@
 //! What a library may ask of the engine during a call of `compute`.
 
-use lockstep_program::host::Host;
+use lockstep_program::host::{Change, Host};
 use lockstep_program::{Edge, Messages, Program, PropertyOwner, Random};
 
 use crate::Library;
@@ -45,6 +45,10 @@ impl<S: Shape> Frame<'_, '_, S> {
         properties: Self::properties,
         edge_properties: Self::edge_properties,
         in_edge: Self::in_edge,
+        remove_edges: Self::remove_edges,
+        add_edge: Self::add_edge,
+        contract_with: Self::contract_with,
+        remove: Self::remove,
     };
 
     unsafe fn of<'c>(call: *mut abi::Call) -> &'c mut Self {
@@ -120,6 +124,30 @@ impl<S: Shape> Frame<'_, '_, S> {
     unsafe extern "C-unwind" fn in_edge(call: *mut abi::Call, nth: u64, out: *mut [Word; 2]) {
         // SAFETY: the library's promise above.
         unsafe { Self::edge(call, (*call).out_degree + nth, out) }
+    }
+
+    fn change(&mut self, change: Change) {
+        self.host.change(self.index, change);
+    }
+
+    unsafe extern "C-unwind" fn remove_edges(call: *mut abi::Call, target: u64) {
+        // SAFETY: the library's promise above.
+        unsafe { Self::of(call) }.change(Change::RemoveEdges { target });
+    }
+
+    unsafe extern "C-unwind" fn add_edge(call: *mut abi::Call, target: u64, weight: Word) {
+        // SAFETY: the library's promise above.
+        unsafe { Self::of(call) }.change(Change::AddEdge { target, weight: f64::from_bits(weight) });
+    }
+
+    unsafe extern "C-unwind" fn contract_with(call: *mut abi::Call, other: u64) {
+        // SAFETY: the library's promise above.
+        unsafe { Self::of(call) }.change(Change::ContractWith(other));
+    }
+
+    unsafe extern "C-unwind" fn remove(call: *mut abi::Call) {
+        // SAFETY: the library's promise above.
+        unsafe { Self::of(call) }.change(Change::Remove);
     }
 
     unsafe fn write_row(call: *mut abi::Call, owner: PropertyOwner, nth: u64, out: *mut Word) -> bool {

@@ -4,7 +4,9 @@
 use std::num::NonZero;
 use std::ops::Range;
 
-use lockstep_program::{Declarations, Delivery, Edges, InEdges, NumberKind, Properties, Property, Weights};
+use lockstep_program::{
+    Declarations, Delivery, Edges, InEdges, NumberKind, ParallelEdges, Properties, Property, Weights,
+};
 use serde::Deserialize;
 
 use crate::abi::{VERSION, Word};
@@ -47,6 +49,10 @@ pub struct Manifest {
     sends_by_id: bool,
     #[serde(default)]
     requests: bool,
+    #[serde(default)]
+    changes_graph: bool,
+    #[serde(default, with = "ParallelEdgesName")]
+    pub parallel_edges: ParallelEdges,
     #[serde(default)]
     pub drops_unknown_ids: bool,
     #[serde(default)]
@@ -148,6 +154,8 @@ impl Manifest {
             combines: self.combiner.is_some(),
             sends_by_id: self.sends_by_id,
             requests: self.requests,
+            views_neighbours: false,
+            changes_graph: self.changes_graph,
         }
     }
 
@@ -204,6 +212,15 @@ enum InEdgesName {
     Followed,
     Listed,
     FollowedAndListed,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "ParallelEdges", rename_all = "snake_case")]
+enum ParallelEdgesName {
+    Keep,
+    Sum,
+    Min,
+    Max,
 }
 
 #[derive(Deserialize)]

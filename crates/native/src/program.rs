@@ -5,8 +5,8 @@
 
 use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Edges, Master, Messages, Parameters, Precision, Program, Properties, Vertex,
-    VertexId, Weights, fail,
+    Declarations, Delivery, Edges, Master, Messages, ParallelEdges, Parameters, Precision, Program,
+    Properties, Vertex, VertexId, Weights, fail,
 };
 
 use crate::Library;
@@ -34,6 +34,7 @@ impl<S: Shape> Program for Native<S> {
 
     const WEIGHTS: Weights = Weights::Any;
     const DELIVERY: Delivery = S::DELIVERY;
+    const CHANGES_GRAPH: bool = true;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         let library = Library::running();
@@ -130,6 +131,17 @@ impl<S: Shape> Program for Native<S> {
         if ends != 0 {
             master.end_job();
         }
+    }
+
+    fn parallel_edges(&self) -> ParallelEdges {
+        self.library.manifest().parallel_edges
+    }
+
+    fn expand(&self, own: &mut S::Value, of_group: &S::Value) {
+        let Some(expand) = self.library.expand else { return own.clone_from(of_group) };
+        let (own, of_group) = (own.words_mut().as_mut_ptr(), of_group.words().as_ptr());
+        // SAFETY: the module's invariant.
+        self.library.call(|| unsafe { expand(self.parameters(), own, of_group) }).unwind();
     }
 
     fn drops_unknown_ids(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// What a round took of one member.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
     /// With what was passed on for others.
     pub sent_bytes: u64,

@@ -13,6 +13,8 @@ pub struct Declarations {
     pub combines: bool,
     pub sends_by_id: bool,
     pub requests: bool,
+    pub views_neighbours: bool,
+    pub changes_graph: bool,
 }
 
 impl Declarations {
@@ -27,10 +29,13 @@ impl Declarations {
                 combines: <P::Combiner as Combiner<P::Message>>::COMBINES,
                 sends_by_id: P::SENDS_BY_ID,
                 requests: P::REQUESTS,
+                views_neighbours: P::VIEWS_NEIGHBOURS,
+                changes_graph: P::CHANGES_GRAPH,
             };
             assert!(
                 declarations.agree(),
-                "a program with Delivery::AnyOrder has a combiner, sends only to all neighbours, and ignores in-edges"
+                "a program with Delivery::AnyOrder has a combiner, sends only to all neighbours, ignores in-edges, and \
+                 neither views neighbours nor changes the graph"
             );
             declarations
         }
@@ -39,7 +44,11 @@ impl Declarations {
     /// Whether one program can have them all.
     pub const fn agree(&self) -> bool {
         let sends_singly = self.sends_by_id || self.requests || matches!(self.edges, Edges::Own);
+        let needs_barriers = self.views_neighbours || self.changes_graph;
         matches!(self.delivery, Delivery::NextSuperstep)
-            || (self.combines && !sends_singly && matches!(self.in_edges, InEdges::Ignored))
+            || (self.combines
+                && !sends_singly
+                && !needs_barriers
+                && matches!(self.in_edges, InEdges::Ignored))
     }
 }

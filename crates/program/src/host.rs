@@ -2,8 +2,10 @@
 
 use std::rc::Rc;
 
+pub use crate::change::Change;
 pub use crate::failure::Failure;
 pub use crate::master::Decision;
+pub use crate::neighbourhoods::Neighbourhoods;
 pub use crate::properties::PropertySource;
 use crate::vertex::Unread;
 use crate::{
@@ -36,11 +38,11 @@ impl<P: Program> Superstep<P> {
 
 /// Returns [`Program::lumps_sinks_until`], or 0 if the program's other declarations rule lumping out.
 pub fn lumps_sinks_until<P: Program>(program: &P) -> u64 {
-    let Declarations { edges, in_edges, weights, delivery, combines, sends_by_id, requests } =
-        program.declarations();
+    let all @ Declarations { edges, in_edges, weights, delivery, combines, .. } = program.declarations();
+    let reaches_sinks = all.sends_by_id || all.requests || all.views_neighbours || all.changes_graph;
     let is_plain = (edges, in_edges, weights, delivery)
         == (Edges::Out, InEdges::Ignored, Weights::Ignored, Delivery::NextSuperstep);
-    if is_plain && combines && !sends_by_id && !requests { program.lumps_sinks_until() } else { 0 }
+    if is_plain && combines && !reaches_sinks { program.lumps_sinks_until() } else { 0 }
 }
 
 /// Why a job fails that does not drop unknown ids.
@@ -59,6 +61,18 @@ fn unknown_id(deed: &str, id: i128, superstep: u64) -> String {
          have the program declare drops_unknown_ids"
     )
 }
+
+/// Why a job fails that adds an edge to an id that is no vertex, or contracts a vertex with one.
+pub fn unknown_in_change(id: i128, superstep: u64) -> String {
+    format!(
+        "in superstep {superstep} the program added an edge to {id} or contracted a vertex with it, but that is not a \
+         vertex of the present graph"
+    )
+}
+
+pub const REQUEST_WITH_CHANGE: &str = "a superstep that changes the graph cannot have requests";
+pub const PROPERTIES_AFTER_CHANGE: &str =
+    "properties can be read only if they are declared, and only until the graph changes";
 
 /// Why a job fails that has run as many supersteps as it may.
 pub fn not_halted(supersteps: u64) -> String {
@@ -86,6 +100,13 @@ pub trait Host<P: Program> {
     fn send_to_in_neighbours(&mut self, vertex: usize, message: P::Message);
     fn request(&mut self, vertex: usize, of: VertexId);
     fn response(&self, vertex: usize) -> Option<&P::Value>;
+    /// Returns `None` in a superstep without views.
+    fn neighbourhoods(&self) -> Option<&Rc<Neighbourhoods<P::Message>>> {
+        None
+    }
+    fn change(&mut self, _vertex: usize, _change: Change) {
+        unreachable!("only strict supersteps change the graph")
+    }
 }
 
 /// One call of the per-vertex function.

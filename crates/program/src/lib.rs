@@ -37,6 +37,7 @@
 //! ```
 
 mod array;
+mod change;
 mod component;
 mod datum;
 mod declarations;
@@ -45,6 +46,7 @@ mod fold;
 mod harness;
 pub mod host;
 mod master;
+mod neighbourhoods;
 mod number;
 mod output;
 mod parameters;
@@ -54,6 +56,7 @@ mod signedness;
 mod vertex;
 
 pub use array::Array;
+pub use change::ParallelEdges;
 pub use component::ComponentProgram;
 pub use datum::Datum;
 pub use declarations::Declarations;
@@ -117,6 +120,19 @@ pub trait Program: Sized + Send + Sync + 'static {
     // second round on the network. Declare them if vertices must read others that are not their neighbours.
     // See journal/components.md.
     const REQUESTS: bool = false;
+    /// Whether it calls [`Vertex::neighbours`]. All edges of a vertex then stay on its worker, however many they are.
+    // Declare this if a vertex needs a datum of each neighbour and no combiner can merge those. It spares a sorted
+    // message for each edge; `louvain` was not built the other way, so the gain is not measured. It is off because it takes
+    // a second copy of the edges. See journal/louvain.md.
+    const VIEWS_NEIGHBOURS: bool = false;
+    /// Whether it calls [`Vertex::remove_edges`], [`Vertex::add_edge`], [`Vertex::contract_with`] or [`Vertex::remove`].
+    ///
+    /// The barrier applies a superstep's changes in that order, and then merges [parallel edges](Self::parallel_edges).
+    /// All vertices of the new graph are active. The output still has a row for each vertex of the input.
+    /// A superstep that changes the graph cannot have requests, and a changed graph has no properties.
+    // Declare this only if the program needs it. It is off because it rules out renumbering, and because checkpoints
+    // then hold the changed graph. See journal/changing-the-graph.md.
+    const CHANGES_GRAPH: bool = false;
 
     /// Builds the program from the job's options. An option that is not taken is a usage error.
     fn new(parameters: &mut Parameters) -> Result<Self, String>;
@@ -158,6 +174,28 @@ pub trait Program: Sized + Send + Sync + 'static {
     // settles and can tell. See journal/settling.md.
     fn is_superseded(&self, _message: &Self::Message, _value: &Self::Value) -> bool {
         false
+    }
+
+    /// Returns what a vertex with this `value` shows in [`Vertex::neighbours`]. It has the type of a message, but is never
+    /// combined.
+    fn view(&self, _value: &Self::Value) -> Self::Message {
+        Self::Message::default()
+    }
+
+    /// Whether vertices call [`Vertex::neighbours`] in the superstep that starts with this aggregate. Views are sent only then.
+    fn needs_views(&self, _aggregated: &Aggregate<Self>) -> bool {
+        true
+    }
+
+    /// Returns what each [change of the graph](Self::CHANGES_GRAPH) makes of parallel edges.
+    fn parallel_edges(&self) -> ParallelEdges {
+        ParallelEdges::Keep
+    }
+
+    /// Gives a vertex that was [contracted](Vertex::contract_with) into another its result, once the job has ended. Its `own`
+    /// value is the one that it had then. By default it takes the result `of_group`.
+    fn expand(&self, own: &mut Self::Value, of_group: &Self::Value) {
+        own.clone_from(of_group);
     }
 
     /// The constants above, which few programs need to override. One that learns its needs only when it is built

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use crate::host::{Given, Host, Outcome, Superstep};
+use crate::host::{Change, Given, Host, Outcome, Superstep};
 use crate::{
     Aggregate, Combiner, EdgeProperties, Edges, Fold, InEdges, Number, Program, PropertyOwner, PropertyType,
     Random, VertexId, VertexProperty, combine_all, fail,
@@ -45,7 +45,7 @@ impl<'a, P: Program> Vertex<'a, P> {
         self.superstep.number
     }
 
-    /// Of the whole graph.
+    /// Returns the number of vertices in the whole graph, as it is now.
     #[inline]
     pub fn vertex_count(&self) -> u64 {
         self.superstep.vertex_count
@@ -201,6 +201,56 @@ impl<'a, P: Program> Vertex<'a, P> {
     #[inline]
     pub fn response(&self) -> Option<&P::Value> {
         self.host.response(self.index)
+    }
+
+    /// Returns all out-edges in ascending order of target, each with the [view](Program::view) of the value that its target
+    /// had when this superstep began. The program must declare [`Program::VIEWS_NEIGHBOURS`].
+    ///
+    /// # Panics
+    /// Unless the superstep [needs views](Program::needs_views).
+    #[inline]
+    pub fn neighbours(&self) -> impl Iterator<Item = (Edge, P::Message)> + use<P> {
+        const { assert!(P::VIEWS_NEIGHBOURS, "a program that views its neighbours declares VIEWS_NEIGHBOURS") };
+        let all = self.host.neighbourhoods().expect("needs_views is false in this superstep").clone();
+        (all.bounds[self.index] as usize..all.bounds[self.index + 1] as usize).map(move |edge| {
+            let (mirror, weight) =
+                (all.mirrors[edge] as usize, all.weights.get(edge).copied().unwrap_or(1.0));
+            (Edge { target: all.ids[mirror], weight }, all.views[mirror].clone())
+        })
+    }
+
+    /// Removes all of this vertex's edges to `target`, but none that lead back. See [`Program::CHANGES_GRAPH`].
+    #[inline]
+    pub fn remove_edges(&mut self, target: VertexId) {
+        self.change(Change::RemoveEdges { target });
+    }
+
+    /// Adds an edge from this vertex to any other, but none that leads back. The weight counts as 1 if the program ignores
+    /// weights. See [`Program::CHANGES_GRAPH`].
+    #[inline]
+    pub fn add_edge(&mut self, target: VertexId, weight: f64) {
+        self.change(Change::AddEdge { target, weight });
+    }
+
+    /// Puts this vertex in one *group* with any `other`, and so with all that are contracted with either. A group becomes one
+    /// vertex, with the id and the value of its smallest member, and the edges and messages of all. Edges within it become
+    /// self-loops. The other members get their results from [`Program::expand`]. See [`Program::CHANGES_GRAPH`].
+    #[inline]
+    pub fn contract_with(&mut self, other: VertexId) {
+        self.change(Change::ContractWith(other));
+    }
+
+    /// Removes this vertex with its edges in both directions, and drops its messages. Its value is then its result. If it is
+    /// contracted in the same superstep, its whole group is removed. See [`Program::CHANGES_GRAPH`].
+    #[inline]
+    pub fn remove(&mut self) {
+        self.change(Change::Remove);
+    }
+
+    #[inline]
+    fn change(&mut self, change: Change) {
+        const { assert!(P::CHANGES_GRAPH, "a program that changes the graph declares CHANGES_GRAPH") };
+        self.host.change(self.index, change);
     }
 
     /// Contributes to what [`Self::aggregated`] gives in the next superstep.

@@ -41,6 +41,11 @@ impl Answer {
                 let why = "a search with a limit, targets or sources in its rows has no shares; verify without --share";
                 return Err(Error::BadProgram(why.into()));
             }
+            Program::Louvain { .. } => {
+                return Err(Error::BadProgram(
+                    "louvain has many right answers; verify without --share".into(),
+                ));
+            }
             Program::Cdlp { iterations } => neighbourhoods::cdlp(&graph, iterations)?,
             Program::Lcc => bytemuck::cast_vec(neighbourhoods::lcc(&graph)?),
             Program::Harmonic { registers, seed } => {

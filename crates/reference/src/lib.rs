@@ -10,6 +10,7 @@
 //! | `sssp` | 12 bytes an edge and about 25 a vertex |
 //! | `bfs` | 4 bytes an edge and about 25 a vertex |
 //! | `cdlp` | 8 bytes an edge and about 32 a vertex |
+//! | `louvain` | 8 bytes an edge, or 24 with weights, and about 30 for each edge between the first communities |
 //! | `lcc`, `triangles`, `kcore` | about 20 bytes an edge and 150 a vertex |
 //! | `wcc` | 8 bytes a vertex; on `generated:duplicates`, nearly nothing |
 //! | `scc` | 4 bytes an edge and about 60 a vertex |
@@ -32,6 +33,7 @@ mod dictionary;
 mod graph;
 mod hyperball;
 mod marks;
+mod modularity;
 mod neighbourhoods;
 mod outcome;
 mod output;
@@ -85,6 +87,9 @@ fn check(
 ) -> Result<Verified, Error> {
     if let Program::Search(search) = program {
         return searches::check(search, program.weights(), input, parts);
+    }
+    if let &Program::Louvain { resolution, .. } = program {
+        return modularity::check(program, resolution, &graph::Graph::read(input, program.weights())?, parts);
     }
     let verified =
         most_lenient(verdicts(program, input, cache_url, |expected| compare::output(parts, expected))?)?;

@@ -20,6 +20,7 @@ pub(crate) enum Program {
     Checksum { iterations: u64 },
     Bfs { sources: BTreeSet<i128> },
     Cdlp { iterations: u64 },
+    Louvain { resolution: f64, is_weighted: bool },
     Lcc,
     Triangles,
     Kcore,
@@ -96,6 +97,10 @@ impl Program {
             },
             "bfs" => Program::Bfs { sources: sources(spec)? },
             "cdlp" => Program::Cdlp { iterations: parameter(spec, "iterations")?.unwrap_or(10) },
+            "louvain" => Program::Louvain {
+                resolution: parameter(spec, "resolution")?.unwrap_or(1.0),
+                is_weighted: spec.flag("weighted").map_err(Error::BadProgram)?,
+            },
             "lcc" => Program::Lcc,
             "triangles" => Program::Triangles,
             "kcore" => Program::Kcore,
@@ -121,7 +126,7 @@ impl Program {
     /// Among those after `id`.
     pub fn id_columns(&self) -> &'static [usize] {
         match self {
-            Program::Wcc { .. } | Program::Scc | Program::Cdlp { .. } => &[0],
+            Program::Wcc { .. } | Program::Scc | Program::Louvain { .. } | Program::Cdlp { .. } => &[0],
             Program::Sssp { .. } | Program::Search(_) => &[1, 2],
             _ => &[],
         }
@@ -131,6 +136,7 @@ impl Program {
         match self {
             Program::Search(Search { counts_hops: false, .. })
             | Program::Sssp { .. }
+            | Program::Louvain { is_weighted: true, .. }
             | Program::PageRank { bias: Bias { is_weighted: true, .. }, .. } => Weights::NonNegative,
             _ => Weights::Ignored,
         }

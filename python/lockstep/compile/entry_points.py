@@ -62,6 +62,8 @@ class EntryPoints:
             self.export("fold_aggregates", program.function, self.fold_aggregates, WORDS, WORDS)
         if program.along_edge:
             self.export("along_edge", program.along_edge, self.along_edge, WORDS, WORDS, F64)
+        if program.expand:
+            self.export("expand", program.expand, self.expand, WORDS, WORDS, WORDS)
         if program.priority:
             self.export("priority", program.priority, self.priority, WORDS, WORDS, WORDS)
         for name, signed in ("lockstep_manifest", False), ("lockstep_signed_manifest", True):
@@ -163,6 +165,10 @@ class EntryPoints:
         message = host.load(emitter, self.program.message, words)
         changed = self.call(emitter, self.program.along_edge, message, Value(FLOAT, weight))
         self.host.store_message(emitter, changed, words)
+
+    def expand(self, emitter: Emitter, _parameters: Any, own: Any, of_group: Any) -> None:
+        values = [host.load(emitter, self.program.value, words) for words in (own, of_group)]
+        host.store(emitter, self.program.value, self.call(emitter, self.program.expand, *values), own)
 
     def priority(self, emitter: Emitter, _parameters: Any, words: Any, result: Any) -> None:
         message = host.load(emitter, self.program.message, words)

@@ -43,10 +43,11 @@ Call = IntEnum(
 Callback = IntEnum(
     "Callback",
     "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL RANDOM IN_DEGREE SEND_TO_IN_NEIGHBOURS "
-    "PROPERTIES EDGE_PROPERTIES IN_EDGE",
+    "PROPERTIES EDGE_PROPERTIES IN_EDGE REMOVE_EDGES ADD_EDGE CONTRACT_WITH REMOVE",
     start=0,
 )
 ON_IN_EDGES = {Callback.IN_DEGREE, Callback.SEND_TO_IN_NEIGHBOURS, Callback.IN_EDGE}
+CHANGES = {Callback.REMOVE_EDGES, Callback.ADD_EDGE, Callback.CONTRACT_WITH, Callback.REMOVE}
 Stream = IntEnum("Stream", "CALL HAS_BEGUN", start=0)
 """The words behind `messages`. They are the library's own, and no part of the interface."""
 VOID = ir.VoidType()
@@ -330,6 +331,22 @@ class Host:
     def request(self, emitter: Emitter, call: Any, of: Value) -> None:
         self.call_back(emitter, call, Callback.REQUEST, VOID, encode(emitter, layout.ID, of))
 
+    def remove_edges(self, emitter: Emitter, call: Any, target: Value) -> None:
+        self.call_back(emitter, call, Callback.REMOVE_EDGES, VOID, encode(emitter, layout.ID, target))
+
+    def add_edge(self, emitter: Emitter, call: Any, target: Value, weight: Value | None = None) -> None:
+        to, bits = (
+            encode(emitter, layout.ID, target),
+            encode(emitter, layout.FLOAT, weight or emitter.constant(1.0)),
+        )
+        self.call_back(emitter, call, Callback.ADD_EDGE, VOID, to, bits)
+
+    def contract_with(self, emitter: Emitter, call: Any, other: Value) -> None:
+        self.call_back(emitter, call, Callback.CONTRACT_WITH, VOID, encode(emitter, layout.ID, other))
+
+    def remove(self, emitter: Emitter, call: Any) -> None:
+        self.call_back(emitter, call, Callback.REMOVE, VOID)
+
     def aggregate(self, emitter: Emitter, call: Any, aggregator: Value, item: Value) -> None:
         fold, into = self.find(emitter, pointer(emitter, call, Call.AGGREGATE), aggregator)
         words = room_for(emitter, fold.layout)
@@ -360,6 +377,8 @@ class Host:
             raise Refusal("a program with a priority reaches other vertices only by send_to_neighbours")
         if self.program.priority and which in ON_IN_EDGES:
             raise Refusal("a program with a priority cannot use in-edges")
+        if self.program.priority and which in CHANGES:
+            raise Refusal("a program with a priority cannot change the graph")
         self.used.add(which)
         signature = ir.FunctionType(returns, [argument.type for argument in (call, *more)])
         address = read(emitter, pointer(emitter, call, Call.CALLBACKS), which)

@@ -10,7 +10,7 @@ from ..definition import ABSENT, Parameter, Program
 from ..folds import Broadcast, Max, Min, Sum
 from ..layout import MAX_WORDS, Layout
 from ..source import CompileError, Place
-from .host import ON_IN_EDGES, VERSION, Callback, Host
+from .host import CHANGES, ON_IN_EDGES, VERSION, Callback, Host
 
 
 def manifest(host: Host, *, signed: bool) -> dict[str, Any]:
@@ -56,6 +56,8 @@ def describe_program(host: Host) -> dict[str, Any]:
         "delivery": "any_order" if program.priority else "next_superstep",
         "sends_by_id": Callback.SEND in used,
         "requests": not used.isdisjoint({Callback.REQUEST, Callback.RESPONSE}),
+        "changes_graph": bool(used & CHANGES),
+        "parallel_edges": program.parallel_edges.__name__ if program.parallel_edges else "keep",
         "vertex_properties": describe_fields(program.vertex_properties) if program.vertex_properties else [],
         "edge_properties": describe_fields(program.edge_properties)[1:] if program.edge_properties else [],
         "initial": Callback.INITIAL in used,

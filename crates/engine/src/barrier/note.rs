@@ -16,6 +16,7 @@ pub(crate) struct Note {
     /// Whether a job that settles holds any message back.
     pub any_held: bool,
     pub any_requests: bool,
+    pub any_changes: bool,
     pub calls: u64,
     pub sent: u64,
     pub late: Late,
@@ -67,6 +68,7 @@ impl Note {
             all.any_awake |= note.any_awake;
             all.any_held |= note.any_held;
             all.any_requests |= note.any_requests;
+            all.any_changes |= note.any_changes;
             all.calls += note.calls;
             all.sent += note.sent;
             all.late = all.late.add(note.late);

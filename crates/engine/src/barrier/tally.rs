@@ -28,6 +28,10 @@ pub(crate) struct Tally<P: Program> {
     pub latest_costs: Vec<Span>,
     /// Whether the latest master step has woken all vertices. The engine acts on it at once, so it is not saved.
     pub wakes_all: bool,
+    /// Whether the latest superstep has asked to change the graph. It is not saved either.
+    pub has_changes: bool,
+    /// This counts the present graph, whereas the totals count the input.
+    pub vertex_count: u64,
 }
 
 impl<P: Program> Tally<P> {
@@ -44,6 +48,8 @@ impl<P: Program> Tally<P> {
             began: Instant::now(),
             latest_costs: Vec::new(),
             wakes_all: false,
+            has_changes: false,
+            vertex_count: plan.vertices,
         }
     }
 
@@ -64,10 +70,9 @@ impl<P: Program> Tally<P> {
 
     /// The next one, as vertices see it.
     pub fn superstep(&self) -> Watched<Superstep<P>> {
-        let Position { superstep: number, totals, .. } = self.position;
         Watched::new(Superstep {
-            number,
-            vertex_count: totals.vertices,
+            number: self.position.superstep,
+            vertex_count: self.vertex_count,
             aggregated: Chore::Aggregating.run(|| self.aggregated.clone()),
         })
     }
@@ -97,8 +102,10 @@ impl<P: Program> Tally<P> {
         self.position.totals.messages_sent += all.sent;
         self.position.totals.spilled_bytes += all.spilled_bytes;
         self.position.superstep += 1;
-        self.wakes_all = decision.wakes_all && self.position.totals.vertices > 0;
-        self.position.finished = decision.ends_job || !(all.any_awake || self.wakes_all || has_messages);
+        self.wakes_all = decision.wakes_all && self.vertex_count > 0;
+        self.has_changes = all.any_changes;
+        self.position.finished =
+            decision.ends_job || !(all.any_awake || self.wakes_all || has_messages || all.any_changes);
         let step = Step {
             unanimous: !all.veto,
             calls: all.calls,

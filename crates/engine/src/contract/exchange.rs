@@ -10,7 +10,7 @@ use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use crate::barrier::Note;
-use crate::{Error, Frames, Page, PageBuffer, PageKind, Pager, ReadAhead, Result};
+use crate::{Error, Frames, Page, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result};
 
 /// The pages that a member is filling take this much together, unless they would be smaller than the least size.
 const OPEN_PAGE_BYTES: usize = 4 << 20;
@@ -18,7 +18,7 @@ const LEAST_PAGE_BYTES: usize = 64 << 10;
 
 /// The batches that have arrived for one partition. A page is a series of `length, batch`.
 #[derive(Clone, Default)]
-pub(super) struct Batches {
+pub(crate) struct Batches {
     pub pages: Vec<Page>,
 }
 
@@ -57,7 +57,7 @@ pub struct Exchange<'a> {
 }
 
 /// What one round has brought to this member.
-pub(super) struct Delivery {
+pub(crate) struct Delivery {
     /// This has an entry for each of the member's partitions, ascending.
     pub batches: Vec<Batches>,
     pub records: u64,
@@ -66,9 +66,13 @@ pub(super) struct Delivery {
     pub cost: Cost,
 }
 
-impl Exchange<'_> {
+impl<'a> Exchange<'a> {
+    pub(crate) fn on(mesh: &'a Mesh, plan: &'a Plan) -> Self {
+        Exchange { mesh, cuts: &plan.cuts, owners: &plan.owners, pager: &plan.pager }
+    }
+
     /// Runs one round, which ends with the note that `send` returns. All members call this together.
-    pub(super) fn round(self, send: impl FnOnce(&Round<Error>) -> Result<Note>) -> Result<Delivery> {
+    pub(crate) fn round(self, send: impl FnOnce(&Round<Error>) -> Result<Note>) -> Result<Delivery> {
         let own = (0..).zip(self.owners).filter(|&(_, &owner)| owner == self.mesh.rank());
         let inboxes: BTreeMap<u64, Mutex<(Batches, Vec<u8>, u64)>> =
             own.map(|(partition, _)| (partition, Mutex::default())).collect();
@@ -103,7 +107,7 @@ impl Exchange<'_> {
     }
 
     /// Adds a `batch` of so many `records` to the frame for the partition's owner.
-    pub(super) fn send(
+    pub(crate) fn send(
         self,
         frames: &mut Frames,
         to: PartitionId,

@@ -7,7 +7,7 @@
 //! Invariant: the forest and the links that wait connect exactly the vertices that the input's edges connect. A snapshot
 //! has both, so a job that resumes needs neither the input nor any record of who read it.
 
-mod exchange;
+pub(crate) mod exchange;
 mod folding;
 mod forest;
 mod index;
@@ -80,7 +80,7 @@ type Outcome = Result<(Delivery, u64)>;
 impl<C: ComponentProgram> Engine<Folding<C>> for Contracting<C> {
     fn step(&mut self, mesh: &Mesh, tally: &mut Tally<Folding<C>>, vote: &dyn Fn() -> bool) -> Result<Step> {
         let (plan, received, stage) = (self.plan.clone(), self.take_in()?, self.stage);
-        let exchange = Exchange { mesh, cuts: &plan.cuts, owners: &plan.owners, pager: &plan.pager };
+        let exchange = Exchange::on(mesh, &plan);
         let note = &|calls| {
             let mut note = Note { calls, any_awake: stage != Stage::Fold, ..tally.note(vote()) };
             note.late.received = received;

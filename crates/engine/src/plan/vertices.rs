@@ -85,6 +85,28 @@ impl Plan {
         Ok(Plan { input_digest, ..Plan::of_shards(mesh, cuts, owners, shards, pager)? })
     }
 
+    /// Returns a plan that can hold and write the results of this one, and shares nothing with it that supersteps need.
+    pub fn only_vertices(&self) -> Result<Plan> {
+        let bare = |it: &Shard| {
+            Shard::of_vertices(it.id, it.partition.clone(), it.ids.clone(), it.edges, &self.pager)
+        };
+        Ok(Plan {
+            pager: self.pager.clone(),
+            cuts: self.cuts.clone(),
+            owners: self.owners.clone(),
+            shards: self.shards.iter().map(bare).collect::<Result<_>>()?,
+            waves: Vec::new(),
+            main_waves: 0,
+            slots: 0,
+            junctions: Default::default(),
+            shared_memory: Default::default(),
+            arrivals: 0,
+            input_digest: self.digest_with_properties(),
+            properties: Default::default(),
+            ..*self
+        })
+    }
+
     /// As [`Self::agree`], for a contracted graph. Its partitions list all their vertices, and its `cuts` count its edges.
     pub fn agree_on_listed(
         mesh: &Mesh,

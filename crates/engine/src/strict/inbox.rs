@@ -82,6 +82,39 @@ impl<M: Datum> Inbox<M> {
             .map_or(Ok(Received::default()), |arrived| arrived.deliver(program, shard, shared, self, buffers))
     }
 
+    /// Adds the messages of a `sorter`, whose vertices are in `mail` already.
+    pub fn add_sorted<C: Combiner<M>>(&mut self, shard: &Shard, sorter: Sorter<M>) -> Result<()> {
+        let runs = sorter.finish()?;
+        match &mut self.messages {
+            Waiting::Singly(waiting) => *waiting = runs,
+            Waiting::Combined(_) if runs.is_empty() => {}
+            Waiting::Combined(combined) => {
+                combined.resize(combined.len().max(shard.ids.len()), C::empty());
+                let mut merge = Merge::new(runs);
+                while let Some(vertex) = merge.next_vertex() {
+                    let total = combine_all::<_, C>(merge.messages_for(vertex));
+                    C::combine(&mut combined[vertex as usize], total);
+                }
+                merge.finish()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets `read` take the messages of an open inbox, each with its vertex.
+    pub fn drain<T>(self, read: impl FnOnce(&mut dyn Iterator<Item = (u32, M)>) -> Result<T>) -> Result<T> {
+        match self.messages {
+            Waiting::Combined(mut combined) => {
+                read(&mut self.mail.ascending().map(|it| (it as u32, std::mem::take(&mut combined[it]))))
+            }
+            Waiting::Singly(runs) => {
+                let mut merge = Merge::new(runs);
+                let outcome = read(&mut merge);
+                merge.finish().and(outcome)
+            }
+        }
+    }
+
     /// Returns the pages that opening it reads for its parcels.
     pub fn pages<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a Page> {
         let lanes = self.unopened.iter().flat_map(|arrived| LANES.into_iter().zip(&arrived.parcels));
@@ -347,18 +380,6 @@ impl<M: Datum> Arrived<M> {
         }
 
         self.addressees.add_to(&mut inbox.mail);
-        let runs = self.sorter.finish()?;
-        match &mut inbox.messages {
-            Waiting::Singly(waiting) => *waiting = runs,
-            Waiting::Combined(combined) => {
-                let mut merge = Merge::new(runs);
-                while let Some(vertex) = merge.next_vertex() {
-                    let total = combine_all::<_, P::Combiner>(merge.messages_for(vertex));
-                    P::Combiner::combine(&mut combined[vertex as usize], total);
-                }
-                merge.finish()?;
-            }
-        }
-        Ok(received)
+        inbox.add_sorted::<P::Combiner>(shard, self.sorter).map(|()| received)
     }
 }

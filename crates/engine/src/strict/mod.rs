@@ -31,14 +31,16 @@ mod saved;
 mod sinks;
 mod state;
 mod unknown_ids;
+mod views;
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use self::received::Received;
 use self::respond::respond;
 use self::unknown_ids::UnknownIds;
 use lockstep_net::{Cost, Forward, Mesh, Round};
-use lockstep_program::host::{Superstep, lumps_sinks_until};
+use lockstep_program::host::{Neighbourhoods, REQUEST_WITH_CHANGE, Superstep, lumps_sinks_until};
 use lockstep_program::{Datum, Edges, Fold, InEdges, Program};
 
 use self::computed::Computed;
@@ -49,11 +51,14 @@ use self::outbox::{Outbox, Sent};
 use self::resend::Rule;
 use self::sinks::Schedule;
 use self::state::State;
+use self::views::Views;
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
+use crate::change_log::ChangeLog;
 use crate::coding::{Encoder, Policy};
 use crate::frames::TO_MIRRORS;
 use crate::in_edges::{InEdgeIndex, InEdgeOutbox, MirrorFrames, MirrorMessages};
+use crate::mirrors::Published;
 use crate::plan::shard::{HUB, Outlet};
 use crate::slots::bins::Bins;
 use crate::slots::outgoing::Broadcast;
@@ -61,6 +66,7 @@ use crate::slots::stripe::Sending;
 use crate::slots::totals::{All, Masked};
 use crate::slots::wave;
 use crate::snapshot::{Snapshotter, Writer};
+use crate::spill::sorter::Sorter;
 use crate::supersteps::Engine;
 use crate::{
     Chore, Error, InitialValues, Page, PageBuffer, Plan, ReadPieces, Result, Settings, Shard, Step, Watched,
@@ -71,6 +77,8 @@ use crate::{
 const CALL_WORK: u64 = 4;
 const REQUEST_WORK: u64 = 16;
 const ADDRESSED_WORK: u64 = 64;
+/// Reading the view of one neighbour costs this many.
+const VIEW_WORK: u64 = 8;
 
 pub(crate) struct Strict<P: Program> {
     program: Arc<P>,
@@ -85,6 +93,10 @@ pub(crate) struct Strict<P: Program> {
     /// The first step makes this, if the program uses in-edges.
     from_mirrors: Option<MirrorMessages<P::Message>>,
     in_edges: InEdges,
+    /// The first step that needs views makes this.
+    views: Option<Views>,
+    /// This has the views for each shard, from the start of such a step until the shard computes.
+    published: Vec<Published>,
     trays: Trays<P::Message>,
     bins: Bins<P::Message>,
     coding: Policy,
@@ -123,9 +135,16 @@ impl<P: Program> Engine<P> for Strict<P> {
             self.from_mirrors = Some(MirrorMessages::new(index));
         }
         let superstep = tally.superstep();
+        let (views_cost, views_work) = self.publish_views(mesh, &superstep)?;
         let compute = |engine: &mut Self, round: &Round<Error>| engine.compute(mesh, &superstep, round);
         let (rows, cost, work) = self.exchange(mesh, superstep.number, &compute, &|| tally.note(vote()))?;
-        let (all, step) = tally.advance(&self.program, rows, cost, work)?;
+        let (all, step) = tally.advance(&self.program, rows, cost + views_cost, work + views_work)?;
+        if all.any_changes && all.any_requests {
+            return Err(Error::fatal(format!(
+                "the program failed in superstep {}: {REQUEST_WITH_CHANGE}",
+                superstep.number
+            )));
+        }
         if tally.wakes_all {
             self.states.iter_mut().for_each(|state| state.awake = bits::all(state.values.len()).into());
         }
@@ -220,6 +239,8 @@ impl<P: Program> Strict<P> {
             bins,
             in_edges: Chore::Building.run(|| program.declarations().in_edges),
             from_mirrors: None,
+            views: None,
+            published: Vec::new(),
             program,
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,
@@ -230,6 +251,48 @@ impl<P: Program> Strict<P> {
             hub_batches: HubBatches::default(),
             only_broadcast: true,
         })
+    }
+
+    /// Sends the views if the `superstep` needs them. Returns what that cost, and the work of reading them.
+    fn publish_views(&mut self, mesh: &Mesh, superstep: &Superstep<P>) -> Result<(Cost, u64)> {
+        if !P::VIEWS_NEIGHBOURS || !Chore::Aggregating.run(|| self.program.needs_views(&superstep.aggregated))
+        {
+            return Ok(Default::default());
+        }
+        let views = self.views.take().map_or_else(|| Views::agree(mesh, &self.plan), Ok)?;
+        let cost;
+        (self.published, cost) =
+            self.views.insert(views).publish(mesh, &self.plan, &*self.program, &self.states)?;
+        Ok((cost, self.plan.own_edges() * VIEW_WORK))
+    }
+
+    /// Gives up each shard's values, waiting messages and changes to `take`. The inboxes must be open.
+    pub fn drain<T: Send>(
+        &mut self,
+        take: impl Fn(&Shard, &[P::Value], &mut dyn Iterator<Item = (u32, P::Message)>, ChangeLog) -> Result<T>
+        + Sync,
+    ) -> Result<Vec<T>> {
+        parallel_chores(self.plan.shards.iter().zip(self.states.drain(..)), |(), (shard, state)| {
+            state.inbox.drain(|messages| take(shard, &state.values, messages, state.changes))
+        })
+    }
+
+    /// Fills each shard's empty inbox with the messages that `read` finds in its source. They are not counted as received.
+    pub fn fill_inboxes<S: Send>(
+        &mut self,
+        sources: Vec<S>,
+        read: impl Fn(&Shard, S, &mut dyn FnMut(usize, P::Message) -> Result<()>) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (shards, spill) = (&self.plan.shards, &self.settings.spill);
+        parallel_chores(shards.iter().zip(&mut self.states).zip(sources), |(), ((shard, state), source)| {
+            let mut sorter = Sorter::new(spill, shards.len());
+            read(shard, source, &mut |vertex, message| {
+                state.inbox.mail.insert(vertex);
+                sorter.push(vertex as u32, message)
+            })?;
+            state.inbox.add_sorted::<P::Combiner>(shard, sorter)
+        })
+        .map(drop)
     }
 
     /// Runs the round of a `superstep`, and leaves what arrives in the inboxes, except for the hubs' messages. Returns
@@ -293,10 +356,12 @@ impl<P: Program> Strict<P> {
         let mut to_read = self.pages_to_compute().into_iter();
         to_read.next().iter().flatten().for_each(|page| _ = page.read_ahead());
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).enumerate();
-        let shards = shards.map(move |shard| (shard, to_read.next().unwrap_or_default()));
+        let mut published = std::mem::take(&mut self.published).into_iter();
+        let shards = shards.map(move |shard| (shard, to_read.next().unwrap_or_default(), published.next()));
         parallel_chores(
             shards,
-            |buffers: &mut [PageBuffer; 2], ((first_shard, ((shard, state), broadcast)), next_pages)| {
+            |(buffers, neighbourhoods): &mut ([PageBuffer; 2], Rc<Neighbourhoods<_>>),
+             ((first_shard, ((shard, state), broadcast)), next_pages, published)| {
                 mesh.interrupt().check()?;
                 next_pages.into_iter().for_each(|page| _ = page.read_ahead());
                 let shared = (&self.from_hubs, self.from_mirrors.as_ref());
@@ -307,6 +372,14 @@ impl<P: Program> Strict<P> {
                     Outbox::new(program, plan, (shard, outlets), round, &self.settings).with(responses);
                 outbox.in_edges =
                     self.from_mirrors.as_ref().map(|it| InEdgeOutbox::new(plan, &it.index, first_shard));
+                if let Some((views, published)) =
+                    self.views.as_ref().zip(published).filter(|_| P::VIEWS_NEIGHBOURS)
+                {
+                    let unshared =
+                        Rc::get_mut(neighbourhoods).expect("no program keeps its neighbours beyond a call");
+                    views.read(first_shard, published, unshared)?;
+                    outbox.neighbourhoods = Some(neighbourhoods.clone());
+                }
                 let stint =
                     Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
                 let computed = stint.run(|caller| {
@@ -314,6 +387,7 @@ impl<P: Program> Strict<P> {
                 })??;
                 state.inbox.close(&self.trays);
                 let mut sent = outbox.finish()?;
+                state.changes = std::mem::take(&mut sent.changes);
                 state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
                 Ok(Outcome { received, computed, sent, by_slot: 0 })
             },
@@ -435,6 +509,7 @@ impl<P: Program> Strict<P> {
     fn note(&self, shards: Vec<Outcome<P>>, start: Note) -> Note {
         let mut note = Note { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..start };
         note.any_requests = self.askers() > 0;
+        note.any_changes = self.states.iter().any(|state| !state.changes.is_empty());
         let mut aggregate = P::Aggregator::identity();
         for Outcome { received, computed, sent, by_slot } in shards {
             note.late.received += received.messages;

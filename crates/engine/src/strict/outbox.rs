@@ -5,11 +5,12 @@ use std::rc::Rc;
 
 use lockstep_graph::{EdgeOrder, OutEdges, Sender};
 use lockstep_net::Round;
-use lockstep_program::host::{Given, Host, PropertySource};
+use lockstep_program::host::{Change, Given, Host, Neighbourhoods, PropertySource};
 use lockstep_program::{Edges, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
+use crate::change_log::ChangeLog;
 use crate::in_edges::InEdgeOutbox;
 use crate::plan::shard::{HUB, Hub, Outlet, Shard};
 use crate::properties::PropertyReader;
@@ -34,6 +35,8 @@ pub(super) struct Outbox<'a, P: Program> {
     responses: Reader<P::Value>,
     /// The caller sets this for the calls of a program that uses in-edges.
     pub in_edges: Option<InEdgeOutbox<'a, P::Message>>,
+    /// The caller sets this in a superstep with views.
+    pub neighbourhoods: Option<Rc<Neighbourhoods<P::Message>>>,
     properties: OnceCell<Rc<dyn PropertySource>>,
     /// The program cannot be handed an error, so the first waits here, and later messages are dropped.
     failure: Option<Error>,
@@ -53,6 +56,7 @@ pub(super) struct Sent<M> {
     pub finding: u64,
     /// These are left for the caller to send.
     pub requests: Requests,
+    pub changes: ChangeLog,
 }
 
 impl<'a, P: Program> Outbox<'a, P> {
@@ -75,6 +79,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             sent: Sent::default(),
             responses: Responses::default().into_reader(),
             in_edges: None,
+            neighbourhoods: None,
             properties: OnceCell::new(),
             failure: None,
         }
@@ -93,6 +98,7 @@ impl<'a, P: Program> Outbox<'a, P> {
     pub fn finish(mut self) -> Result<Sent<P::Message>> {
         self.flush_in_edges();
         self.flush();
+        self.sent.changes.close(&self.plan.pager)?;
         self.failure.map_or(Ok(self.sent), Err)
     }
 
@@ -215,6 +221,19 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     #[inline]
     fn response(&self, vertex: usize) -> Option<&P::Value> {
         self.responses.response_for(vertex as u32)
+    }
+
+    #[inline]
+    fn neighbourhoods(&self) -> Option<&Rc<Neighbourhoods<P::Message>>> {
+        self.neighbourhoods.as_ref()
+    }
+
+    #[inline]
+    fn change(&mut self, vertex: usize, change: Change) {
+        if self.failure.is_none() {
+            let change = change.checked(self.program.declarations().weights);
+            self.failure = self.sent.changes.push(self.id(vertex), change, &self.plan.pager).err();
+        }
     }
 
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message) {

@@ -11,6 +11,7 @@ use super::requests::Responses;
 use super::sinks::{self, Lumping};
 use crate::bits::Set;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
+use crate::change_log::ChangeLog;
 use crate::in_edges::InEdgeOutbox;
 use crate::partition::EdgeReader;
 use crate::plan::shard::{HUB, Shard};
@@ -28,6 +29,8 @@ pub(super) struct State<P: Program> {
     pub awake: Set,
     pub inbox: Inbox<P::Message>,
     pub responses: Responses<P::Value>,
+    /// These are applied before any checkpoint.
+    pub changes: ChangeLog,
 }
 
 impl<P: Program> State<P> {
@@ -38,6 +41,7 @@ impl<P: Program> State<P> {
             awake: bits::all(vertices).into(),
             inbox: Inbox::new(vertices, combine),
             responses: Responses::default(),
+            changes: ChangeLog::default(),
         }
     }
 

@@ -11,6 +11,7 @@ use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 use parking_lot::Mutex;
 
+use super::loader::PlainLoader;
 use super::snapshot::Snapshot;
 use crate::{
     AnyProgram, Compression, InitialValues, Links, PagedPartition, Pager, Plan, PlanRoom, PropertyTable,
@@ -175,6 +176,13 @@ impl Cluster<'_> {
                     spill: spill.clone(),
                     initial,
                     links,
+                    loader: Some(Box::new(PlainLoader {
+                        traits: program.traits(),
+                        owners: plan.owners.clone(),
+                        room: room.clone(),
+                        combine,
+                        compression: self.compression,
+                    })),
                 },
             )?;
             if let Some(any) = self.resume_from.first() {
@@ -193,8 +201,9 @@ impl Cluster<'_> {
                 vertex_lists.lock().insert(id, pieces.concat());
                 Ok(())
             })?;
-            let shards =
-                plan.shards.iter().enumerate().filter(|_| !contracts || computation.position().finished);
+            let has_values =
+                computation.position().finished || !(contracts || program.traits().changes_graph);
+            let shards = plan.shards.iter().enumerate().filter(|_| has_values);
             let values = shards.flat_map(|(index, shard)| {
                 shard
                     .names()

@@ -30,6 +30,7 @@ fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
 fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
     let (spill, initial) = (Arc::new(Spill::new(std::env::temp_dir())), InitialValues::default());
     let settings = Settings {
+        loader: None,
         settle: false,
         combine: true,
         compression: crate::Compression::NONE,

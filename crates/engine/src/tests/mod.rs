@@ -1,4 +1,5 @@
 mod bins;
+mod changes;
 mod cluster;
 mod coding;
 mod components;
@@ -7,6 +8,7 @@ mod finished;
 mod in_edges;
 mod initial;
 mod large_counts;
+mod loader;
 mod malformed;
 mod master;
 mod names;

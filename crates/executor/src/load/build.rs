@@ -14,6 +14,7 @@ use super::shuffle::Shuffled;
 use crate::member::Assignment;
 
 /// What some partitions keep so that the output has the user's ids.
+#[derive(Default)]
 pub struct UsersIds {
     /// Of a renumbered graph.
     pub names: BTreeMap<PartitionId, Names>,
@@ -35,7 +36,7 @@ impl From<BuildError> for Unbuilt {
 
 struct BinPages<'a> {
     assignment: &'a Assignment,
-    spools: &'a Spools,
+    spools: Option<&'a Spools>,
     records: Shuffled,
 }
 
@@ -49,7 +50,9 @@ impl Pages for BinPages<'_> {
     fn drain(self, mut take: impl FnMut(&[u8]) -> Result<(), BuildError>) -> Result<(), Unbuilt> {
         let mut take = |page: &[u8]| take(page).map_err(|error| Unbuilt::from(error).0);
         self.records.received.drain(&mut take).map_err(Unbuilt)?;
-        self.spools.drain(self.assignment, self.records.adopted, take).map_err(Unbuilt)
+        self.spools
+            .map_or(Ok(()), |it| it.drain(self.assignment, self.records.adopted, take))
+            .map_err(Unbuilt)
     }
 }
 
@@ -58,10 +61,10 @@ pub fn run(
     assignment: &Assignment,
     cuts: &Cuts,
     builders: usize,
-    spools: &Spools,
+    spools: Option<&Spools>,
     shuffled: Vec<(PartitionId, [Shuffled; 2])>,
     UsersIds { mut names, mut strings }: UsersIds,
-    keep: impl Fn(PartitionId, Partition) -> Result<()> + Sync,
+    keep: impl Fn(&mut Builder, PartitionId, Partition) -> Result<()> + Sync,
 ) -> Result<()> {
     let stretch = Stretch::new(assignment, BUILDING, shuffled.len());
     let parts = shuffled.into_iter().map(|(id, bins)| (id, bins, names.remove(&id), strings.remove(&id)));
@@ -69,7 +72,7 @@ pub fn run(
         let pages = bins.map(|records| BinPages { assignment, spools, records });
         let mut partition = builder.build(cuts, pages).map_err(|Unbuilt(error)| error)?;
         (partition.names, partition.strings) = (names, strings.unwrap_or_default());
-        keep(id, partition)?;
+        keep(builder, id, partition)?;
         stretch.step();
         Ok(())
     })

@@ -9,6 +9,7 @@
 //! a member's survey changes, and drops the partitions of another numbering.
 
 mod build;
+mod changed;
 mod contract;
 mod prepared;
 mod progress;
@@ -32,6 +33,7 @@ use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
 
 use self::build::UsersIds;
+pub use self::changed::ChangedGraphLoader;
 use self::read::Spools;
 pub use self::read::StringNumbers;
 pub use self::read::{SpoolMap, evict_spool};
@@ -238,7 +240,8 @@ impl Loader {
             Some(renumbered) => renumbered.replay(split, take),
             None => (share.replay)(split, take),
         };
-        let outgoing = Outgoing { spools, share: Share { replay: &replay, ..share }, has_new_ids };
+        let outgoing =
+            Outgoing { spools: Some(spools), share: Share { replay: &replay, ..share }, has_new_ids };
         let shuffled = shuffle::run(assignment, budget.pager, &room, outgoing, &survey.cuts, &wanted)?;
         // Building needs their memory.
         drop(replay);
@@ -252,10 +255,10 @@ impl Loader {
             assignment,
             &survey.cuts,
             room.builders,
-            spools,
+            Some(spools),
             shuffled,
             UsersIds { names, strings },
-            |id, partition| {
+            |_, id, partition| {
                 assignment.tell(Event::PartitionBuilt(
                     id,
                     Arc::new(PagedPartition::new(partition, self.budget.pager)?),

@@ -22,7 +22,8 @@ use crate::post::Frames;
 /// The edges that one member sends.
 #[derive(Clone, Copy)]
 pub struct Outgoing<'a> {
-    pub spools: &'a Spools,
+    /// A graph that the program has changed has none.
+    pub spools: Option<&'a Spools>,
     pub share: Share<'a>,
     /// Whether the share has other ids than its spools, because of strings or a renumbering.
     pub has_new_ids: bool,
@@ -70,9 +71,7 @@ pub fn run(
         };
         while let Some(split) = next_split() {
             assignment.check()?;
-            if has_new_ids {
-                replay(split, &mut |chunk| router.route(chunk, &mut send))?;
-            } else {
+            if let Some(spools) = spools.filter(|_| !has_new_ids) {
                 spools.replay_for(assignment, split, &demand, &mut |replayed| match replayed {
                     Replayed::Decoded(chunk) => router.route(chunk, &mut send),
                     Replayed::Coded(partition, record) => send(Bin::new(partition, false), record, 1),
@@ -80,8 +79,10 @@ pub fn run(
                         bins_of(partition).map(|mut bins| bins[0].adopted.push(chunk))
                     }
                 })?;
+            } else {
+                replay(split, &mut |chunk| router.route(chunk, &mut send))?;
             }
-            spools.mark_shuffled(split);
+            spools.inspect(|spools| spools.mark_shuffled(split));
             stretch.step();
         }
         // Each member starts with its own range, so that they do not all send to the same one first.

@@ -184,7 +184,7 @@ fn sample_each(share: Share, of_split: impl Fn(usize) -> Result<Sample> + Sync) 
     Ok(Sample::merge(&parallel_map(share.splits, |(), &split| of_split(split))?))
 }
 
-struct Members<'a>(&'a Mesh);
+pub struct Members<'a>(pub &'a Mesh);
 
 impl Team for Members<'_> {
     type Error = Error;

@@ -76,6 +76,12 @@ pub struct Budget {
     pub(super) in_edges: InEdges,
     pub(super) property_bytes: [u64; 2],
     pub(super) requests: bool,
+    pub(super) views_neighbours: bool,
+    pub(super) changes_graph: bool,
+    /// Once the graph has changed, the input's ids and strings stay in this much memory.
+    pub(super) retained_bytes: u64,
+    /// Its partitions and the vertices that have left stay in this much of pages.
+    pub(super) retained_page_bytes: u64,
     pub(super) snapshots: bool,
     /// For each vertex, until superstep 0 is over.
     pub(super) initial_bytes: u64,
@@ -103,6 +109,8 @@ impl Budget {
             in_edges: traits.in_edges,
             property_bytes: traits.property_bytes(),
             requests: traits.requests,
+            views_neighbours: traits.views_neighbours,
+            changes_graph: traits.changes_graph,
             contracts: traits.contracts,
             snapshots: spec.checkpoint_every != Some(0),
             initial_bytes: if spec.input.initial.is_some() { InitialValues::VERTEX_BYTES } else { 0 },
@@ -144,11 +152,27 @@ impl Budget {
             in_edges: InEdges::Ignored,
             property_bytes: [0; 2],
             requests: false,
+            views_neighbours: false,
+            changes_graph: false,
+            retained_bytes: 0,
+            retained_page_bytes: 0,
             snapshots: false,
             initial_bytes: 0,
             uploads: false,
             value_bytes: 0,
             message_bytes: 0,
+        }
+    }
+
+    pub fn for_changed_graph(self, traits: &Traits, retained_bytes: u64, retained_page_bytes: u64) -> Budget {
+        let weight_bytes = if traits.has_weights_once_changed() { 8 } else { 0 };
+        Budget {
+            weight_bytes,
+            retained_bytes,
+            retained_page_bytes,
+            initial_bytes: 0,
+            property_bytes: [0; 2],
+            ..self
         }
     }
 

@@ -59,11 +59,15 @@ impl Budget {
         let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|it| largest_sum(assignment, it));
         let high = of_share(edges, vertices, edges, widest_id_bytes(cuts));
         let name_bytes = if survey.renumbering.is_some() { vertices * size_of::<u64>() as u64 } else { 0 };
+        let largest_partition_edges =
+            cuts.edges().iter().max().map_or(0, |most| most + most / SAMPLING_SHARE);
         let leaving_edges = (edges as f64 * survey.leaving_fraction) as u64;
         let high = Counts {
             resident_bytes: high.resident_bytes + string_bytes / 2 + name_bytes + hub_degree_bytes(high),
             senders: vertices.min(edges),
             has_wide_weights: true,
+            largest_partition_rows: largest_partition_edges,
+            largest_partition_edges,
             ..high
         };
         Estimate { low, high: with_most_slots(assignment, cuts, high, leaving_edges) }

@@ -130,11 +130,18 @@ impl Budget {
             in_edges: self.in_edges,
             property_bytes: self.property_bytes,
             requests: self.requests,
+            views_neighbours: self.views_neighbours,
+            changes_graph: self.changes_graph,
             threads: self.threads,
             combine: self.combine,
             settle: self.settles,
         };
-        Need::of(counts, mode)
+        let mut need = Need::of(counts, mode);
+        need.share_bytes += self.retained_bytes;
+        for bytes in [&mut need.all_page_bytes, &mut need.tight_page_bytes, &mut need.planning_page_bytes] {
+            *bytes += self.retained_page_bytes;
+        }
+        need
     }
 
     pub(super) fn builder_bytes(&self, cuts: &Cuts) -> u64 {

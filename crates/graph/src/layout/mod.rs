@@ -4,6 +4,7 @@ pub mod block;
 pub mod build;
 pub mod by_sender;
 mod gather;
+mod merge;
 pub mod names;
 pub mod partition;
 mod senders;

@@ -154,6 +154,12 @@ impl<'a> BlockView<'a> {
         }
     }
 
+    /// Returns the edges of each row, in the order of the targets' list.
+    pub fn edges_by_row(&self) -> impl Iterator<Item = Range<usize>> {
+        let lengths = self.classes().flat_map(|rows| self.lengths(rows));
+        lengths.scan(0, |start, length| Some(std::mem::replace(start, *start + length)..*start))
+    }
+
     /// How many edges each of `rows` has.
     pub fn lengths(&self, rows: Rows) -> impl Iterator<Item = usize> {
         let shape = self.shape(rows);

@@ -7,7 +7,7 @@ use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
 /// Each has its name, the name of its value unless it is a flag, and its help. All of them change the question that a
 /// job answers, so they are off by default. journal/searches.md and journal/seeds.md have what they cost.
-const OPTIONS: [(&str, Option<&str>, &str); 11] = [
+const OPTIONS: [(&str, Option<&str>, &str); 12] = [
     (
         "seeds",
         Some("URL"),
@@ -42,7 +42,12 @@ const OPTIONS: [(&str, Option<&str>, &str); 11] = [
         Some("M"),
         "harmonic: the size of each counter, a power of two from 16 to 1024. The error is about 1/√M [default: 64]",
     ),
-    ("seed", Some("S"), "harmonic: the seed of the counters' hash [default: 0]"),
+    (
+        "seed",
+        Some("S"),
+        "harmonic: the seed of the counters' hash. louvain: that of the order of moves [default: 0]",
+    ),
+    ("resolution", Some("R"), "louvain: a higher one gives smaller communities [default: 1]"),
 ];
 
 pub struct BuiltinOptions;

@@ -18,8 +18,8 @@ pub trait Choice: Args {
 #[derive(Args)]
 #[command(next_help_heading = "Program")]
 pub struct ProgramArgs {
-    /// pagerank, sssp (shortest paths), bfs (hops), wcc (components), cdlp (communities), lcc (clustering),
-    /// scc (strong components), triangles, kcore (core numbers), harmonic (centrality) or checksum. To run or submit a
+    /// pagerank, sssp (shortest paths), bfs (hops), wcc (components), cdlp or louvain (communities),
+    /// lcc (clustering), scc (strong components), triangles, kcore (core numbers), harmonic (centrality) or checksum. To run or submit a
     /// program of your own, its FILE.py
     #[arg(help_heading = "Arguments")]
     program: String,
@@ -37,7 +37,7 @@ pub struct ProgramArgs {
     // workers. See journal/compression.md.
     #[arg(long, value_name = "T")]
     tolerance: Option<String>,
-    /// pagerank: follow a link in proportion to its weight
+    /// pagerank: follow a link in proportion to its weight. louvain: count each edge by its weight
     // Turn this on if the weights should count. It gives another answer, and no measured gain. It is off
     // because plain PageRank ignores weights, and is cheaper: 20 updates on `web24` took 2.9 s and 526 MiB a
     // worker, against 6.4 s and 1,967 MiB (4 workers of 4 threads, one run). See

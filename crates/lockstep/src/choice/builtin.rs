@@ -9,15 +9,27 @@ use lockstep_native::Library;
 use lockstep_program::{ComponentProgram, Parameters, Program, Usage};
 use lockstep_programs::{
     BreadthFirst, Checksum, Clustering, Communities, Components, CoreNumbers, DistanceSearch, EachSource,
-    Harmonic, PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths, SizedComponents,
-    StrongComponents, Triangles, WeightedPageRank,
+    Harmonic, Louvain, PageRank, PersonalisedPageRank, RouteSearch, ShortestPathTree, ShortestPaths,
+    SizedComponents, StrongComponents, Triangles, WeightedPageRank,
 };
 use lockstep_protocol::ProgramSpec;
 
 use crate::display;
 
-pub const NAMES: [&str; 11] =
-    ["pagerank", "sssp", "bfs", "wcc", "scc", "cdlp", "lcc", "triangles", "kcore", "harmonic", "checksum"];
+pub const NAMES: [&str; 12] = [
+    "pagerank",
+    "sssp",
+    "bfs",
+    "wcc",
+    "scc",
+    "cdlp",
+    "louvain",
+    "lcc",
+    "triangles",
+    "kcore",
+    "harmonic",
+    "checksum",
+];
 
 struct Builtin {
     build: fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
@@ -48,6 +60,7 @@ impl Builtin {
             "pagerank" => pagerank(spec),
             "sssp" | "bfs" => paths(spec),
             "cdlp" => Ok(Builtin::of::<Communities>()),
+            "louvain" => Ok(Builtin::of::<Louvain>()),
             "lcc" => Ok(Builtin::of::<Clustering>()),
             "triangles" => Ok(Builtin::of::<Triangles>()),
             "kcore" => Ok(Builtin::of::<CoreNumbers>()),

@@ -35,6 +35,8 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
     }
     // Each transfer has a thread of its own, whose arena would keep its stripes.
     lockstep_executor::never_keep_freed_memory();
+    // The relocations and the parser of arguments are never read again, but would count towards `--memory`.
+    lockstep_executor::return_code_pages();
     Ok(lockstep_node::serve_worker(WorkerOptions {
         build,
         store_url: args.store.url,

@@ -2,16 +2,19 @@
 //!
 //! The engine's own tests hold it to what this gives.
 
+mod changes;
 mod post;
 mod rows;
+mod state;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
 use self::post::{Post, Sent};
-use self::rows::{VertexRows, words_of};
-use crate::host::{self, Call, Failure, Given, Superstep};
+use self::rows::words_of;
+use self::state::{State, add_edge, sort_edges};
+use crate::host::{self, Call, Failure, Given, Neighbourhoods, Superstep};
 use crate::{
     Aggregate, Datum, Edge, Edges, Fold, Number, Parameters, Program, PropertyOwner, VertexId, Weights,
 };
@@ -79,16 +82,6 @@ pub struct Report<P: Program> {
     pub aggregates: Vec<Aggregate<P>>,
     /// All that were sent.
     pub messages: u64,
-}
-
-#[derive(Default)]
-struct State<V> {
-    value: V,
-    halted: bool,
-    edges: Vec<Edge>,
-    /// These are reversed.
-    in_edges: Vec<Edge>,
-    rows: Rc<VertexRows>,
 }
 
 impl<P: Program> Harness<P> {
@@ -190,12 +183,13 @@ impl<P: Program> Harness<P> {
         let vertex_count = vertices.len() as u64;
         let mut superstep = Superstep { number: 0, vertex_count, aggregated: P::Aggregator::identity() };
         let (mut inboxes, mut responses) = (BTreeMap::new(), BTreeMap::new());
-        let (mut aggregates, mut messages) = (Vec::new(), 0);
+        let (mut aggregates, mut messages, mut history) = (Vec::new(), 0, Vec::new());
         while !inboxes.is_empty() || vertices.values().any(|vertex| !vertex.halted) {
             if superstep.number == self.superstep_limit {
                 return Err(host::not_halted(superstep.number));
             }
-            let (sent, mut aggregate) = self.compute(&superstep, &mut vertices, inboxes, &responses);
+            let (sent, mut aggregate) =
+                self.compute(&superstep, &mut vertices, inboxes, &responses, !history.is_empty());
             messages += sent.messages.values().map(|inbox| inbox.len() as u64).sum::<u64>();
             if !program.drops_unknown_ids() {
                 if let Some(&id) = sent.messages.keys().find(|id| !vertices.contains_key(id)) {
@@ -205,11 +199,25 @@ impl<P: Program> Harness<P> {
                     return Err(host::unknown_requested(id.into(), superstep.number));
                 }
             }
+            let has_requests = !sent.requests.is_empty();
             let respond = |(asker, of)| Some((asker, vertices.get(&of)?.value.clone()));
             responses = sent.requests.into_iter().filter_map(respond).collect();
             inboxes = sent.messages;
             let decision = superstep.run_master(program, &mut aggregate, !inboxes.is_empty());
             aggregates.push(aggregate.clone());
+            if !sent.changes.is_empty() {
+                if has_requests {
+                    return Err(host::REQUEST_WITH_CHANGE.into());
+                }
+                history.push(changes::apply(
+                    program,
+                    superstep.number,
+                    &sent.changes,
+                    &mut vertices,
+                    &mut inboxes,
+                )?);
+                superstep.vertex_count = vertices.len() as u64;
+            }
             (superstep.number, superstep.aggregated) = (superstep.number + 1, aggregate);
             if decision.ends_job {
                 break;
@@ -218,7 +226,8 @@ impl<P: Program> Harness<P> {
                 vertices.values_mut().for_each(|vertex| vertex.halted = false);
             }
         }
-        let values = vertices.into_iter().map(|(id, vertex)| (id, vertex.value)).collect();
+        let mut values = vertices.into_iter().map(|(id, vertex)| (id, vertex.value)).collect();
+        changes::expand(program, history, &mut values);
         Ok(Report { values, supersteps: superstep.number, aggregates, messages })
     }
 
@@ -233,7 +242,7 @@ impl<P: Program> Harness<P> {
         }
         for &(source, target, weight, ref numbers) in &self.edges {
             let words = words_of(&properties.edge, numbers)?;
-            let weight = match P::WEIGHTS {
+            let weight = match self.program.declarations().weights {
                 Weights::Ignored => 1.0,
                 Weights::Any if !weight.is_nan() => weight,
                 Weights::NonNegative if weight >= 0.0 => weight,
@@ -246,17 +255,14 @@ impl<P: Program> Harness<P> {
             for (source, target) in
                 std::iter::once((source, target)).chain(both_ways.then_some((target, source)))
             {
-                vertices.entry(source).or_default().edges.push(Edge { target, weight });
-                vertices.entry(target).or_default().in_edges.push(Edge { target: source, weight });
+                add_edge(&mut vertices, source, Edge { target, weight });
                 if !words.is_empty() {
                     let rows = Rc::make_mut(&mut vertices.entry(source).or_default().rows);
                     rows.0[PropertyOwner::Edge as usize].push([&[target], &words[..]].concat());
                 }
             }
         }
-        for edges in vertices.values_mut().flat_map(|state| [&mut state.edges, &mut state.in_edges]) {
-            edges.sort_by_key(|edge| (edge.target, edge.weight.to_bits()));
-        }
+        sort_edges(&mut vertices);
         vertices
             .values_mut()
             .for_each(|state| Rc::make_mut(&mut state.rows).0[PropertyOwner::Edge as usize].sort());
@@ -273,8 +279,11 @@ impl<P: Program> Harness<P> {
         vertices: &mut BTreeMap<VertexId, State<P::Value>>,
         mut inboxes: BTreeMap<VertexId, Vec<P::Message>>,
         responses: &BTreeMap<VertexId, P::Value>,
+        has_changed: bool,
     ) -> (Sent<P::Message>, Aggregate<P>) {
         let (program, mut sent, mut aggregate) = (&self.program, Sent::default(), P::Aggregator::identity());
+        let views = (P::VIEWS_NEIGHBOURS && program.needs_views(&superstep.aggregated))
+            .then(|| BTreeMap::from_iter(vertices.iter().map(|(&id, it)| (id, program.view(&it.value)))));
         for (&id, State { value, halted, edges, in_edges, rows }) in vertices {
             let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
             inbox.sort_by(Datum::order);
@@ -283,7 +292,16 @@ impl<P: Program> Harness<P> {
                 program,
                 id,
                 given,
-                properties: rows.clone(),
+                properties: (!has_changed).then(|| rows.clone() as _),
+                neighbourhood: views.as_ref().map(|views| {
+                    Rc::new(Neighbourhoods {
+                        bounds: vec![0, edges.len() as u32],
+                        mirrors: (0..edges.len() as u32).collect(),
+                        weights: edges.iter().map(|edge| edge.weight).collect(),
+                        ids: edges.iter().map(|edge| edge.target).collect(),
+                        views: edges.iter().map(|edge| views[&edge.target].clone()).collect(),
+                    })
+                }),
                 edges,
                 in_edges,
                 response,

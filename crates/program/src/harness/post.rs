@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use crate::host::{Given, Host, PropertySource};
-use crate::{Edge, Program, VertexId, Weights};
+use crate::host::{Change, Given, Host, Neighbourhoods, PROPERTIES_AFTER_CHANGE, PropertySource};
+use crate::{Edge, Program, VertexId, Weights, fail};
 
 pub(super) struct Post<'a, P: Program> {
     pub program: &'a P,
     pub id: VertexId,
     pub given: Given,
-    pub properties: Rc<dyn PropertySource>,
+    /// A changed graph has none.
+    pub properties: Option<Rc<dyn PropertySource>>,
+    pub neighbourhood: Option<Rc<Neighbourhoods<P::Message>>>,
     pub edges: &'a [Edge],
     /// These are reversed.
     pub in_edges: &'a [Edge],
@@ -25,6 +27,7 @@ pub(super) struct Sent<M> {
     pub messages: BTreeMap<VertexId, Vec<M>>,
     /// By asker.
     pub requests: BTreeMap<VertexId, VertexId>,
+    pub changes: Vec<(VertexId, Change)>,
 }
 
 impl<P: Program> Host<P> for Post<'_, P> {
@@ -37,7 +40,15 @@ impl<P: Program> Host<P> for Post<'_, P> {
     }
 
     fn properties(&self) -> &Rc<dyn PropertySource> {
-        &self.properties
+        self.properties.as_ref().unwrap_or_else(|| fail(PROPERTIES_AFTER_CHANGE))
+    }
+
+    fn neighbourhoods(&self) -> Option<&Rc<Neighbourhoods<P::Message>>> {
+        self.neighbourhood.as_ref()
+    }
+
+    fn change(&mut self, _: usize, change: Change) {
+        self.sent.changes.push((self.id, change.checked(self.program.declarations().weights)));
     }
 
     fn send(&mut self, to: VertexId, message: P::Message) {
@@ -68,7 +79,7 @@ impl<P: Program> Host<P> for Post<'_, P> {
 impl<P: Program> Post<'_, P> {
     fn send_along(&mut self, edges: &[Edge], message: P::Message) {
         for edge in edges {
-            let message = match P::WEIGHTS {
+            let message = match self.program.declarations().weights {
                 Weights::Ignored => message.clone(),
                 _ => self.program.along_edge(message.clone(), edge.weight),
             };

@@ -2,6 +2,7 @@
 
 mod conditions;
 mod lifts;
+mod modularity;
 mod shares;
 
 use std::fs;

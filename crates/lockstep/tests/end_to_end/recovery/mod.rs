@@ -1,5 +1,6 @@
 //! Processes that die, freeze, leave or lose each other, each at one exact place in a job.
 
+mod changes;
 mod communities;
 mod compression;
 mod connections;

@@ -1,0 +1,56 @@
+//! Loads a changed graph the plain way: every member builds all of it, and keeps its own partitions.
+
+use std::sync::Arc;
+
+use lockstep_graph::{Alone, Builder, Chunk};
+use lockstep_net::Mesh;
+use lockstep_protocol::{PartitionId, Rank};
+
+use crate::{
+    Admitted, ChangedGraph, Compression, EdgeLog, GraphLoader, PagedPartition, Plan, PlanRoom, Result, Traits,
+};
+
+pub struct PlainLoader {
+    pub traits: Traits,
+    pub owners: Vec<Rank>,
+    pub room: PlanRoom,
+    pub combine: bool,
+    pub compression: Compression,
+}
+
+impl GraphLoader for PlainLoader {
+    fn load(&self, mesh: &Mesh, logs: Vec<EdgeLog>, _: u64) -> Result<ChangedGraph> {
+        let (mut own, mut graph) = (Vec::new(), Chunk::default());
+        for log in logs {
+            log.replay(&mut |chunk| {
+                chunk.put(&mut own);
+                Ok(())
+            })?;
+        }
+        let mut all = &mesh.all_gather(own)?.concat()[..];
+        while !all.is_empty() {
+            graph.take_more(&mut all).unwrap();
+        }
+        let cuts = Arc::new(Alone::cut(&graph, 1, self.owners.len() as u32, self.traits.allows_split_hubs()));
+        let mut partitions = Vec::new();
+        for (id, mut partition) in (0..).map(PartitionId).zip(Alone::build(&graph, &cuts)) {
+            if self.owners[id.index()] == mesh.rank() {
+                if let Some(merge) = self.traits.parallel_edges.merger() {
+                    partition = Builder::default().merge_parallel_edges(&cuts, partition, merge).unwrap();
+                }
+                partitions.push((id, Arc::new(PagedPartition::new(partition, &self.room.pager)?)));
+            }
+        }
+        Ok(ChangedGraph { cuts, partitions })
+    }
+
+    fn plan(&self, mesh: &Mesh, graph: ChangedGraph, _: u64) -> Result<Admitted> {
+        let plan =
+            Plan::agree(mesh, graph.cuts, self.owners.clone(), graph.partitions, self.combine, &self.room)?;
+        Ok(Admitted { plan: Arc::new(plan), compression: self.compression, index: Ok(()) })
+    }
+
+    fn admit_results(&self, _: &Plan) -> Result<()> {
+        Ok(())
+    }
+}

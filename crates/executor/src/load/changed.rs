@@ -1,0 +1,148 @@
+//! Loads and plans the graph that a program has changed, by the same stages as an input.
+
+use std::sync::Arc;
+
+use lockstep_engine::{
+    Admitted, ChangedGraph, Compression, Counts, EdgeLog, Error, GraphLoader, PagedPartition, Plan, Result,
+    Spill, Traits, parallel_map,
+};
+use lockstep_graph::{Cuts, Resample, Sample, Sampler};
+use lockstep_net::Mesh;
+use lockstep_protocol::Trouble;
+use parking_lot::Mutex;
+
+use super::build::{self, UsersIds};
+use super::share::{Share, TakeChunk};
+use super::shuffle::{self, Outgoing};
+use super::survey::{Members, Survey};
+use crate::member::Assignment;
+use crate::memory::{self, Budget};
+
+pub struct ChangedGraphLoader {
+    pub assignment: Arc<Assignment>,
+    pub budget: Budget,
+    pub spill: Arc<Spill>,
+    pub traits: Traits,
+    pub combine: bool,
+    pub compression: Compression,
+    /// These two are the input's.
+    pub survey: Arc<Survey>,
+    pub counts: Counts,
+}
+
+impl ChangedGraphLoader {
+    fn budget_beside(&self, retired_bytes: u64) -> Budget {
+        let page_bytes = self.counts.partition_bytes + retired_bytes;
+        self.budget.for_changed_graph(&self.traits, self.counts.resident_bytes, page_bytes)
+    }
+
+    /// A recovery takes the input up again. So the footprint that this member reports stays that of the larger graph, and the
+    /// input stays loaded as far as its progress says.
+    fn keeping_progress<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let earlier = self.assignment.footprint();
+        let outcome = self.budget.returning_holes(work);
+        self.assignment.report(|progress| {
+            let both = earlier.into_iter().chain(progress.own.footprint);
+            progress.own.footprint = both.min_by_key(|&footprint| self.budget.capacity(footprint));
+            progress.loaded_fraction = 1.0;
+        });
+        outcome
+    }
+
+    fn survey(&self, mesh: &Mesh, logs: &[EdgeLog]) -> Result<Survey> {
+        let own =
+            (logs.iter().map(|log| log.items).sum::<u64>(), logs.iter().map(EdgeLog::bytes).sum::<u64>());
+        let (items, chunk_bytes) = mesh.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
+        let sample: Resample<Error> = &|stride| {
+            let room = self.budget.room_for_sample(&self.assignment, own.0 / stride);
+            room.map_err(|need| Error::Trouble(Trouble::OutOfMemory(need)))?;
+            let logs = Vec::from_iter(self.assignment.partitions().zip(logs));
+            Ok(Sample::merge(&parallel_map(logs, |(), (id, log)| {
+                let mut sampler = Sampler::new(stride, id.index());
+                log.replay(&mut |chunk| {
+                    sampler.observe(chunk);
+                    self.assignment.check()
+                })?;
+                Ok(sampler.finish())
+            })?))
+        };
+        let partitions = self.survey.cuts.partitions() as u32;
+        let (stride, resample) =
+            (Sample::stride(items, partitions), self.traits.allows_split_hubs().then_some(sample));
+        let cuts = Cuts::choose(&Members(mesh), &sample(stride)?, stride, partitions, resample)?;
+        Ok(Survey { cuts: Arc::new(cuts), chunk_bytes, leaving_fraction: 1.0, ..(*self.survey).clone() })
+    }
+}
+
+impl GraphLoader for ChangedGraphLoader {
+    fn load(&self, mesh: &Mesh, logs: Vec<EdgeLog>, retired_bytes: u64) -> Result<ChangedGraph> {
+        let (assignment, budget) = (&*self.assignment, self.budget_beside(retired_bytes));
+        tracing::debug!("loading the changed graph");
+        memory::free_eagerly();
+        self.keeping_progress(|| {
+            let survey = self.survey(mesh, &logs)?;
+            let (room, cuts) = (budget.admit_surveyed(assignment, &survey, 0)?, survey.cuts);
+            let splits = Vec::from_iter(0..logs.len());
+            // Each log is freed as soon as it has been sent.
+            let logs = Vec::from_iter(logs.into_iter().map(Mutex::new));
+            let replay = |log: usize, take: TakeChunk| std::mem::take(&mut *logs[log].lock()).replay(take);
+            let outgoing = Outgoing {
+                spools: None,
+                share: Share { splits: &splits, replay: &replay },
+                has_new_ids: true,
+            };
+            let wanted = vec![true; cuts.partitions()];
+            let shuffled = shuffle::run(assignment, budget.pager, &room, outgoing, &cuts, &wanted)?;
+
+            let partitions = Mutex::new(Vec::new());
+            build::run(
+                assignment,
+                &cuts,
+                room.builders,
+                None,
+                shuffled,
+                UsersIds::default(),
+                |builder, id, built| {
+                    let merged = match self.traits.parallel_edges.merger() {
+                        Some(merge) => {
+                            builder.merge_parallel_edges(&cuts, built, merge).expect("it was built once")
+                        }
+                        None => built,
+                    };
+                    let paged = Arc::new(PagedPartition::new(merged, budget.pager)?);
+                    partitions.lock().push((id, paged));
+                    assignment.check()
+                },
+            )?;
+            let mut partitions = partitions.into_inner();
+            partitions.sort_by_key(|&(id, _)| id);
+            Ok(ChangedGraph { cuts, partitions })
+        })
+    }
+
+    fn plan(&self, mesh: &Mesh, graph: ChangedGraph, retired_bytes: u64) -> Result<Admitted> {
+        let (assignment, budget) = (&*self.assignment, self.budget_beside(retired_bytes));
+        let survey = Survey { cuts: graph.cuts.clone(), leaving_fraction: 1.0, ..(*self.survey).clone() };
+        let admitted = self.keeping_progress(|| {
+            let room =
+                budget.admit_built(assignment, &survey, graph.partitions.iter().map(|(_, it)| &**it))?;
+            let owners = assignment.plan.owners.to_vec();
+            let mut plan = Plan::agree(mesh, graph.cuts, owners, graph.partitions, self.combine, &room)?;
+            plan.signedness = survey.ids.signedness();
+            tracing::debug!("the changed graph has {} vertices and {} edges", plan.vertices, plan.edges);
+            let room = budget.admit_planned(assignment, &survey, &plan, self.compression)?;
+            let shared_bytes =
+                plan.share_memory(mesh, self.traits.message_bytes as usize, room.message_bytes / 4)?;
+            self.spill.allow(room.message_bytes - shared_bytes);
+            Ok(Admitted { plan: Arc::new(plan), compression: room.compression, index: room.for_index })
+        });
+        memory::keep_freed_memory();
+        admitted
+    }
+
+    fn admit_results(&self, input: &Plan) -> Result<()> {
+        self.keeping_progress(|| {
+            self.budget.admit_planned(&self.assignment, &self.survey, input, Compression::NONE).map(drop)
+        })
+    }
+}

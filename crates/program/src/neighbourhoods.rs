@@ -1,0 +1,18 @@
+//! What a host gives to the vertices that view their neighbours.
+
+use crate::VertexId;
+
+/// The out-edges of some vertices as compressed sparse rows, with a *mirror* for each distinct target.
+#[derive(Default)]
+pub struct Neighbourhoods<M> {
+    /// This has each vertex's first edge, and then the number of edges.
+    pub bounds: Vec<u32>,
+    /// This has the mirror of each edge.
+    pub mirrors: Vec<u32>,
+    /// This has the weight of each edge, or is empty if all weigh 1.
+    pub weights: Vec<f64>,
+    /// This has the id of each mirror.
+    pub ids: Vec<VertexId>,
+    /// This has the [view](crate::Program::view) of each mirror.
+    pub views: Vec<M>,
+}

@@ -1,0 +1,242 @@
+//! Communities of high modularity, by the Louvain method (Blondel et al., 2008).
+//!
+//! Modularity is the sum over all communities of `inner/total - resolution * (volume/total)^2`. Each edge counts from both ends:
+//! `inner` is the weight within the community, `volume` that of all its vertices' edges, and `total` that of the graph.
+//!
+//! In each *level*, vertices move to the neighbouring community that gains most. Moves are synchronous, so a *sweep* is divided
+//! into rounds, and each vertex moves in a random one. Then the edges within communities are contracted. That also splits a
+//! community that has fallen apart, so all are connected. The job ends with a level in which no vertex moves, and so no two
+//! communities would gain by merging.
+
+mod candidates;
+
+use lockstep_program::{
+    Aggregate, Broadcast, Column, Declarations, Edges, Master, Messages, NamedColumn, Output, ParallelEdges,
+    Parameters, Program, Random, Sum, Vertex, VertexId, Weights, fail, record, split_mix,
+};
+
+use self::candidates::{Candidate, with_candidates};
+
+const ROUNDS_A_SWEEP: u64 = 4;
+const MOST_SWEEPS_A_LEVEL: u64 = 12;
+/// A level ends after a sweep whose moves promise no more modularity than this.
+const LEAST_SWEEP_GAIN: f64 = 3e-4;
+/// A vertex stays unless a move gains this share of its degree, so rounding moves none.
+const LEAST_MOVE_GAIN: f64 = 1e-12;
+
+/// Each vertex becomes a community.
+const START: u8 = 0;
+/// Some vertices move, and send their degrees to the vertices whose ids name the two communities.
+const MOVE: u8 = 1;
+/// Those vertices update the volumes, and the members request them.
+const ADD_UP: u8 = 2;
+const LEARN: u8 = 3;
+const CONTRACT: u8 = 4;
+
+/// Labels each vertex with the smallest id in its community, direction ignored.
+pub struct Louvain {
+    resolution: f64,
+    is_weighted: bool,
+    seed: u64,
+}
+
+record! {
+    /// It is written as its community.
+    #[derive(Clone, Copy, Default)]
+    pub struct Member {
+        community: VertexId,
+        degree: f64,
+        /// This is the volume of its own community.
+        volume: f64,
+        /// This is the volume of the community that has its id, which it may have left.
+        namesake_volume: f64,
+    }
+}
+
+record! {
+    /// What the master step knows.
+    #[derive(Clone, Copy, Default)]
+    pub struct Schedule {
+        phase: u8,
+        /// This counts within the level.
+        round: u64,
+        /// This decides in which round of the present sweep each vertex moves.
+        sweep_began: u64,
+        sweep_gain: f64,
+        total: f64,
+        /// This is the modularity of the communities that have left the graph.
+        removed_modularity: f64,
+    }
+}
+
+impl Program for Louvain {
+    type Value = Member;
+    /// A view is a community and its volume. A message has only a change of volume.
+    type Message = (VertexId, f64);
+    type Combiner = (Sum<u64>, Sum<f64>);
+    /// The sums are of gains, of degrees, of self-loops, and of squared degrees.
+    type Aggregator = (Broadcast<f64>, Broadcast<Schedule>, (Sum<f64>, Sum<f64>, Sum<f64>, Sum<f64>));
+
+    const EDGES: Edges = Edges::Both;
+    const WEIGHTS: Weights = Weights::NonNegative;
+    const SENDS_BY_ID: bool = true;
+    const REQUESTS: bool = true;
+    const VIEWS_NEIGHBOURS: bool = true;
+    const CHANGES_GRAPH: bool = true;
+
+    fn new(parameters: &mut Parameters) -> Result<Self, String> {
+        let resolution = parameters.optional("resolution")?.unwrap_or(1.0);
+        if !(0.0..f64::INFINITY).contains(&resolution) {
+            return Err(format!("--resolution must be finite and not negative, but is {resolution}"));
+        }
+        let is_weighted = parameters.optional("weighted")?.unwrap_or(false);
+        Ok(Louvain { resolution, is_weighted, seed: parameters.optional("seed")?.unwrap_or(0) })
+    }
+
+    fn declarations(&self) -> Declarations {
+        let weights = if self.is_weighted { Weights::NonNegative } else { Weights::Ignored };
+        Declarations { weights, ..Declarations::of::<Self>() }
+    }
+
+    #[inline]
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let (id, community) = (vertex.id(), vertex.value.community);
+        match vertex.aggregated().1.phase {
+            START => {
+                let degree = Louvain::count_as_community(vertex);
+                *vertex.value = Member { community: id, degree, volume: degree, namesake_volume: degree };
+            }
+            MOVE => self.try_to_move(vertex),
+            ADD_UP => {
+                vertex.value.namesake_volume += messages.combined().1;
+                if community != id {
+                    vertex.request(community);
+                }
+            }
+            LEARN => vertex.value.volume = vertex.response().unwrap_or(vertex.value).namesake_volume,
+            _ if vertex.neighbours().all(|(edge, _)| edge.target == id) => {
+                Louvain::count_as_community(vertex);
+                vertex.remove();
+            }
+            _ => {
+                for (edge, _) in
+                    vertex.neighbours().filter(|(edge, view)| edge.target < id && view.0 == community)
+                {
+                    vertex.contract_with(edge.target);
+                }
+            }
+        }
+    }
+
+    fn master(&self, master: &mut Master<Self>) {
+        let (_, mut schedule, (gain, degrees, loops, squares)) = *master.aggregated;
+        if master.superstep() == 0 {
+            if !(degrees * degrees).is_finite() {
+                fail("the weights are too large to add up");
+            }
+            // Without any weight, nothing gains and the modularity is 0.
+            schedule.total = if degrees > 0.0 { degrees } else { 1.0 };
+        }
+        let modularity = schedule.removed_modularity
+            + (loops - self.resolution * squares / schedule.total) / schedule.total;
+        schedule.sweep_gain += 2.0 * gain / schedule.total;
+        schedule.phase = match schedule.phase {
+            START => {
+                (master.aggregated.0, schedule.round) = (modularity, 0);
+                MOVE
+            }
+            MOVE if master.has_messages() => ADD_UP,
+            ADD_UP => LEARN,
+            MOVE | LEARN => schedule.end_round(master),
+            _ => {
+                schedule.removed_modularity = modularity;
+                START
+            }
+        };
+        master.aggregated.1 = schedule;
+    }
+
+    #[inline]
+    fn view(&self, member: &Member) -> (VertexId, f64) {
+        (member.community, member.volume)
+    }
+
+    fn needs_views(&self, aggregated: &Aggregate<Self>) -> bool {
+        matches!(aggregated.1.phase, START | MOVE | CONTRACT)
+    }
+
+    fn parallel_edges(&self) -> ParallelEdges {
+        ParallelEdges::Sum
+    }
+
+    fn id_columns(&self) -> Vec<&'static str> {
+        vec!["value"]
+    }
+
+    fn aggregator_names(&self) -> Vec<&'static str> {
+        vec!["modularity", "schedule", "gain", "degrees", "self-loops", "squared degrees"]
+    }
+}
+
+impl Louvain {
+    /// Aggregates the terms of the modularity that the vertex has by itself, and returns its degree.
+    fn count_as_community(vertex: &mut Vertex<Self>) -> f64 {
+        let (id, mut degree, mut loops) = (vertex.id(), 0.0, 0.0);
+        for (edge, _) in vertex.neighbours() {
+            degree += edge.weight;
+            loops += if edge.target == id { edge.weight } else { 0.0 };
+        }
+        vertex.aggregate((0.0, Schedule::default(), (0.0, degree, loops, degree * degree)));
+        degree
+    }
+
+    fn try_to_move(&self, vertex: &mut Vertex<Self>) {
+        let (id, schedule) = (vertex.id(), vertex.aggregated().1);
+        let mut random = Random::new(self.seed, id, schedule.sweep_began);
+        if random.below(ROUNDS_A_SWEEP) != schedule.round % ROUNDS_A_SWEEP {
+            return;
+        }
+        let Member { community: own, degree, volume, .. } = *vertex.value;
+        let expected_share = self.resolution * degree / schedule.total;
+        let others = vertex.neighbours().filter(|(edge, _)| edge.target != id);
+        let edges =
+            others.map(|(edge, (community, volume))| Candidate { community, volume, weight: edge.weight });
+        let (mut staying, mut best) = (-expected_share * (volume - degree), (f64::NEG_INFINITY, own));
+        with_candidates(vertex.out_degree(), edges, |&Candidate { community, volume, weight }| {
+            let gain = weight - expected_share * volume;
+            if community == own {
+                staying += weight;
+            } else if gain > best.0 || (gain == best.0 && split_mix(community) < split_mix(best.1)) {
+                best = (gain, community);
+            }
+        });
+        if best.0 - staying > LEAST_MOVE_GAIN * degree {
+            vertex.value.community = best.1;
+            vertex.send(own, (0, -degree));
+            vertex.send(best.1, (0, degree));
+            vertex.aggregate((0.0, Schedule::default(), (best.0 - staying, 0.0, 0.0, 0.0)));
+        }
+    }
+}
+
+impl Schedule {
+    /// Returns the next phase.
+    fn end_round(&mut self, master: &mut Master<Louvain>) -> u8 {
+        self.round += 1;
+        if !self.round.is_multiple_of(ROUNDS_A_SWEEP) {
+            return MOVE;
+        }
+        let (sweeps, gain) = (self.round / ROUNDS_A_SWEEP, std::mem::take(&mut self.sweep_gain));
+        self.sweep_began = master.superstep();
+        if sweeps == 1 && gain == 0.0 {
+            master.end_job();
+        }
+        if gain > LEAST_SWEEP_GAIN && sweeps < MOST_SWEEPS_A_LEVEL { MOVE } else { CONTRACT }
+    }
+}
+
+impl Output for Member {
+    fn columns(values: &[Self]) -> Vec<NamedColumn> {
+        vec![("value", Column::U64(values.iter().map(|member| member.community).collect()))]
+    }
+}

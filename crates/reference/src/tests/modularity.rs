@@ -1,0 +1,25 @@
+//! Each condition on `louvain`'s output refuses one that meets all the others.
+
+use super::*;
+
+#[test]
+fn communities_must_be_well_named_connected_unmergeable_and_good() {
+    let cliques =
+        (0..10).flat_map(|a| (a + 1..10).filter(move |b| a / 5 == b / 5).map(move |b| format!("{a} {b}\n")));
+    let case = Case::new("louvain", &(String::from_iter(cliques) + "4 5\n10 11\n"));
+    let verify = |labels: &[u64]| {
+        let rows = Vec::from_iter(labels.iter().enumerate().map(|(id, label)| format!("{id} {label}")));
+        case.verify_rows(&rows.join("; ")).map_err(|error| error.to_string())
+    };
+    assert_eq!(verify(&[0, 0, 0, 0, 0, 5, 5, 5, 5, 5, 10, 10]).unwrap().vertices, 12);
+    for (labels, why) in [
+        (&[0, 0, 0, 0, 0, 5, 5, 5, 5, 5, 10][..], "vertex 11 is missing"),
+        (&[0, 0, 0, 0, 0, 6, 6, 6, 6, 6, 10, 10], "not the smallest id"),
+        (&[0, 0, 0, 0, 0, 4, 4, 4, 4, 4, 10, 10], "not the smallest id"),
+        (&[0, 0, 0, 0, 0, 5, 5, 5, 5, 5, 5, 5], "vertex 10 has no path to vertex 5"),
+        (&[0, 0, 0, 0, 0, 5, 5, 5, 5, 5, 10, 11], "would gain by merging"),
+        (&[0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 10, 10], "where a serial run reaches"),
+    ] {
+        assert!(verify(labels).is_err_and(|error| error.contains(why)), "{labels:?}: {:?}", verify(labels));
+    }
+}
