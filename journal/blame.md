@@ -19,5 +19,7 @@ A job that has loaded waits without end for a second machine that is down, and l
 
 **What failed.** At first any trouble failed a job that had not loaded after eight tries. `--crowd` seed 1626000798 showed that one worker's breakdowns then failed a job, so only refusals do.
 
-**What is left.** `input_faults.rs`, `misreads.rs` and `stranded.rs` still have their own counts of when to stop doubting a worker. They could become kinds in the table.
-`links.rs` and `newcomers.rs` answer another question, which end of a link is at fault, and never fail a job. A new leader knows how many workers are absent, but not their machines.
+**Files too.** Changed and damaged input, misreads, failed reads of a checkpoint and stalls had five counts of when to stop doubting a worker, and two of those counted the same reads. They are now
+kinds in the same table, with the same numbers. Their own modules only gather the evidence, and say what follows if the file is to blame.
+
+**What is left.** `links.rs` and `newcomers.rs` answer another question, which end of a link is at fault, and never fail a job. A new leader knows how many workers are absent, but not their machines.

@@ -149,8 +149,6 @@ pub struct Work {
     pub superstep_before: u64,
     /// For how long the executor has said nothing, while the worker was running.
     pub executor_silence: Duration,
-    /// Whether the executor has ended, and taken all that it held with it.
-    pub has_lost_executor: bool,
     /// Counts the times that the executor has stopped wanting a permit.
     pub transfer: u32,
     pub permit: Option<Permit>,

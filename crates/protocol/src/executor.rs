@@ -104,8 +104,6 @@ pub struct AttemptPlan {
     /// The files that hold any of this member's partitions, oldest first. A partition that is in none of
     /// these, or is damaged, is built from the input.
     pub graph: Vec<SavedFile>,
-    /// With only the files that hold any of this member's partitions. `None` starts from superstep 0.
-    pub restore: Option<Checkpoint>,
     /// The checkpoint that the leader has chosen and logged. `None` starts from superstep 0.
     pub resume_from: Option<ResumeFrom>,
 }

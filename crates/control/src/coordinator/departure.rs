@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{CoordinatorId, Term};
+use lockstep_protocol::Beacon;
 
-use super::presence::{Figures, say_farewell};
+use super::presence::say_farewell;
 use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::membership::Membership;
@@ -39,15 +39,9 @@ impl Departure {
     }
 
     /// Says whether that is done, or not worth waiting for any more.
-    pub fn say_farewell(
-        &mut self,
-        config: &Config,
-        id: CoordinatorId,
-        term: Option<Term>,
-        figures: Figures,
-    ) -> bool {
+    pub fn say_farewell(&mut self, config: &Config, beacon: Beacon) -> bool {
         let now = self.io.clock().real;
-        let start = || (Task::start(&self.io, |io| say_farewell(io, config.clone(), id, term, figures)), now);
+        let start = || (Task::start(&self.io, |io| say_farewell(io, config.clone(), beacon)), now);
         let (farewell, began) = self.farewell.get_or_insert_with(start);
         farewell.poll().is_some() || now - *began >= FAREWELL_PATIENCE
     }

@@ -161,7 +161,7 @@ impl Leader {
         for job in self.jobs.extract_if(.., |job| ledger.jobs[job.id()].stage == Stage::Ended) {
             let record = &ledger.jobs[job.id()];
             let _span = event_logger::span(&record.tally.status).entered();
-            self.retention.clean_up_after(config, record, job.output().clone());
+            self.retention.clean_up_after(config, record);
             self.historians.push(job.end(&record.tally.status));
         }
         for (job, record) in self.jobs.iter_mut().zip(ledger.open_records()) {

@@ -147,16 +147,7 @@ impl Coordinator {
             self.enter_term();
         }
         self.membership.step(&mut self.outbox);
-        let figures = Figures {
-            workers: self.membership.beacon_count(),
-            log_length: self.ledger().length,
-            lacks_workers: self.leader.as_ref().is_some_and(Leader::lacks_workers),
-            stuck_on: self.leader.as_ref().and_then(Leader::stuck_on),
-            turns: self.turns,
-            reach: self.membership.reach(),
-            runs_others: self.leader.as_ref().is_some_and(Leader::runs_others),
-            most_workers: self.membership.most_workers(),
-        };
+        let figures = self.figures();
         let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
         self.membership.name_standbys(self.presence.as_ref().map(Presence::rivals).unwrap_or_default());
         match &mut self.leader {
@@ -175,27 +166,38 @@ impl Coordinator {
     /// Breaks once a coordinator that has been given notice has nothing to do but leave.
     fn depart(&mut self) -> ControlFlow<()> {
         let is_busy = self.leader.as_ref().is_some_and(Leader::is_busy);
-        let figures = self.lasting_figures();
-        let departure = self.departure.as_mut().filter(|it| !(is_busy && it.lingers(&self.membership)));
-        let Some(departure) = departure else { return ControlFlow::Continue(()) };
-        let own_term = self.term.filter(|_| self.leader.is_some());
+        if self.departure.as_ref().is_none_or(|it| is_busy && it.lingers(&self.membership)) {
+            return ControlFlow::Continue(());
+        }
+        let beacon = self.figures().beacon;
         self.presence = None;
         if let Some(leader) = self.leader.take() {
             leader.resign(&mut self.outbox);
         }
-        if departure.say_farewell(&self.config, self.id, own_term, figures) {
+        if self.departure.as_mut().is_some_and(|it| it.say_farewell(&self.config, beacon)) {
             self.outbox.push_back(Action::Leave);
         }
         ControlFlow::Break(())
     }
 
-    /// What the next leader reads from a beacon, and so what even the first and the last of a term must have.
-    fn lasting_figures(&self) -> Figures {
-        Figures {
-            log_length: self.ledger().length,
+    fn figures(&self) -> Figures {
+        let leader = self.leader.as_ref();
+        let beacon = Beacon {
+            coordinator: self.id,
+            address: self.config.address.clone(),
+            term: leader.and(self.term),
+            beat: 0,
+            workers: self.membership.beacon_count(),
+            log_length: leader.map_or(0, |_| self.ledger().length),
+            lacks_workers: leader.is_some_and(Leader::lacks_workers),
+            stuck_on: leader.and_then(Leader::stuck_on),
+            runs_others: leader.is_some_and(Leader::runs_others),
             most_workers: self.membership.most_workers(),
-            ..Figures::default()
-        }
+            has_left: false,
+            version: self.config.protocol,
+            url: self.config.url.clone(),
+        };
+        Figures { beacon, reach: self.membership.reach(), turns: self.turns }
     }
 
     fn enter_term(&mut self) {
@@ -213,13 +215,11 @@ impl Coordinator {
         if leader.as_ref().is_some_and(|leader| leader.coordinator == self.id) {
             tracing::info!("leading in term {term}, at {}", self.config.address);
             self.membership.lead(ledger, self.log.most_workers());
-            self.presence =
-                Some(Presence::leading(&self.io, &self.config, self.id, term, self.lasting_figures()));
             self.leader = Some(Leader::new(&self.io, &self.config, self.id, ledger));
         } else {
             self.membership.stand_by();
-            self.presence = Some(Presence::standing_by(&self.io, &self.config, self.id, leader, is_starting));
         }
+        self.presence = Some(Presence::start(&self.io, &self.config, self.figures(), leader, is_starting));
     }
 }
 

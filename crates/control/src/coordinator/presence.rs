@@ -20,8 +20,9 @@ use lockstep_protocol::{Beacon, CoordinatorId, JobKey, Term};
 use lockstep_store::{Error, Owned};
 
 use crate::config::Config;
-use crate::io::{Io, Operation, Task};
+use crate::io::{Io, Operation, Pending, Task};
 use crate::ledger::Leadership;
+use crate::log::read_beacons;
 use crate::periods::beat_interval;
 
 /// A beacon that stays the same for this many failure timeouts is deleted. A live owner just writes it again.
@@ -39,15 +40,9 @@ const COMPARISON_TIMEOUTS: u32 = 2;
 const STUCK_TIMEOUTS: u32 = 8;
 
 /// What changes within a term.
-#[derive(Clone, Copy, Default)]
 pub(super) struct Figures {
-    /// These six are the [`Beacon`]'s.
-    pub workers: u32,
-    pub log_length: u64,
-    pub lacks_workers: bool,
-    pub stuck_on: Option<JobKey>,
-    pub runs_others: bool,
-    pub most_workers: u32,
+    /// This coordinator's next beacon, but for its beat.
+    pub beacon: Beacon,
     /// The workers that would follow a standby, whether or not they have a leader.
     pub reach: u32,
     /// The job at which this coordinator was last stuck when it lost the lead, and how often in a row.
@@ -63,69 +58,62 @@ type Beats = (Option<u64>, u64);
 
 /// One coordinator's beacon throughout one term.
 pub(super) struct Presence {
-    figures: Rc<Cell<Figures>>,
-    leader_beacon: Rc<RefCell<Option<Beacon>>>,
+    shared: Rc<Shared>,
     /// Ends only for a standby, with its reason for a bid.
     beat: Task<&'static str>,
-    /// These four are a leader's.
-    beats: Rc<Cell<Beats>>,
     chores: Vec<Task<()>>,
-    rivals: Rc<RefCell<Standbys>>,
+}
+
+/// What a [`Presence`] shares with its tasks.
+struct Shared {
+    config: Config,
+    figures: RefCell<Figures>,
+    leader_beacon: RefCell<Option<Beacon>>,
+    beats: Cell<Beats>,
+    rivals: RefCell<Standbys>,
 }
 
 impl Presence {
-    pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, figures: Figures) -> Presence {
-        let figures = Rc::new(Cell::new(figures));
-        let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), figures: Rc::clone(&figures) };
-        let beats = Rc::default();
-        let beat = Task::start(io, |io| lead(io, beacon, Rc::clone(&beats)));
-        let sweep = Task::start(io, |io| sweep_beacons(io, config.clone(), id, term));
-        let rivals = Rc::default();
-        let watch =
-            Task::start(io, |io| watch_rivals(io, config.clone(), Rc::clone(&figures), Rc::clone(&rivals)));
-        Presence { figures, leader_beacon: Rc::default(), beat, beats, chores: vec![sweep, watch], rivals }
-    }
-
-    pub fn standing_by(
+    /// The coordinator leads if its beacon has a term, and otherwise stands by for the `leader`.
+    pub fn start(
         io: &Io,
         config: &Config,
-        id: CoordinatorId,
+        figures: Figures,
         leader: Option<Leadership>,
         is_starting: bool,
     ) -> Presence {
-        let figures = Rc::default();
-        let beacon = OwnBeacon { config: config.clone(), id, term: None, figures: Rc::clone(&figures) };
-        let leader_beacon = Rc::default();
-        let beat =
-            Task::start(io, |io| await_vacancy(io, beacon, leader, Rc::clone(&leader_beacon), is_starting));
-        Presence {
-            figures,
-            leader_beacon,
-            beat,
-            beats: Rc::default(),
-            chores: Vec::new(),
-            rivals: Rc::default(),
-        }
+        let Beacon { coordinator, term, .. } = figures.beacon;
+        let (leader_beacon, beats, rivals) = Default::default();
+        let shared =
+            Rc::new(Shared { config: config.clone(), figures: figures.into(), leader_beacon, beats, rivals });
+        let Some(term) = term else {
+            let beat = Task::start(io, |io| await_vacancy(io, shared.clone(), leader, is_starting));
+            return Presence { shared, beat, chores: Vec::new() };
+        };
+        let beat = Task::start(io, |io| lead(io, shared.clone()));
+        let sweep = Task::start(io, |io| sweep_beacons(io, config.clone(), coordinator, term));
+        let watch = Task::start(io, |io| watch_rivals(io, shared.clone()));
+        Presence { shared, beat, chores: vec![sweep, watch] }
     }
 
     pub fn leader_beacon(&self) -> Option<Beacon> {
-        self.leader_beacon.borrow().clone()
+        self.shared.leader_beacon.borrow().clone()
     }
 
     /// Whether this leader's beacon in the store may now have this beat.
     pub fn is_current(&self, beat: u64) -> bool {
-        let (written, writing) = self.beats.get();
+        let (written, writing) = self.shared.beats.get();
         written.is_none_or(|it| it == beat) || writing == beat
     }
 
     /// The standbys that may do better than this leader.
     pub fn rivals(&self) -> Standbys {
-        self.rivals.borrow().clone()
+        self.shared.rivals.borrow().clone()
     }
 
     /// Gives a reason once this standby should bid for the lead.
     pub fn poll(&mut self, figures: Figures) -> Option<&'static str> {
-        self.figures.set(figures);
+        self.shared.figures.replace(figures);
         self.chores.retain_mut(|chore| chore.poll().is_none());
         self.beat.poll().copied()
     }
@@ -134,77 +122,43 @@ impl Presence {
 /// Writes a coordinator's last beacon. A standby does so too, since it may have a bid on its way to the log.
 ///
 /// A leader's keeps its term, or clients would take a deposed leader's beacon for the newest.
-pub(super) async fn say_farewell(
-    io: Io,
-    config: Config,
-    id: CoordinatorId,
-    term: Option<Term>,
-    figures: Figures,
-) {
+pub(super) async fn say_farewell(io: Io, config: Config, beacon: Beacon) {
     io.await_puts(&config.store_url, Beacon::FOLDER).await;
-    let own = OwnBeacon { config, id, term, figures: Rc::new(Cell::new(figures)) };
-    io.persist(|| own.put(&io, Beacon { has_left: true, ..own.next(&io) })).await.ok();
+    io.persist(|| put(&io, &config, Beacon { beat: io.nonce(), has_left: true, ..beacon.clone() }))
+        .await
+        .ok();
 }
 
-struct OwnBeacon {
-    config: Config,
-    id: CoordinatorId,
-    term: Option<Term>,
-    figures: Rc<Cell<Figures>>,
+impl Shared {
+    fn next_beacon(&self, io: &Io) -> Beacon {
+        Beacon { beat: io.nonce(), ..self.figures.borrow().beacon.clone() }
+    }
 }
 
-impl OwnBeacon {
-    async fn write(&self, io: &Io) -> Result<(), Error> {
-        self.put(io, self.next(io)).await
-    }
-
-    fn next(&self, io: &Io) -> Beacon {
-        let Figures { workers, log_length, lacks_workers, stuck_on, runs_others, most_workers, .. } =
-            self.figures.get();
-        Beacon {
-            coordinator: self.id,
-            address: self.config.address.clone(),
-            term: self.term,
-            beat: io.nonce(),
-            workers,
-            log_length: if self.term.is_some() { log_length } else { 0 },
-            lacks_workers,
-            stuck_on,
-            runs_others,
-            most_workers,
-            has_left: false,
-            version: self.config.protocol,
-            url: self.config.url.clone(),
-        }
-    }
-
-    async fn put(&self, io: &Io, beacon: Beacon) -> Result<(), Error> {
-        io.store(&self.config.store_url).put(&Beacon::path(self.id), beacon.encode()).await.map(drop)
-    }
+fn put(io: &Io, config: &Config, beacon: Beacon) -> Pending {
+    io.store(&config.store_url).put(&Beacon::path(beacon.coordinator), beacon.encode())
 }
 
 /// Writes the beacon at intervals, and as soon as the log has grown.
-async fn lead(io: Io, own: OwnBeacon, beats: Rc<Cell<Beats>>) -> &'static str {
+async fn lead(io: Io, own: Rc<Shared>) -> &'static str {
     loop {
-        let beacon = own.next(&io);
+        let beacon = own.next_beacon(&io);
         let (announced, beat) = (beacon.log_length, beacon.beat);
-        beats.set((beats.get().0, beat));
-        let outcome = own.put(&io, beacon).await;
-        beats.set((outcome.is_ok().then_some(beat), beat));
-        match outcome {
-            Ok(()) => {}
-            Err(error) => tracing::warn!("cannot write this coordinator's beacon: {error}"),
+        own.beats.set((own.beats.get().0, beat));
+        let outcome = put(&io, &own.config, beacon).await;
+        own.beats.set((outcome.is_ok().then_some(beat), beat));
+        if let Err(error) = outcome {
+            tracing::warn!("cannot write this coordinator's beacon: {error}");
         }
-        let has_grown = || own.figures.get().log_length > announced;
+        let has_grown = || own.figures.borrow().beacon.log_length > announced;
         io.sleep_unless(beat_interval(own.config.failure_timeout), has_grown).await;
     }
 }
 
 async fn await_vacancy(
     io: Io,
-    own: OwnBeacon,
+    own: Rc<Shared>,
     leader: Option<Leadership>,
-    leader_beacon: Rc<RefCell<Option<Beacon>>>,
     is_starting: bool,
 ) -> &'static str {
     let Some(leader) = leader else { return "the cluster has no leader" };
@@ -224,7 +178,7 @@ async fn await_vacancy(
         match look(&io, &own, leader.coordinator).await {
             Ok(Some(Beacon { has_left: true, .. })) => return "the leader has left",
             Ok(beacon) => {
-                leader_beacon.replace(beacon.clone());
+                own.leader_beacon.replace(beacon.clone());
                 // A store that is slow for us is slow for the leader, so a long round counts for little.
                 let round = looked_at.replace(io.now()).map_or(Duration::ZERO, |before| io.now() - before);
                 let round = round.min(beat_interval(timeout) * 5 / 4);
@@ -235,7 +189,8 @@ async fn await_vacancy(
                     runs_others && beacon.as_ref().is_some_and(|it| it.version != own.config.protocol);
                 let (beat, followers, lacks_workers) =
                     beacon.map_or((None, 0, false), |it| (Some(it.beat), it.workers, it.lacks_workers));
-                let Figures { workers, reach, turns: (job, turns), .. } = own.figures.get();
+                let Figures { beacon: Beacon { workers, .. }, reach, turns: (job, turns) } =
+                    *own.figures.borrow();
                 let prolong = |lasted, holds| if holds { lasted + round } else { Duration::ZERO };
                 silent_for = prolong(silent_for, beat == last_beat);
                 let may_compare = workers > 0 && !would_stop_a_job;
@@ -264,8 +219,8 @@ async fn await_vacancy(
 }
 
 /// Reads the leader's beacon, but only after a write of our own has shown that the leader could write too.
-async fn look(io: &Io, own: &OwnBeacon, leader: CoordinatorId) -> Result<Option<Beacon>, Error> {
-    own.write(io).await?;
+async fn look(io: &Io, own: &Shared, leader: CoordinatorId) -> Result<Option<Beacon>, Error> {
+    put(io, &own.config, own.next_beacon(io)).await?;
     match io.store(&own.config.store_url).get(&Beacon::path(leader)).await {
         Err(Error::NotFound(_)) => Ok(None),
         content => Ok(Beacon::decode(&content?)),
@@ -274,21 +229,19 @@ async fn look(io: &Io, own: &OwnBeacon, leader: CoordinatorId) -> Result<Option<
 
 /// While the leader lacks workers, this lists the live standbys that have workers without a leader. While it is stuck, this
 /// lists all live ones.
-async fn watch_rivals(io: Io, config: Config, figures: Rc<Cell<Figures>>, rivals: Rc<RefCell<Standbys>>) {
-    let (store, mut last_beats) = (io.store(&config.store_url), Vec::new());
+async fn watch_rivals(io: Io, own: Rc<Shared>) {
+    let mut last_beats = Vec::new();
     loop {
-        io.sleep(config.failure_timeout).await;
+        io.sleep(own.config.failure_timeout).await;
         let mut beacons = Vec::new();
-        let Figures { lacks_workers, stuck_on, .. } = figures.get();
+        let Beacon { lacks_workers, stuck_on, .. } = own.figures.borrow().beacon;
         if lacks_workers || stuck_on.is_some() {
-            for object in store.list(Beacon::FOLDER).await.unwrap_or_default() {
-                beacons.extend(store.get(&object.path).await.ok().and_then(|bytes| Beacon::decode(&bytes)));
-            }
+            beacons = read_beacons(&io, &own.config.store_url).await.unwrap_or_default();
         }
-        beacons.retain(|beacon| beacon.term.is_none() && (beacon.workers > 0 || stuck_on.is_some()));
+        beacons.retain(|it| it.term.is_none() && !it.has_left && (it.workers > 0 || stuck_on.is_some()));
         let beats = std::mem::replace(&mut last_beats, beacons.iter().map(|beacon| beacon.beat).collect());
         let live = beacons.into_iter().filter(|beacon| !beats.contains(&beacon.beat));
-        rivals.replace(live.map(|beacon| (beacon.coordinator, beacon.address)).collect());
+        own.rivals.replace(live.map(|beacon| (beacon.coordinator, beacon.address)).collect());
     }
 }
 

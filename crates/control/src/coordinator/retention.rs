@@ -80,8 +80,8 @@ impl Retention {
         job.ended_at_position.is_some_and(|position| position < self.horizon)
     }
 
-    pub fn clean_up_after(&mut self, config: &Config, job: &JobRecord, output: Output) {
-        let folder = (job.folder(), files_of(job));
+    pub fn clean_up_after(&mut self, config: &Config, job: &JobRecord) {
+        let (folder, output) = ((job.folder(), files_of(job)), Output::of(job));
         let clean_up = |io| clean_up(io, config.clone(), folder, output, job.key).in_current_span();
         self.cleanups.push(Task::start(&self.io, clean_up));
     }

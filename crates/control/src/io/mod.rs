@@ -209,17 +209,45 @@ impl Io {
     }
 
     /// Tries again for as long as the error is one that may pass.
-    pub async fn persist<T, F>(&self, mut try_once: impl FnMut() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
+    pub async fn persist<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        try_once: impl FnMut() -> F,
+    ) -> F::Output {
+        self.retry_unless(|error| !matches!(error, Error::Unavailable(_)), try_once).await
+    }
+
+    /// Tries again with backoff after each error, until one `is_final`.
+    pub async fn retry_unless<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        mut is_final: impl FnMut(&Error) -> bool,
+        mut try_once: impl FnMut() -> F,
+    ) -> F::Output {
         let mut retries = self.retries();
         loop {
             match try_once().await {
-                Err(error @ Error::Unavailable(_)) => retries.after(&error).await,
+                Err(error) if !is_final(&error) => retries.after(&error).await,
                 result => return result,
             }
         }
+    }
+
+    /// Asks about all the items, so many `at_once`, and outlasts outages. The answers have the order of the items.
+    pub async fn ask_each<I, T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        items: &[I],
+        at_once: usize,
+        ask: impl Fn(&I) -> F,
+    ) -> Vec<F::Output> {
+        let mut answers = Vec::new();
+        for batch in items.chunks(at_once) {
+            for (item, question) in Vec::from_iter(batch.iter().map(|item| (item, ask(item)))) {
+                answers.push(match question.await {
+                    Err(Error::Unavailable(_)) => self.persist(|| ask(item)).await,
+                    answer => answer,
+                });
+            }
+        }
+        answers
     }
 
     pub fn retries(&self) -> Retries<'_> {
@@ -229,6 +257,18 @@ impl Io {
 
 async fn until(mut condition: impl FnMut() -> bool) {
     poll_fn(|_| if condition() { Poll::Ready(()) } else { Poll::Pending }).await;
+}
+
+/// Since when a condition has held at every look.
+#[derive(Default)]
+pub(crate) struct Streak(Option<Tick>);
+
+impl Streak {
+    /// Notes whether the condition `holds` now, and returns whether it has done so for longer than `limit`.
+    pub fn exceeds(&mut self, io: &Io, holds: bool, limit: Duration) -> bool {
+        self.0 = self.0.or(Some(io.now())).filter(|_| holds);
+        self.0.is_some_and(|since| io.now() > since + limit)
+    }
 }
 
 /// Growing delays between tries. While it lasts, the last error shows as its task's obstacle.

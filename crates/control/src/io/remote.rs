@@ -1,8 +1,21 @@
 //! A store as a task sees it. Each call starts one operation at once.
 
-use lockstep_store::{Bytes, Error, IncompleteUpload, Object, Owned};
+use lockstep_store::{Bytes, IncompleteUpload, Object, Owned, Result};
 
 use super::{Answer, Io, Operation, Pending, StoreCall};
+
+/// Awaits an operation that has been started, and takes the value out of the one kind of answer that it can have.
+macro_rules! expect {
+    ($operation:expr, $answer:pat => $value:expr) => {{
+        let pending = $operation;
+        async {
+            match pending.await? {
+                $answer => Ok($value),
+                other => panic!("the driver answered with {other:?}"),
+            }
+        }
+    }};
+}
 
 pub(crate) struct Remote {
     io: Io,
@@ -19,75 +32,36 @@ impl Remote {
         Remote { tokens, ..self }
     }
 
-    pub fn get(&self, path: &str) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+    pub fn get(&self, path: &str) -> impl Future<Output = Result<Bytes>> + use<> {
         self.read(path, StoreCall::Get)
     }
 
-    pub fn peek(&self, path: &str, most_bytes: u64) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+    pub fn peek(&self, path: &str, most_bytes: u64) -> impl Future<Output = Result<Bytes>> + use<> {
         self.read(path, StoreCall::Peek { most_bytes })
     }
 
-    fn read(&self, path: &str, call: StoreCall) -> impl Future<Output = Result<Bytes, Error>> + use<> {
-        let pending = self.start(path, call);
-        async {
-            match pending.await? {
-                Answer::Bytes(bytes) => Ok(bytes),
-                other => panic!("the driver answered a get with {other:?}"),
-            }
-        }
+    fn read(&self, path: &str, call: StoreCall) -> impl Future<Output = Result<Bytes>> + use<> {
+        expect!(self.start(path, call), Answer::Bytes(bytes) => bytes)
     }
 
-    pub fn head(&self, path: &str) -> impl Future<Output = Result<Object, Error>> + use<> {
-        let pending = self.start(path, StoreCall::Head);
-        async {
-            match pending.await? {
-                Answer::Objects(mut objects) if objects.len() == 1 => Ok(objects.remove(0)),
-                other => panic!("the driver answered a head with {other:?}"),
-            }
-        }
+    pub fn head(&self, path: &str) -> impl Future<Output = Result<Object>> + use<> {
+        expect!(self.start(path, StoreCall::Head), Answer::Objects(mut objects) => objects.remove(0))
     }
 
-    pub fn checksum(&self, path: &str) -> impl Future<Output = Result<u64, Error>> + use<> {
-        let pending = self.start(path, StoreCall::Checksum);
-        async {
-            match pending.await? {
-                Answer::Checksum(checksum) => Ok(checksum),
-                other => panic!("the driver answered a request for a checksum with {other:?}"),
-            }
-        }
+    pub fn checksum(&self, path: &str) -> impl Future<Output = Result<u64>> + use<> {
+        expect!(self.start(path, StoreCall::Checksum), Answer::Checksum(checksum) => checksum)
     }
 
-    pub fn verify_bundle(
-        &self,
-        path: &str,
-        label: String,
-    ) -> impl Future<Output = Result<(), Error>> + use<> {
-        let pending = self.start(path, StoreCall::VerifyBundle(label));
-        async { pending.await.map(drop) }
-    }
-
-    pub fn list(&self, folder: &str) -> impl Future<Output = Result<Vec<Object>, Error>> + use<> {
-        let pending = self.start(folder, StoreCall::List);
-        async {
-            match pending.await? {
-                Answer::Objects(objects) => Ok(objects),
-                other => panic!("the driver answered a list with {other:?}"),
-            }
-        }
+    pub fn list(&self, folder: &str) -> impl Future<Output = Result<Vec<Object>>> + use<> {
+        expect!(self.start(folder, StoreCall::List), Answer::Objects(objects) => objects)
     }
 
     pub fn sample_names(
         &self,
         folder: &str,
         most: usize,
-    ) -> impl Future<Output = Result<Vec<String>, Error>> + use<> {
-        let pending = self.start(folder, StoreCall::SampleNames { most });
-        async {
-            match pending.await? {
-                Answer::Names(names) => Ok(names),
-                other => panic!("the driver answered a request for names with {other:?}"),
-            }
-        }
+    ) -> impl Future<Output = Result<Vec<String>>> + use<> {
+        expect!(self.start(folder, StoreCall::SampleNames { most }), Answer::Names(names) => names)
     }
 
     pub fn put(&self, path: &str, content: impl Into<Bytes>) -> Pending {
@@ -110,31 +84,16 @@ impl Remote {
         self.start(path, StoreCall::PutLabelled(label))
     }
 
-    pub fn label(&self, path: &str) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+    pub fn label(&self, path: &str) -> impl Future<Output = Result<Bytes>> + use<> {
         self.read(path, StoreCall::Label)
     }
 
-    pub fn origin(&self, path: &str) -> impl Future<Output = Result<Option<String>, Error>> + use<> {
-        let pending = self.start(path, StoreCall::Origin);
-        async {
-            match pending.await? {
-                Answer::Origin(origin) => Ok(origin),
-                other => panic!("the driver answered a request for an origin with {other:?}"),
-            }
-        }
+    pub fn origin(&self, path: &str) -> impl Future<Output = Result<Option<String>>> + use<> {
+        expect!(self.start(path, StoreCall::Origin), Answer::Origin(origin) => origin)
     }
 
-    pub fn list_uploads(
-        &self,
-        folder: &str,
-    ) -> impl Future<Output = Result<Vec<IncompleteUpload>, Error>> + use<> {
-        let pending = self.start(folder, StoreCall::ListUploads);
-        async {
-            match pending.await? {
-                Answer::Uploads(uploads) => Ok(uploads),
-                other => panic!("the driver answered a listing of uploads with {other:?}"),
-            }
-        }
+    pub fn list_uploads(&self, folder: &str) -> impl Future<Output = Result<Vec<IncompleteUpload>>> + use<> {
+        expect!(self.start(folder, StoreCall::ListUploads), Answer::Uploads(uploads) => uploads)
     }
 
     pub fn abort_upload(&self, upload: &IncompleteUpload) -> Pending {
@@ -180,6 +139,7 @@ impl Io {
     pub async fn finds_bundle_sound(self, store_url: String, path: String, label: String) -> bool {
         const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
         let store = self.store(&store_url);
-        self.within(TIMEOUT, self.persist(|| store.verify_bundle(&path, label.clone()))).await == Some(Ok(()))
+        let verify = || store.start(&path, StoreCall::VerifyBundle(label.clone()));
+        self.within(TIMEOUT, self.persist(verify)).await.is_some_and(|outcome| outcome.is_ok())
     }
 }

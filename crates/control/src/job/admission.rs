@@ -54,13 +54,13 @@ pub(super) struct Preparation {
 }
 
 impl Preparation {
-    pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Preparation {
+    pub fn start(io: &Io, config: &Config, record: &JobRecord) -> Preparation {
         let claim = Claim::new(config, record);
         let (key, timeout) = (record.key, config.failure_timeout);
         Preparation {
             io: io.clone(),
             since: io.now(),
-            claim: Task::start(io, |io| claim::acquire(io, output.clone(), key, claim, timeout)),
+            claim: Task::start(io, |io| claim::acquire(io, Output::of(record), key, claim, timeout)),
             listing: input::pin(io, config, record),
             awaited_workers: 0,
         }

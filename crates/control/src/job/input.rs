@@ -6,7 +6,7 @@ use lockstep_protocol::{InputSpec, MOST_PARTITIONS, PinnedInput, SubmittedInput}
 use lockstep_store::{Bytes, Error};
 
 use crate::config::Config;
-use crate::io::{Answer, Io, Operation, Task};
+use crate::io::{Answer, Io, Operation, Streak, Task};
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::claim::ReadOnlySpell;
 use crate::output::retry::PATIENCE;
@@ -209,15 +209,10 @@ async fn outlast_refusals<T, F: Future<Output = Result<T, Error>>>(
     io: &Io,
     try_once: impl Fn() -> F,
 ) -> Result<T, Error> {
-    let (mut retries, mut deadline) = (io.retries(), None);
-    loop {
-        match io.persist(&try_once).await {
-            Err(refusal @ Error::Refused(_)) if io.now() <= *deadline.get_or_insert(io.now() + PATIENCE) => {
-                retries.after(&refusal).await
-            }
-            outcome => return outcome,
-        }
-    }
+    let mut refusals = Streak::default();
+    let is_final =
+        |error: &Error| !matches!(error, Error::Refused(_)) || refusals.exceeds(io, true, PATIENCE);
+    io.retry_unless(is_final, || io.persist(&try_once)).await
 }
 
 #[cfg(test)]

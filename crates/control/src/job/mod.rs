@@ -47,7 +47,7 @@ use self::checkpoints::{RollCall, Sweeper};
 pub(crate) use self::context::Context;
 use self::durability::Durability;
 use self::ending::{Ending, Precommit, Recognition};
-use self::health::{Health, Monitor};
+use self::health::{Health, Monitor, Verdict};
 use self::history::Historian;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
@@ -59,7 +59,6 @@ use crate::config::Config;
 use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
 use crate::membership::{Membership, WAVE_GAP};
-use crate::output::Output;
 use crate::permits::{Transfer, Wish};
 use crate::scheduler::{Demand, OpenJob, Release};
 
@@ -68,7 +67,6 @@ pub(crate) struct Job {
     id: JobId,
     key: JobKey,
     is_checkup: bool,
-    output: Output,
     meter: Meter,
     inherited_age: Option<InheritedAge>,
     historian: Historian,
@@ -101,7 +99,6 @@ pub(crate) struct Job {
 impl Job {
     /// A job is inherited if it was submitted to another leader. The ledger then ends with this one's takeover.
     pub fn new(io: &Io, config: &Config, ledger: &Ledger, record: &JobRecord, is_inherited: bool) -> Job {
-        let output = Output::of(record);
         let mut meter = Meter::new(io, record);
         // This process dated the submission, before the log took it.
         let age = config.unix_seconds(io) - record.tally.status.submitted_unix_seconds;
@@ -133,8 +130,7 @@ impl Job {
             sweeper: Sweeper::default(),
             precommit: None,
             ending: Ending::default(),
-            recognition: Recognition::new(io, record, &output, is_inherited),
-            output,
+            recognition: Recognition::new(io, record, is_inherited),
         }
     }
 
@@ -168,10 +164,6 @@ impl Job {
 
     pub fn note_alive(&mut self, worker: Incarnation) {
         self.attempt.iter_mut().for_each(|attempt| attempt.note_alive(worker));
-    }
-
-    pub fn output(&self) -> &Output {
-        &self.output
     }
 
     /// `None` while the job wants no executors.
@@ -300,8 +292,7 @@ impl Job {
         let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
             let is_cancelled = std::mem::take(&mut self.is_cancelled);
-            let event =
-                self.ending.step(&self.io, &self.output, record, is_cancelled, context, &mut self.meter);
+            let event = self.ending.step(&self.io, record, is_cancelled, context, &mut self.meter);
             Vec::from_iter(event)
         } else if self.is_cancelled {
             vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }]
@@ -371,7 +362,7 @@ impl Job {
         self.keeps_workers = !record.seats().is_empty();
         self.event_logger.log_checkpoint(self.io.now(), record);
         if record.stage != Stage::Active {
-            let inherit = || LiveAttempt::new(&self.io, context.config, record, &self.output, true);
+            let inherit = || LiveAttempt::new(&self.io, context.config, record, true);
             let inherited = (self.live_attempt().is_none() && self.keeps_workers).then(inherit);
             let attempt = self.retire_attempt(context.membership).or(self.committed_attempt.take());
             self.committed_attempt = attempt.or(inherited).filter(|_| self.keeps_workers);
@@ -408,9 +399,9 @@ impl Job {
             self.ending = Ending::default();
             self.meter.reopen();
         }
-        let begin = || LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited);
+        let begin = || LiveAttempt::new(&self.io, context.config, record, is_inherited);
         let attempt = self.committed_attempt.take().unwrap_or_else(begin);
-        self.mover.begin_attempt(&attempt, logged.moved.is_some());
+        self.mover.begin_attempt(&attempt, logged.is_move);
         self.monitor.begin_attempt(attempt.seats());
         self.attempt = Some(attempt);
         self.meter.begin_attempt(record, is_inherited);
@@ -428,7 +419,7 @@ impl Job {
         if let Some(reason) = health::enforce_time_limit(&self.io, record, &mut self.meter) {
             return vec![JobEvent::failure(reason)];
         }
-        let start = || Preparation::start(&self.io, context.config, record, &self.output);
+        let start = || Preparation::start(&self.io, context.config, record);
         match self.preparation.get_or_insert_with(start).admit(record, context) {
             Admission::Pin(pinned) => {
                 self.demand = Demand::Imminent;
@@ -510,7 +501,7 @@ impl Job {
 
         let is_retracted = record.attempt.as_ref().is_some_and(|logged| logged.is_retracted);
         if attempt.furthest_phase() >= Phase::Halted && !is_retracted {
-            let start = || Precommit::start(&self.io, context.config, record, &self.output);
+            let start = || Precommit::start(&self.io, context.config, record);
             let precommit = self.precommit.get_or_insert_with(start);
             if let ControlFlow::Break(event) =
                 precommit.step(&self.io, context.config, record, attempt, &mut self.meter)
@@ -557,7 +548,7 @@ impl Job {
                 events.extend(moved);
                 if may_change {
                     let footprint = self.meter.footprint();
-                    self.monitor.shed_members(record, attempt, footprint, &self.pace, &self.output, context);
+                    self.monitor.shed_members(record, attempt, footprint, &self.pace, context);
                     let congestion = || self.monitor.congestion(attempt);
                     self.meter.show_holdup(self.holdup.explain(
                         self.io.now(),
@@ -606,8 +597,10 @@ impl Job {
         match step {
             Step::Nothing => None,
             Step::Evict(stragglers) => {
-                let timeout = context.config.failure_timeout;
-                self.monitor.evict_stragglers(&stragglers, record, attempt, &self.pace, timeout);
+                let eviction = |(rank, it)| (rank, format!("is {it:.1} times as slow as the others"));
+                let evictions = stragglers.into_iter().map(eviction).collect();
+                let verdict = Verdict { evictions, ..Verdict::default() };
+                self.monitor.evict_for_slowness(&verdict, record, attempt, &self.pace);
                 None
             }
             Step::Restart(reason) => {

@@ -84,3 +84,9 @@ impl Pace {
 fn mean((began, first): (Tick, u64), (ended, last): (Tick, u64)) -> Option<Duration> {
     (ended - began >= RECENT).then(|| (ended - began).div_f64((last - first) as f64))
 }
+
+/// Of two in the middle this takes the lower, so that of two members the slower stands out. Of no values it gives 0.
+pub(super) fn median(mut values: Vec<f64>) -> f64 {
+    let Some(index) = values.len().div_ceil(2).checked_sub(1) else { return 0.0 };
+    *values.select_nth_unstable_by(index, f64::total_cmp).1
+}

@@ -21,7 +21,7 @@ use super::pace::Pace;
 use super::staffing::{self, Prospects, Staffing, Vacancies};
 use super::status::Meter;
 use crate::Tick;
-use crate::io::Io;
+use crate::io::{Io, Streak};
 use crate::ledger::{JobEvent, JobRecord, Roster};
 use crate::scheduler::{Demand, Release};
 
@@ -90,7 +90,7 @@ pub(super) struct Succession {
     first_pause: Option<FirstPause>,
     /// When the job last had workers while it was paused.
     kept_workers_at: Tick,
-    outdated_since: Option<Tick>,
+    outdated: Streak,
 }
 
 impl Succession {
@@ -100,7 +100,7 @@ impl Succession {
             vacancies: Vacancies::default(),
             first_pause: None,
             kept_workers_at: io.now(),
-            outdated_since: None,
+            outdated: Streak::default(),
         }
     }
 
@@ -145,9 +145,8 @@ impl Succession {
     fn decide(&mut self, job: &mut Interrupted, context: &Context) -> Next {
         let (record, attempt, exclusions) = (job.record, &*job.attempt, job.monitor.exclusions());
         let prospects = Prospects { record, attempt, exclusions, footprint: job.meter.footprint(), context };
-        self.outdated_since = self.outdated_since.or(Some(self.io.now())).filter(|_| prospects.is_outdated());
         let grace = OUTDATED_TIMEOUTS * context.config.failure_timeout;
-        if self.outdated_since.is_some_and(|since| self.io.has_reached(since + grace)) {
+        if self.outdated.exceeds(&self.io, prospects.is_outdated(), grace) {
             return Next::Requeue;
         }
         let staffing = self.vacancies.fill(&self.io, &prospects, job.meter, job.pace);
@@ -167,12 +166,18 @@ impl Succession {
             return Next::Pause(Cause::Shortage(need.to_owned()));
         }
         let stored = stored_after(record, job.news).and_then(|id| record.name_of(id));
+        let unreadable = job.monitor.unreadable_checkpoint(record, attempt);
         let stake = |superstep| staffing::stake(&prospects, job.meter, job.pace, Some(superstep));
         let resume_from = match starts_over {
             true => stored,
             false => {
-                match job.durability.choose((record, attempt), (&roster, exclusions), stored, stake, context)
-                {
+                match job.durability.choose(
+                    (record, attempt),
+                    (&roster, exclusions),
+                    [stored, unreadable],
+                    stake,
+                    context,
+                ) {
                     Resumption::From(checkpoint) => checkpoint,
                     Resumption::Wait(need) => return Next::Wait(need),
                 }

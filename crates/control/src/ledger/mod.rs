@@ -121,6 +121,10 @@ pub struct Plan {
 }
 
 impl Plan {
+    pub fn first_superstep(&self) -> u64 {
+        self.resumed_name().map_or(0, |name| name.superstep)
+    }
+
     pub fn resumed_name(&self) -> Option<CheckpointName> {
         self.resume_from.as_ref().map(|(name, _)| *name)
     }
@@ -132,8 +136,8 @@ pub struct AttemptRecord {
     pub seats: Vec<Seat>,
     /// Why the attempt before this one ended.
     pub reason: Option<String>,
-    /// Set if a move began this attempt.
-    pub moved: Option<Moved>,
+    /// Whether a move began this attempt, even one that has turned into a rollback.
+    pub is_move: bool,
     /// How far the one before had come, and the names of its members that are not in this one.
     pub superstep_before: u64,
     pub lost: Vec<String>,
@@ -147,25 +151,6 @@ pub struct AttemptRecord {
     /// By all workers, in all attempts before this one.
     pub input_bytes_before: u64,
     pub phases_before: Phases,
-}
-
-/// What has become of a move.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Moved {
-    /// The attempt is to resume where the one before it stopped, at this superstep.
-    At(u64),
-    /// It has gone back to this superstep.
-    BackTo(u64),
-}
-
-impl AttemptRecord {
-    /// Gives the superstep at which the log expects this attempt to begin.
-    pub fn first_superstep(&self) -> u64 {
-        match self.moved {
-            Some(Moved::At(superstep) | Moved::BackTo(superstep)) => superstep,
-            None => self.plan.resumed_name().map_or(0, |name| name.superstep),
-        }
-    }
 }
 
 impl Ledger {
@@ -321,10 +306,8 @@ impl JobRecord {
 
     /// Gives the superstep at which a move began the present attempt, unless that has turned into a rollback.
     pub fn moved_at(&self) -> Option<u64> {
-        match self.attempt.as_ref()?.moved? {
-            Moved::At(superstep) => Some(superstep),
-            Moved::BackTo(_) => None,
-        }
+        let plan = &self.attempt.as_ref()?.plan;
+        (self.moves.last() == Some(&plan.attempt)).then(|| plan.first_superstep())
     }
 
     pub fn newest_checkpoint(&self) -> Option<CheckpointId> {
@@ -367,18 +350,17 @@ impl JobRecord {
             JobEvent::InputPinned(pinned) => self.input = SubmittedInput::Pinned(pinned),
             JobEvent::Started(start) => self.start = Some(start),
             JobEvent::Attempt { roster, reason, resume_from } => {
-                self.begin_attempt(roster, reason, None, resume_from, author)
+                self.begin_attempt(roster, reason, resume_from, author)
             }
             JobEvent::Move { roster, reason, superstep } => {
                 self.moves.push(self.next_attempt());
                 self.tally.status.moves += 1;
                 let stop = CheckpointId { attempt: self.last_attempt, superstep };
-                self.begin_attempt(roster, Some(reason), Some(Moved::At(superstep)), Some(stop), author);
+                self.begin_attempt(roster, Some(reason), Some(stop), author);
             }
-            JobEvent::MoveFailed { resumed_superstep } => {
+            JobEvent::MoveFailed { .. } => {
                 self.moves.pop();
                 let attempt = self.attempt_mut();
-                attempt.moved = Some(Moved::BackTo(resumed_superstep));
                 attempt.reason =
                     attempt.reason.take().map(|why| format!("a move failed, which was made as {why}"));
             }
@@ -438,7 +420,6 @@ impl JobRecord {
         &mut self,
         roster: Roster,
         reason: Option<String>,
-        moved: Option<Moved>,
         resume_from: Option<CheckpointId>,
         author: CoordinatorId,
     ) {
@@ -465,7 +446,7 @@ impl JobRecord {
             plan: Arc::new(plan),
             seats: roster.seats,
             reason,
-            moved,
+            is_move: self.moves.last() == Some(&self.last_attempt),
             paused_for: None,
             has_yielded: false,
             is_retracted: false,

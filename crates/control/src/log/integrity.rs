@@ -109,7 +109,7 @@ fn announced_length(beacons: &[Beacon]) -> u64 {
     beacons.iter().map(|beacon| beacon.log_length).max().unwrap_or(0)
 }
 
-async fn read_beacons(io: &Io, store_url: &str) -> Result<Vec<Beacon>, Error> {
+pub(crate) async fn read_beacons(io: &Io, store_url: &str) -> Result<Vec<Beacon>, Error> {
     let objects = io.store(store_url).list(Beacon::FOLDER).await?;
     let mut beacons = Vec::new();
     for get in Vec::from_iter(objects.iter().map(|object| find(io, store_url, &object.path))) {

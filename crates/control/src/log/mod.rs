@@ -25,6 +25,7 @@ use lockstep_protocol::LogEnd;
 use lockstep_store::{Bytes, Error};
 
 use self::integrity::Versions;
+pub(crate) use self::integrity::read_beacons;
 pub(crate) use self::layout::FOLDER;
 use self::layout::MOST_READS_AT_ONCE;
 pub use self::layout::path;
@@ -262,11 +263,7 @@ async fn outlast<T, F: Future<Output = Result<T, Error>>>(
     io: &Io,
     try_once: impl Fn() -> F,
 ) -> Result<T, Error> {
-    let as_passing = |error| match error {
-        Error::Corrupt(_) => error,
-        _ => Error::Unavailable(error.to_string()),
-    };
-    reread(|| io.persist(|| async { try_once().await.map_err(as_passing) })).await
+    reread(|| io.retry_unless(|error| matches!(error, Error::Corrupt(_)), &try_once)).await
 }
 
 /// Believes a fault in the log only when two readings in a row find the same, since one reading can be wrong by itself.
@@ -317,6 +314,8 @@ fn block_on<T: 'static>(io: &Io, task: Task<T>, perform: impl Fn(Vec<Operation>)
 
 /// The ledger of this cluster's store, as far as its first empty position.
 pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Error> {
+    // The listing makes an NFS client forget that it once found an entry absent.
+    io.store(store_url).list(FOLDER).await?;
     let mut ledger = Ledger::default();
     read_all(io, store_url, |link| ledger.extend(link.entries)).await?;
     Ok(ledger)
@@ -324,10 +323,8 @@ pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Erro
 
 /// Whether the store's log has this entry, and so all before it.
 pub(crate) async fn holds(io: &Io, store_url: &str, end: LogEnd) -> Result<bool, Error> {
-    match io.store(store_url).get(&path(end.length.saturating_sub(1))).await {
-        Err(Error::NotFound(_)) => Ok(false),
-        bytes => Ok(sealed::has_checksum(&bytes?, end.checksum)),
-    }
+    let found = integrity::find(io, store_url, &path(end.length.saturating_sub(1))).await?;
+    Ok(found.is_some_and(|bytes| sealed::has_checksum(&bytes, end.checksum)))
 }
 
 async fn read_all(io: &Io, store_url: &str, mut take: impl FnMut(Link)) -> Result<(), Error> {

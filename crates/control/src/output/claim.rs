@@ -13,7 +13,7 @@
 use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
-use lockstep_protocol::{Beacon, JobKey};
+use lockstep_protocol::JobKey;
 use lockstep_store::Error;
 use lockstep_store::outputs::{CLAIM_PREFIX, STAGING_PREFIX};
 
@@ -24,7 +24,7 @@ use super::uploads::{self, OpenUploads};
 use super::{Output, keys, lost_commit};
 use crate::Tick;
 use crate::io::Io;
-use crate::log::{self, read_ledger};
+use crate::log::{read_beacons, read_ledger};
 
 /// A standby takes its turn within this many failure timeouts.
 const STANDBY_TIMEOUTS: u32 = 12;
@@ -145,14 +145,7 @@ where
 }
 
 async fn has_standby(io: &Io, store_url: &str) -> bool {
-    let store = io.store(store_url);
-    for object in store.list(Beacon::FOLDER).await.unwrap_or_default() {
-        let beacon = store.get(&object.path).await.ok().and_then(|bytes| Beacon::decode(&bytes));
-        if beacon.is_some_and(|it| it.term.is_none() && !it.has_left) {
-            return true;
-        }
-    }
-    false
+    read_beacons(io, store_url).await.is_ok_and(|all| all.iter().any(|it| it.term.is_none() && !it.has_left))
 }
 
 /// Tries in the staging folder what the commit will need, so that no work is done for an output that cannot take it.
@@ -201,9 +194,7 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
     if uploads.is_empty() {
         return Ok(());
     }
-    // This job has no uploads until its start is in the log. The listing makes an NFS client forget that it
-    // once found that entry absent.
-    io.persist(|| io.store(&claim.store).list(log::FOLDER)).await?;
+    // This job has no uploads until its start is in the log.
     let ledger = io.persist(|| read_ledger(io, &claim.store)).await?;
     if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.start.is_none()) {
         return Err(Error::Refused(format!("another coordinator has started job {}", claim.job)));

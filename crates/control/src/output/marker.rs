@@ -19,7 +19,7 @@ use super::receipt;
 use super::retry::{LISTING_LAG, PATIENCE, outlast};
 use super::tenure::Tenure;
 use crate::fingerprint;
-use crate::io::Io;
+use crate::io::{Io, Streak};
 use crate::ledger::{Commit, Fingerprint, JobEvent};
 
 pub(crate) struct Marker<'a> {
@@ -41,7 +41,7 @@ impl<'a> Marker<'a> {
     pub async fn create(&self) -> Result<JobEvent, Setback> {
         let (io, output) = (self.io, &self.tenure.output);
         let publication = Publication::new(io, self.tenure, self.commit, Escape::default());
-        let (mut retries, mut failing_since, mut is_created) = (io.retries(), None, false);
+        let (mut retries, mut failures, mut is_created) = (io.retries(), Streak::default(), false);
         loop {
             let listing = publication.list(&output.name).await?;
             if let Some(marker) = listing.get(&output.path_of(SUCCESS)) {
@@ -67,9 +67,7 @@ impl<'a> Marker<'a> {
                 }
                 Err(error) => error,
             };
-            failing_since =
-                failing_since.or(Some(io.now())).filter(|_| !matches!(error, Error::Unavailable(_)));
-            if failing_since.is_some_and(|since| io.now() > since + PATIENCE) {
+            if failures.exceeds(io, !matches!(error, Error::Unavailable(_)), PATIENCE) {
                 return Err(output.incomplete(&error).into());
             }
             retries.after(&error).await;
@@ -92,13 +90,7 @@ impl<'a> Marker<'a> {
             };
             Ok::<_, Error>(self.may_be_own().await?.then(|| published(self.verified, &marker)))
         };
-        let mut retries = io.retries();
-        loop {
-            match look().await {
-                Ok(event) => return event,
-                Err(error) => retries.after(&error).await,
-            }
-        }
+        io.retry_unless(|_| false, look).await.ok()?
     }
 
     fn source(&self) -> String {

@@ -21,12 +21,12 @@ use lockstep_store::{Error, Object};
 use super::proof::{
     Listing, altered, by_path, has_content_of, is_altered, is_copy_of, unless_vanished, vanished,
 };
-use super::retry::{LISTING_LAG, MOST_COPIES_AT_ONCE, PATIENCE, bear, is_refusal, outlast};
+use super::retry::{LISTING_LAG, MOST_COPIES_AT_ONCE, PATIENCE, is_refusal, outlast};
 use super::tenure::Tenure;
 use super::{Output, published_name, receipt};
-use crate::io::{Io, Pending, Retries};
+use crate::fingerprint;
+use crate::io::{Io, Pending, Streak};
 use crate::ledger::{Commit, Fingerprint};
-use crate::{Tick, fingerprint};
 
 /// How long a job waits for a copy that has failed, and for an upload that is gone.
 const LOSS_PATIENCE: Duration = Duration::from_secs(20);
@@ -77,19 +77,6 @@ struct Copy<'a> {
     from: String,
     to: String,
     part: &'a Part,
-}
-
-/// What the tries of some copies have met so far.
-struct Failures<'a> {
-    retries: Retries<'a>,
-    refused_since: Option<Tick>,
-    spoilt_since: Option<Tick>,
-}
-
-impl Failures<'_> {
-    fn new(io: &Io) -> Failures<'_> {
-        Failures { retries: io.retries(), refused_since: None, spoilt_since: None }
-    }
 }
 
 /// Its steps give up only on proof that these files can never be a whole output, or after their [`PATIENCE`], since
@@ -228,49 +215,38 @@ impl<'a> Publication<'a> {
 
     /// A copy that an earlier try or leader made succeeds again, so only a plain success counts.
     async fn copy_all(&self, copies: &[Copy<'_>]) -> Result<(), Setback> {
-        let (mut copies, mut failures) = (Vec::from_iter(copies), Failures::new(self.io));
+        let (mut copies, mut retries) = (Vec::from_iter(copies), self.io.retries());
+        let (mut refusals, mut losses) = (Streak::default(), Streak::default());
         loop {
-            copies = self.copy_once(copies, &mut failures).await?;
-            if copies.is_empty() {
-                return Ok(());
+            let failed = self.unless_published(self.try_each(copies).await).await?;
+            self.escape.0.set(false);
+            let find = |fits: fn(&Error) -> bool| failed.iter().find(|(_, error)| fits(error));
+            let Some((_, error)) = find(is_refusal).or(failed.first()) else { return Ok(()) };
+            if let Some((copy, _)) = find(|it| matches!(it, Error::AlreadyExists(_))) {
+                self.check_not_late(&copy.to).await?;
+                return Err(self.output.intrusion(&copy.to).into());
             }
-        }
-    }
-
-    /// Gives the copies that have failed, once it is time to try them again.
-    async fn copy_once<'c>(
-        &self,
-        copies: Vec<&'c Copy<'c>>,
-        failures: &mut Failures<'_>,
-    ) -> Result<Vec<&'c Copy<'c>>, Setback> {
-        let Failures { retries, refused_since, spoilt_since } = failures;
-        let failed = self.unless_published(self.try_each(copies).await).await?;
-        self.escape.0.set(false);
-        let find = |fits: fn(&Error) -> bool| failed.iter().find(|(_, error)| fits(error));
-        let Some((_, error)) = find(is_refusal).or(failed.first()) else { return Ok(Vec::new()) };
-        if let Some((copy, _)) = find(|it| matches!(it, Error::AlreadyExists(_))) {
-            self.check_not_late(&copy.to).await?;
-            return Err(self.output.intrusion(&copy.to).into());
-        }
-        if find(|it| matches!(it, Error::NotFound(_))).is_some() {
-            let staged = self.list(&self.staging).await?;
-            if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains_key(&copy.from)) {
-                return Err(Setback::Loss(self.output.removed(&copy.from)));
+            if find(|it| matches!(it, Error::NotFound(_))).is_some() {
+                let staged = self.list(&self.staging).await?;
+                if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains_key(&copy.from)) {
+                    return Err(Setback::Loss(self.output.removed(&copy.from)));
+                }
+            } else if is_refusal(error) {
+                self.escape.0.set(self.survey().await?.is_empty());
             }
-        } else if is_refusal(error) {
-            self.escape.0.set(self.survey().await?.is_empty());
+            let loss = find(|it| matches!(it, Error::Corrupt(_))).map(|(_, loss)| (loss, LOSS_PATIENCE));
+            let loss =
+                loss.or(find(|it| matches!(it, Error::Changed(_))).map(|(_, doubt)| (doubt, PATIENCE)));
+            let is_lost = losses.exceeds(self.io, loss.is_some(), loss.map_or(PATIENCE, |(_, limit)| limit));
+            if let Some((loss, _)) = loss.filter(|_| is_lost) {
+                return Err(Setback::Loss(loss.clone()));
+            }
+            if refusals.exceeds(self.io, is_refusal(error), PATIENCE) {
+                return Err(self.output.incomplete(error).into());
+            }
+            retries.after(error).await;
+            copies = failed.into_iter().map(|(copy, _)| copy).collect();
         }
-        let loss = find(|it| matches!(it, Error::Corrupt(_))).map(|(_, loss)| (loss, LOSS_PATIENCE));
-        let loss = loss.or(find(|it| matches!(it, Error::Changed(_))).map(|(_, doubt)| (doubt, PATIENCE)));
-        *spoilt_since = spoilt_since.or(Some(self.io.now())).filter(|_| loss.is_some());
-        if let Some(((loss, patience), since)) = loss.zip(*spoilt_since)
-            && self.io.now() > since + patience
-        {
-            return Err(Setback::Loss(loss.clone()));
-        }
-        bear(self.io, self.output, error, refused_since)?;
-        retries.after(error).await;
-        Ok(failed.into_iter().map(|(copy, _)| copy).collect())
     }
 
     /// Leaves out the copies that were made before their sources were lost.

@@ -71,20 +71,21 @@ impl Receipt {
     /// they have been copied back from a backup.
     async fn vouches_for(&self, io: &Io, output: &Output, parts: &[&Object]) -> Result<bool, Error> {
         let (store, names) = (output.parent(io), || parts.iter().map(|part| part.path.as_str()));
-        let path = |name: &str| output.path_of(name);
+        let paths = Vec::from_iter(names().map(|name| output.path_of(name)));
         if digest(names().zip(parts.iter().map(|part| part.bytes))) != self.parts {
             return Ok(false);
         }
         if self.origins.is_some() {
-            let origins = ask_each(io, parts, |name| store.origin(&path(name))).await?;
+            let origins = io.ask_each(&paths, MOST_COPIES_AT_ONCE, |path| store.origin(path)).await;
+            let origins = Result::<Vec<_>, _>::from_iter(origins)?;
             if digest_if_complete(names().zip(origins)) == self.origins {
                 return Ok(true);
             }
         }
         let Some(expected) = self.checksums else { return Ok(self.origins.is_none()) };
         let read = || async {
-            let checksums = ask_each(io, parts, |name| store.checksum(&path(name))).await?;
-            Ok::<_, Error>(digest(names().zip(checksums)) == expected)
+            let checksums = io.ask_each(&paths, MOST_COPIES_AT_ONCE, |path| store.checksum(path)).await;
+            Ok::<_, Error>(digest(names().zip(Result::<Vec<_>, _>::from_iter(checksums)?)) == expected)
         };
         // One bad reading may be the reader's fault.
         Ok(read().await? || read().await?)
@@ -103,22 +104,11 @@ pub(crate) async fn find(
     is_retracting: bool,
     retracted_files: &BTreeSet<String>,
 ) -> Result<Option<(Receipt, Fingerprint)>, Error> {
-    let seen = match read(io, output).await {
+    let output = &match read(io, output).await {
         Err(Error::NotFound(_)) => return Ok(None),
         Err(outage) if outage.lacks_token() && is_left_by(io, output, key).await => output.by_name(),
         label => label.map(|_| output.clone())?,
     };
-    find_in(io, &seen, key, commit, is_retracting, retracted_files).await
-}
-
-async fn find_in(
-    io: &Io,
-    output: &Output,
-    key: JobKey,
-    commit: Option<Commit>,
-    is_retracting: bool,
-    retracted_files: &BTreeSet<String>,
-) -> Result<Option<(Receipt, Fingerprint)>, Error> {
     let (store, label) = (output.parent(io), io.persist(|| read(io, output)).await?);
     let Some((marker, receipt)) = label.filter(|(_, receipt)| receipt.key == key) else { return Ok(None) };
     // Such a marker has come late, and says nothing of the parts beside it.
@@ -163,22 +153,6 @@ async fn is_left_by(io: &Io, output: &Output, key: JobKey) -> bool {
 pub(super) async fn read(io: &Io, output: &Output) -> Result<Option<(String, Receipt)>, Error> {
     let label = output.parent(io).label(&output.path_of(SUCCESS)).await?;
     Ok(serde_json::from_slice(&label).ok())
-}
-
-async fn ask_each<T, F>(io: &Io, files: &[&Object], ask: impl Fn(&str) -> F) -> Result<Vec<T>, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    let mut answers = Vec::new();
-    for batch in files.chunks(MOST_COPIES_AT_ONCE) {
-        for (file, question) in Vec::from_iter(batch.iter().map(|file| (file, ask(&file.path)))) {
-            answers.push(match question.await {
-                Err(Error::Unavailable(_)) => io.persist(|| ask(&file.path)).await?,
-                answer => answer?,
-            });
-        }
-    }
-    Ok(answers)
 }
 
 fn digest<'a>(files: impl Iterator<Item = (&'a str, impl Display)>) -> u64 {

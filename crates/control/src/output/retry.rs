@@ -5,8 +5,7 @@ use std::time::Duration;
 use lockstep_store::Error;
 
 use super::Output;
-use crate::Tick;
-use crate::io::{Io, Pending};
+use crate::io::{Io, Pending, Streak};
 
 /// A copy takes a few round trips or more, and its coordinator a thread and a connection or two. S3 allows 3,500
 /// writes a second under one prefix.
@@ -20,34 +19,14 @@ pub(super) const LISTING_LAG: Duration = Duration::from_secs(2);
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15 * 60);
 
 /// Tries a step of a job that has its answer until it succeeds, or has been refused for too long.
-pub(super) async fn outlast<T, F>(
+pub(super) async fn outlast<T, F: Future<Output = Result<T, Error>>>(
     io: &Io,
     output: &Output,
-    mut try_once: impl FnMut() -> F,
-) -> Result<T, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    let (mut retries, mut refused_since) = (io.retries(), None);
-    loop {
-        match try_once().await {
-            Ok(result) => return Ok(result),
-            Err(error) => {
-                bear(io, output, &error, &mut refused_since)?;
-                retries.after(&error).await;
-            }
-        }
-    }
-}
-
-/// Fails once refusals have come without a break for too long.
-pub(super) fn bear(io: &Io, output: &Output, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
-    *since = since.or(Some(io.now())).filter(|_| is_refusal(error));
-    if since.is_some_and(|since| io.now() > since + PATIENCE) {
-        Err(output.incomplete(error))
-    } else {
-        Ok(())
-    }
+    try_once: impl FnMut() -> F,
+) -> F::Output {
+    let mut refusals = Streak::default();
+    let is_final = |error: &Error| refusals.exceeds(io, is_refusal(error), PATIENCE);
+    io.retry_unless(is_final, try_once).await.map_err(|error| output.incomplete(&error))
 }
 
 pub(super) fn is_refusal(error: &Error) -> bool {

@@ -108,39 +108,23 @@ pub(super) async fn check_unrivalled(io: &Io, output: &Output, key: JobKey) -> R
 /// published its marker, so looking for the claims first cannot miss both.
 pub(super) async fn check_not_nested(io: &Io, output: &Output) -> Result<(), Error> {
     let outers = output.outer_folders();
-    for (outer, names) in outers.iter().zip(ask_each(io, &outers, |outer| outer.companions(io)).await?) {
+    // Our rights often end somewhere above the output, which is no error.
+    for (outer, names) in outers.iter().zip(io.ask_each(&outers, usize::MAX, |it| it.companions(io)).await) {
         // These folders may be strangers', so nothing is deleted there, and all their claims share one deadline.
         let deadline = io.now() + CLAIMANT_PATIENCE;
-        for key in keys(&names.unwrap_or_default(), CLAIM_PREFIX) {
+        for key in keys(&if_readable(names)?.unwrap_or_default(), CLAIM_PREFIX) {
             if let Liveness::Live(rival) = judge(io, outer, key, deadline).await? {
                 return Err(rival.refusal(output, outer));
             }
         }
     }
     let get_marker = |outer: &Output| outer.parent(io).peek(&outer.path_of(SUCCESS), 0);
-    match outers.iter().zip(ask_each(io, &outers, get_marker).await?).find(|(_, marker)| marker.is_some()) {
-        Some((outer, _)) => Err(inside_finished(&format!("the output {}", output.url), &outer.url)),
-        None => Ok(()),
-    }
-}
-
-/// Asks about all the folders at once. Our rights often end somewhere above the output, which is no error.
-async fn ask_each<T, F>(
-    io: &Io,
-    folders: &[Output],
-    ask: impl Fn(&Output) -> F,
-) -> Result<Vec<Option<T>>, Error>
-where
-    F: Future<Output = Result<T, Error>>,
-{
-    io.persist(|| async {
-        let mut answers = Vec::new();
-        for question in Vec::from_iter(folders.iter().map(&ask)) {
-            answers.push(if_readable(question.await));
+    for (outer, marker) in outers.iter().zip(io.ask_each(&outers, usize::MAX, get_marker).await) {
+        if if_readable(marker)?.is_some() {
+            return Err(inside_finished(&format!("the output {}", output.url), &outer.url));
         }
-        answers.into_iter().collect()
-    })
-    .await
+    }
+    Ok(())
 }
 
 /// The live claim with the lowest key, other than our own. Stale ones on the way are broken.

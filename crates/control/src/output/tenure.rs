@@ -13,7 +13,7 @@ use super::{Output, receipt};
 use crate::config::Config;
 use crate::io::Io;
 use crate::ledger::{Fingerprint, JobRecord};
-use crate::log::{self, read_ledger};
+use crate::log::read_ledger;
 
 const STAGING_RECHECK: Duration = Duration::from_secs(2);
 
@@ -28,9 +28,9 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
-    pub fn of(config: &Config, record: &JobRecord, output: &Output) -> Tenure {
+    pub fn of(config: &Config, record: &JobRecord) -> Tenure {
         Tenure {
-            output: output.clone(),
+            output: Output::of(record),
             key: record.key,
             claim: Claim::new(config, record),
             input: record.started().input,
@@ -87,8 +87,6 @@ impl Tenure {
         let Tenure { output, key, claim, .. } = self;
         check_unrivalled(io, output, *key).await?;
         check_not_nested(io, output).await?;
-        // The listing makes an NFS client forget that it once found an entry absent.
-        io.store(&claim.store).list(log::FOLDER).await?;
         let ledger = read_ledger(io, &claim.store).await?;
         if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == *key && job.may_compute()) {
             return Err(Error::Unavailable(format!("another coordinator has ended job {}", claim.job)));

@@ -81,7 +81,6 @@ impl Post {
         Work {
             attempt_age: self.io.clock().real - self.attempt_began,
             executor_silence: self.executor.as_ref().map_or(Duration::ZERO, |it| self.io.now() - it.heard_at),
-            has_lost_executor: self.executor.is_none(),
             ..self.work.clone()
         }
     }

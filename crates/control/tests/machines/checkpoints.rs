@@ -1,9 +1,7 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{
-    Engine, JobSpec, JobState, Phase, Rank, Reply, Request, SavedFile, Series, Span, Trouble,
-};
+use lockstep_protocol::{Engine, JobSpec, JobState, Phase, Rank, Reply, Request, Series, Span, Trouble};
 use lockstep_store::Object;
 
 use crate::world::*;
@@ -57,10 +55,11 @@ fn a_member_is_told_only_of_the_files_that_hold_its_partitions() {
     world.kill_worker(1);
     world.run(MOMENT);
     let plan = world.executor(2).plan.clone().unwrap();
-    let ranks = |files: &[SavedFile]| {
-        Vec::from_iter(files.iter().map(|it| it.path.rsplit('-').next().unwrap()[..1].to_owned()))
+    let ranks = |paths: Vec<String>| {
+        Vec::from_iter(paths.iter().map(|it| it.rsplit('-').next().unwrap()[..1].to_owned()))
     };
-    assert_eq!([ranks(&plan.graph), ranks(&plan.restore.as_ref().unwrap().files)], [["1", "2"]; 2]);
+    let graph = plan.graph.iter().map(|it| it.path.clone()).collect();
+    assert_eq!([graph, stored_segments(&plan)].map(ranks), [["1", "2"]; 2]);
     assert_eq!(plan.resume_from.as_ref().unwrap().segments.len(), 2);
 }
 
@@ -131,7 +130,7 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
 
 /// The worker complains of a file of the checkpoint that it is to restore. This gives the file's URL.
 fn call_corrupt(world: &mut World, worker: usize) -> String {
-    let url = format!("/store/{}", world.plan().restore.unwrap().files[0].path);
+    let url = format!("/store/{}", stored_segments(&world.plan())[0]);
     world.complain(worker, Trouble::CheckpointDamaged(format!("{url} is corrupt: bad checksum")));
     url
 }
@@ -280,7 +279,7 @@ fn a_pipe_in_the_place_of_a_checkpoint_file_costs_that_checkpoint_and_no_worker(
     world.complain(0, Trouble::CheckpointMissing("it is not a regular file".into()));
     world.run(2 * TIMEOUT);
     world.assert_job(JobState::Running, 3, "");
-    assert_eq!(world.plan().restore, None);
+    assert!(stored_segments(&world.plan()).is_empty());
 }
 
 #[test]
@@ -360,10 +359,8 @@ fn a_job_resumes_from_a_checkpoint_in_the_store_although_no_graph_is_saved() {
     world.kill_worker(1);
     world.run(MOMENT);
     let plan = world.plan();
-    assert_eq!(
-        (plan.attempt.0, plan.restore.map(|it| it.id.superstep), plan.graph),
-        (2, Some(7), Vec::new())
-    );
+    assert!(!stored_segments(&plan).is_empty());
+    assert_eq!((plan.attempt.0, world.resumed_superstep(), plan.graph), (2, Some(7), Vec::new()));
 }
 
 #[test]

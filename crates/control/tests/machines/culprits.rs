@@ -346,7 +346,7 @@ fn a_job_that_has_a_checkpoint_outlasts_a_refusal_of_all_workers_but_not_for_eve
                 if is_mended {
                     world.run(9 * TIMEOUT);
                     assert_eq!(world.status().state, Running);
-                    assert_eq!(world.plan().restore.is_some(), is_stored);
+                    assert_eq!(!stored_segments(&world.plan()).is_empty(), is_stored);
                 } else {
                     keep_complaining(&mut world, &all, refusal(), 100);
                     let status = world.status();

@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use lockstep_net::Routes;
 use lockstep_protocol::{
-    AttemptPlan, Checkpoint, Exchange, PartitionId, Rank, ResumeFrom, SavedFile, SegmentToRead, Sources,
-    WorkerInfo,
+    AttemptPlan, Exchange, PartitionId, Rank, ResumeFrom, SavedFile, SegmentToRead, Sources, WorkerInfo,
 };
 
 use crate::ledger::{Plan, Seat};
@@ -17,7 +16,6 @@ pub(super) struct Briefing {
     pub routes: Routes,
     pub machines: Arc<[u32]>,
     graph: Readers,
-    checkpoint: Readers,
     /// Where the workers have each segment of the checkpoint to resume from. This is empty until the leader has looked.
     pub sources: Vec<Sources>,
 }
@@ -25,12 +23,10 @@ pub(super) struct Briefing {
 impl Briefing {
     pub fn new(plan: Arc<Plan>, seats: &[Seat], edges: u64, exchange: Option<Exchange>) -> Briefing {
         let (members, machines) = (seats.len(), number_machines(seats.iter().map(|seat| &seat.worker)));
-        let checkpoint_files = plan.restore.as_ref().map_or(&[][..], |checkpoint| &checkpoint.files);
         Briefing {
             routes: Routes::choose(machines.clone(), edges, exchange),
             machines,
             graph: Readers::of(&plan.graph, &plan.owners, members),
-            checkpoint: Readers::of(checkpoint_files, &plan.owners, members),
             sources: Vec::new(),
             plan,
         }
@@ -61,10 +57,6 @@ impl Briefing {
 
     pub fn plan_for(&self, rank: Rank, seats: &[Seat]) -> AttemptPlan {
         let with_address = |peer: Rank| (peer, seats[peer.index()].worker.address.clone());
-        let own_part = |whole: &Checkpoint| Checkpoint {
-            id: whole.id,
-            files: self.checkpoint.files_for(rank, &whole.files),
-        };
         AttemptPlan {
             attempt: self.plan.attempt,
             author: self.plan.author,
@@ -74,7 +66,6 @@ impl Briefing {
             addresses: self.routes.neighbours(rank).map(with_address).collect(),
             owners: self.plan.owners.clone(),
             graph: self.graph.files_for(rank, &self.plan.graph),
-            restore: self.plan.restore.as_ref().map(own_part),
             resume_from: self.resume_from(rank),
         }
     }

@@ -83,13 +83,7 @@ struct Heard {
 
 impl LiveAttempt {
     /// An attempt is inherited if another leader began it.
-    pub(super) fn new(
-        io: &Io,
-        config: &Config,
-        record: &JobRecord,
-        output: &Output,
-        is_inherited: bool,
-    ) -> Self {
+    pub(super) fn new(io: &Io, config: &Config, record: &JobRecord, is_inherited: bool) -> Self {
         let (Some(start), Some(logged)) = (&record.start, &record.attempt) else {
             panic!("job {} has no attempt", record.id)
         };
@@ -100,7 +94,7 @@ impl LiveAttempt {
             folder: record.folder(),
             listing: start.listing.clone(),
             prepared: start.prepared,
-            staging_url: output.staging_url(record.key),
+            staging_url: Output::of(record).staging_url(record.key),
             partitions: start.partitions,
             failure_timeout: config.failure_timeout,
         };
@@ -377,6 +371,11 @@ impl LiveAttempt {
         self.dismissed.contains(&self.worker(rank).incarnation)
     }
 
+    /// Returns the time at which so many failure timeouts will have passed.
+    pub(super) fn after_timeouts(&self, count: u32) -> Tick {
+        self.io.now() + self.setup.failure_timeout * count
+    }
+
     pub(super) fn known_since(&self) -> Tick {
         self.known_since
     }
@@ -531,11 +530,6 @@ impl LiveAttempt {
         self.complaints_of_damage()
             .filter_map(|(_, file)| file)
             .find(|(_, path)| !self.second_opinions.contains_key(*path))
-    }
-
-    /// The superstep at which this attempt begins.
-    pub(super) fn first_superstep(&self) -> u64 {
-        self.plan().resumed_name().map_or(0, |name| name.superstep)
     }
 
     /// Gives the member that keeps a copy of each of this one's partitions, in their order.

@@ -85,15 +85,7 @@ pub(crate) async fn look(io: Io, store_url: String, paths: Vec<String>) -> Findi
         listed.extend(files.map(|it| it.path));
     }
     let (listed, unlisted): (Vec<_>, Vec<_>) = paths.into_iter().partition(|path| listed.contains(path));
-    let mut findings = Findings::from_iter(listed.into_iter().map(|path| (path, true)));
-    for batch in unlisted.chunks(MOST_READS_AT_ONCE) {
-        for (path, head) in Vec::from_iter(batch.iter().map(|path| (path, store.head(path)))) {
-            let head = match head.await {
-                Err(Error::Unavailable(_)) => io.persist(|| store.head(path)).await,
-                head => head,
-            };
-            findings.push((path.clone(), !matches!(head, Err(Error::NotFound(_)))));
-        }
-    }
-    findings
+    let heads = io.ask_each(&unlisted, MOST_READS_AT_ONCE, |path| store.head(path)).await;
+    let are_there = heads.iter().map(|head| !matches!(head, Err(Error::NotFound(_))));
+    listed.into_iter().map(|path| (path, true)).chain(unlisted.into_iter().zip(are_there)).collect()
 }

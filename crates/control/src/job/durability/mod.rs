@@ -22,7 +22,7 @@ mod retention;
 mod second_opinion;
 mod upload;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_checkpoint::Census;
@@ -51,9 +51,6 @@ use crate::periods::review_gap;
 /// heard all workers, it cannot tell which checkpoint an earlier leader has protected.
 const TAKEOVER_TIMEOUTS: u32 = 4;
 
-/// A checkpoint is passed over once so many attempts could not read it from workers that report it.
-const MOST_FAILED_READS: u32 = 3;
-
 /// Where the next attempt resumes.
 pub(super) enum Resumption {
     /// `None` is superstep 0.
@@ -77,7 +74,6 @@ pub(super) struct Durability {
     last_local: Option<CheckpointName>,
     /// The checkpoints that entries on their way to the log may name.
     proposed: BTreeSet<Option<CheckpointName>>,
-    failed_reads: BTreeMap<CheckpointName, u32>,
     retention: Retention,
     protection: Protection,
     uploader: Uploader,
@@ -100,7 +96,6 @@ impl Durability {
             last_protected: None,
             last_local: None,
             proposed: BTreeSet::new(),
-            failed_reads: BTreeMap::new(),
             retention: Retention::default(),
             protection: Protection::default(),
             uploader: Uploader::default(),
@@ -142,13 +137,9 @@ impl Durability {
 
     pub fn begin_attempt(&mut self, record: &JobRecord, over: Option<&LiveAttempt>) {
         let logged = record.attempt.as_ref().expect("the job has an attempt");
-        if logged.moved.is_none() {
-            self.hurry.roll_back(logged.first_superstep());
+        if !logged.is_move {
+            self.hurry.roll_back(logged.plan.first_superstep());
         }
-        if let Some(name) = over.and_then(unreadable_checkpoint) {
-            *self.failed_reads.entry(name).or_default() += 1;
-        }
-        self.failed_reads.retain(|&name, _| Some(name) == logged.plan.resumed_name());
         self.last_protected.take_if(|(name, _)| record.ancestor_of(*name).is_none());
         self.last_local = logged.plan.resumed_name().filter(|_| over.is_some());
         (self.proposed, self.absentees, self.is_finished) = Default::default();
@@ -381,12 +372,13 @@ impl Durability {
     }
 
     /// Chooses the newest checkpoint of the job's lineage that the members of `roster` can read. `stored` is the store's
-    /// newest once the entry is logged, and `stake` gives the time that it takes to redo the work since a superstep.
+    /// newest once the entry is logged, and `unreadable` is one to pass over.
+    /// `stake` gives the time that it takes to redo the work since a superstep.
     pub fn choose(
         &mut self,
         (record, attempt): (&JobRecord, &LiveAttempt),
         (roster, exclusions): (&Roster, &Exclusions),
-        stored: Option<CheckpointName>,
+        [stored, unreadable]: [Option<CheckpointName>; 2],
         stake: impl Fn(u64) -> Duration,
         context: &Context,
     ) -> Resumption {
@@ -394,10 +386,7 @@ impl Durability {
         let role_of =
             |it: &_| if exclusions.is_cut_off(it) && !is_seated(it) { Role::Excluded } else { Role::Source };
         let catalogue = Catalogue::new(record, context.membership, role_of);
-        let is_passed_over = |name| {
-            let failed_reads = self.failed_reads.get(&name).unwrap_or(&0);
-            unreadable_checkpoint(attempt) == Some(name) && failed_reads + 1 >= MOST_FAILED_READS
-        };
+        let is_passed_over = |name| unreadable == Some(name);
         let mut candidates = self.unreleased(&catalogue).into_iter().filter(|&name| !is_passed_over(name));
         let on_workers = candidates.rfind(|&name| catalogue.is_readable(name));
         let choice = on_workers.max(stored);
@@ -454,11 +443,6 @@ impl Durability {
         self.is_waiting = true;
         Resumption::Wait(wait)
     }
-}
-
-/// Returns the checkpoint that the attempt was to resume from, if a member could not get it from the workers.
-fn unreadable_checkpoint(attempt: &LiveAttempt) -> Option<CheckpointName> {
-    attempt.failed_readers().next().and(attempt.plan().resumed_name())
 }
 
 /// Returns how far an attempt came, by what its members had noted on their disks before they were restarted.

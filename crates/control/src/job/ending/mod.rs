@@ -17,14 +17,14 @@ mod recognition;
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobKey, JobState, SubmissionKey};
+use lockstep_protocol::JobState;
 use lockstep_store::Error;
 
 pub(super) use self::precommit::Precommit;
 pub(super) use self::recognition::Recognition;
 use super::status::Meter;
 use crate::Tick;
-use crate::io::{Io, Task};
+use crate::io::{Io, Streak, Task};
 use crate::job::context::Context;
 use crate::ledger::{JobEvent, JobRecord, Stage};
 use crate::output::marker::Marker;
@@ -70,7 +70,6 @@ impl Ending {
     pub fn step(
         &mut self,
         io: &Io,
-        output: &Output,
         record: &JobRecord,
         is_cancelled: bool,
         context: &Context,
@@ -89,7 +88,7 @@ impl Ending {
             let may_replace_marker = self.markers.len() < MOST_COMMITS as usize;
             self.publication.take_if(|(stage, _)| *stage != record.stage);
             let (_, publication) = self.publication.get_or_insert_with(|| {
-                let tenure = Tenure::of(context.config, record, output);
+                let tenure = Tenure::of(context.config, record);
                 (
                     record.stage.clone(),
                     start_publishing(io, tenure, record, self.escape.clone(), may_replace_marker),
@@ -110,7 +109,7 @@ impl Ending {
 
         let was_committed = record.commit.is_some();
         if was_committed && matches!(record.stage, Stage::Stopping { state: JobState::Cancelled, .. }) {
-            let start = || Task::start(io, |io| publication::withdraw(io, output.clone(), record.key));
+            let start = || Task::start(io, |io| publication::withdraw(io, Output::of(record), record.key));
             let withdrawal = self.withdrawal.get_or_insert_with(start);
             let outcome = withdrawal.poll().cloned();
             meter.obstruct(withdrawal.obstacle());
@@ -125,10 +124,7 @@ impl Ending {
         {
             return None;
         }
-        let start = || {
-            Task::start(io, |io| release(io, output.clone(), (record.key, record.submission), was_committed))
-        };
-        let release = self.release.get_or_insert_with(start);
+        let release = self.release.get_or_insert_with(|| release(io, record));
         let is_over =
             release.poll().is_some() || (!was_committed && io.has_reached(since + RELEASE_PATIENCE));
         meter.obstruct(release.obstacle());
@@ -189,12 +185,15 @@ fn start_publishing(
 }
 
 /// An output that refuses us may be the very reason why an uncommitted job fails.
-async fn release(io: Io, output: Output, (key, submission): (JobKey, SubmissionKey), was_committed: bool) {
-    let (mut retries, mut deadline) = (io.retries(), None);
-    while let Err(error) = claim::release(&io, &output, key, Some(submission)).await {
-        if !was_committed || io.now() > *deadline.get_or_insert(io.now() + REFUSAL_PATIENCE) {
-            return tracing::warn!("leaving the claim on the output behind: {error}");
+fn release(io: &Io, record: &JobRecord) -> Task<()> {
+    let (output, was_committed) = (Output::of(record), record.commit.is_some());
+    let (key, submission) = (record.key, Some(record.submission));
+    Task::start(io, |io| async move {
+        let mut refusals = Streak::default();
+        let is_final = |_: &Error| !was_committed || refusals.exceeds(&io, true, REFUSAL_PATIENCE);
+        if let Err(error) = io.retry_unless(is_final, || claim::release(&io, &output, key, submission)).await
+        {
+            tracing::warn!("leaving the claim on the output behind: {error}");
         }
-        retries.after(&error).await;
-    }
+    })
 }

@@ -11,14 +11,12 @@ use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
 use crate::job::status::Meter;
 use crate::ledger::{Commit, JobEvent, JobRecord};
-use crate::output::Output;
 use crate::output::commit::{self, Flaw};
 use crate::output::receipt::Receipt;
 use crate::output::tenure::Tenure;
 
 /// What must hold before the commit is logged. The folder is checked while members write their parts.
 pub(crate) struct Precommit {
-    output: Output,
     keeper: Task<Error>,
     /// It gives a commit that the log has lost, if that has begun to fill the folder.
     folder: Task<Result<Option<Commit>, Error>>,
@@ -27,12 +25,11 @@ pub(crate) struct Precommit {
 }
 
 impl Precommit {
-    pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Precommit {
+    pub fn start(io: &Io, config: &Config, record: &JobRecord) -> Precommit {
         Precommit {
-            output: output.clone(),
-            keeper: Task::start(io, |io| Tenure::of(config, record, output).keep(io)),
+            keeper: Task::start(io, |io| Tenure::of(config, record).keep(io)),
             staging: None,
-            folder: Task::start(io, |io| commit::check_still_free(io, Tenure::of(config, record, output))),
+            folder: Task::start(io, |io| commit::check_still_free(io, Tenure::of(config, record))),
             input: None,
         }
     }
@@ -86,9 +83,7 @@ impl Precommit {
         }
         let staging = self.staging.get_or_insert_with(|| {
             let receipt = Receipt::new(record, &parts, meter.counters());
-            Task::start(io, |io| {
-                commit::prepare(io, Tenure::of(config, record, &self.output), receipt, parts)
-            })
+            Task::start(io, |io| commit::prepare(io, Tenure::of(config, record), receipt, parts))
         });
         let event = match staging.poll().cloned() {
             None => {
@@ -98,7 +93,7 @@ impl Precommit {
             Some(Err(error)) => Some(JobEvent::failure(error.to_string())),
             Some(Ok(Ok(commit))) => is_input_checked.then_some(JobEvent::Committed(commit)),
             Some(Ok(Err(Flaw::NoMarker))) => {
-                *self = Precommit::start(io, config, record, &self.output);
+                *self = Precommit::start(io, config, record);
                 None
             }
             Some(Ok(Err(Flaw::Part(path, why)))) => {

@@ -6,7 +6,7 @@ use lockstep_protocol::JobState;
 use lockstep_store::{Error, Object};
 
 use crate::Tick;
-use crate::io::{Io, Task};
+use crate::io::{Io, Streak, Task};
 use crate::job::status::Meter;
 use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Stage};
 use crate::output::receipt::{self, Receipt};
@@ -18,18 +18,17 @@ const RECEIPT_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Recognition {
     io: Io,
-    output: Output,
     search: Option<Search>,
     earlier_end: Task<Object>,
 }
 
 impl Recognition {
-    pub fn new(io: &Io, record: &JobRecord, output: &Output, is_inherited: bool) -> Recognition {
+    pub fn new(io: &Io, record: &JobRecord, is_inherited: bool) -> Recognition {
+        let watch = |io| receipt::watch_for_earlier_end(io, Output::of(record), record.key);
         Recognition {
             io: io.clone(),
-            output: output.clone(),
-            search: is_inherited.then(|| Search::start(io, record, output, Suspicion::LostEntries)),
-            earlier_end: Task::start(io, |io| receipt::watch_for_earlier_end(io, output.clone(), record.key)),
+            search: is_inherited.then(|| Search::start(io, record, Suspicion::LostEntries)),
+            earlier_end: Task::start(io, watch),
         }
     }
 
@@ -51,7 +50,7 @@ impl Recognition {
             }
             (Some(_), _) => {
                 (*events, is_refused_its_output) =
-                    (vec![JobEvent::failure(self.output.holds_a_result().to_string())], true)
+                    (vec![JobEvent::failure(Output::of(record).holds_a_result().to_string())], true)
             }
             (None, _) => {}
         }
@@ -59,10 +58,10 @@ impl Recognition {
             && ends_in_failure(events)
             && (record.commit.is_some() || is_refused_its_output)
         {
-            self.search = Some(Search::start(&self.io, record, &self.output, Suspicion::Copy));
+            self.search = Some(Search::start(&self.io, record, Suspicion::Copy));
         }
         if let Some(search) = &mut self.search {
-            search.overrule(&self.io, record, &self.output, events, meter);
+            search.overrule(&self.io, record, events, meter);
         }
     }
 }
@@ -86,29 +85,21 @@ enum Suspicion {
 }
 
 impl Search {
-    fn start(io: &Io, record: &JobRecord, output: &Output, suspicion: Suspicion) -> Search {
+    fn start(io: &Io, record: &JobRecord, suspicion: Suspicion) -> Search {
         let input = record.start.as_ref().map(|start| start.input);
         let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
         let (commit, is_retracting) = premise.clone();
-        let (output, key, retracted) = (output.clone(), record.key, record.retracted_files.clone());
+        let (output, key, retracted) = (Output::of(record), record.key, record.retracted_files.clone());
         let search = Task::start(io, |io| async move {
-            let (mut retries, mut refused_since) = (io.retries(), None);
-            loop {
-                let find = receipt::find(&io, &output, key, commit.clone(), is_retracting, &retracted);
-                let error = match find.await {
-                    Ok(found) => {
-                        return found.filter(|(it, _)| suspicion != Suspicion::Copy || it.input == input);
-                    }
-                    Err(error) => error,
-                };
-                let is_outage = matches!(error, Error::Unavailable(_));
-                refused_since = refused_since.or(Some(io.now())).filter(|_| !is_outage);
-                let is_final = |since| suspicion == Suspicion::Copy || io.now() > since + RECEIPT_PATIENCE;
-                if refused_since.is_some_and(is_final) {
-                    return None;
-                }
-                retries.after(&error).await;
-            }
+            let mut refusals = Streak::default();
+            let is_final = |error: &Error| {
+                let is_refusal = !matches!(error, Error::Unavailable(_));
+                refusals.exceeds(&io, is_refusal, RECEIPT_PATIENCE)
+                    || (is_refusal && suspicion == Suspicion::Copy)
+            };
+            let find = || receipt::find(&io, &output, key, commit.clone(), is_retracting, &retracted);
+            let found = io.retry_unless(is_final, find).await.ok()?;
+            found.filter(|(it, _)| suspicion != Suspicion::Copy || it.input == input)
         });
         let failing_since = (suspicion == Suspicion::Copy).then(|| io.now());
         Search { search, premise, failing_since }
@@ -123,17 +114,10 @@ impl Search {
 
     /// Such a job finds its folder taken, or its input gone. So its failure waits for a search that begins after it,
     /// since an earlier one may have been refused, or have looked into a bare mount point.
-    fn overrule(
-        &mut self,
-        io: &Io,
-        record: &JobRecord,
-        output: &Output,
-        events: &mut Vec<JobEvent>,
-        meter: &mut Meter,
-    ) {
+    fn overrule(&mut self, io: &Io, record: &JobRecord, events: &mut Vec<JobEvent>, meter: &mut Meter) {
         let fails = ends_in_failure(events);
         if fails && self.failing_since.is_none() && !matches!(self.search.poll(), Some(Some(_))) {
-            *self = Search::start(io, record, output, Suspicion::LostEntries);
+            *self = Search::start(io, record, Suspicion::LostEntries);
         }
         // A checkup has a time limit to keep.
         let patience = if record.spec.checkup.is_some() { RECEIPT_PATIENCE } else { PATIENCE };

@@ -1,4 +1,4 @@
-//! Whether a member's trouble is the fault of its worker, or of the job.
+//! Whether a member's trouble is the fault of its worker, or of the job and its files.
 //!
 //! One rule covers every [`Kind`] of trouble. The worker is blamed, and its partitions go elsewhere: it is excluded for a
 //! time, or it changes ranks with another member if the job cannot spare it. The job is blamed only if the trouble has
@@ -8,28 +8,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{PartitionId, Rank, WorkerInfo};
+use lockstep_protocol::{Attempt, PartitionId, Rank, WorkerInfo};
 
-use super::verdict::Eviction;
+use super::verdict::{Eviction, Verdict};
+use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
-use crate::job::staffing::Prospects;
+use crate::job::staffing::{Crowding, Prospects};
 use crate::ledger::{JobRecord, Tally};
 
 /// Two sites may have the same fault, so trouble has followed the job only at a third, unless they are all that it has.
 const LEAST_SITES: usize = 3;
 
 /// A job that cannot do without a faulty site tries it this often before it may give up.
-const MOST_RETRIES: u32 = 8;
+const MOST_RETRIES: usize = 8;
 
 /// A program's own crash is to fail its job within so many attempts.
-const MOST_CRASHES: u32 = 3;
+const MOST_CRASHES: usize = 3;
 
 /// However little it has worked, a job with a checkpoint in the store waits this long for a general refusal to pass.
 pub(super) const LEAST_REFUSAL_SECONDS: f64 = 90.0;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
-    /// An executor has died or failed a check. The first may be chance, so it takes two to convict a worker.
+    /// An executor has died or failed a check.
     Breakdown,
     /// The program has crashed in a way that a machine can cause, so the other workers there are excluded too.
     Crash,
@@ -37,14 +38,30 @@ pub(super) enum Kind {
     Refusal,
     /// The job's messages have filled a scratch disk.
     Overflow,
+    /// An input file is not the one that was listed.
+    ChangedInput,
+    /// An input file has failed its checksum.
+    DamagedInput,
+    /// A member has called a stored file corrupt that the leader finds sound. The leader's cache may hide real damage.
+    Misread,
+    /// A member could not read the checkpoint from the workers.
+    FailedRead,
+    /// A member has long waited for storage that answers the leader.
+    Stall,
 }
 
 impl Kind {
+    /// Whether a worker is convicted only by a second attempt with this trouble.
+    fn may_be_chance(self) -> bool {
+        matches!(self, Kind::Breakdown | Kind::FailedRead)
+    }
+
     /// The job is not blamed before so many attempts have ended this way.
-    fn least_attempts(self) -> u32 {
+    fn least_attempts(self) -> usize {
         match self {
-            Kind::Crash | Kind::Refusal => 1,
-            Kind::Overflow => 3,
+            Kind::Crash | Kind::Refusal | Kind::ChangedInput => 1,
+            Kind::DamagedInput => 2,
+            Kind::Overflow | Kind::Misread | Kind::FailedRead | Kind::Stall => 3,
             Kind::Breakdown => 5,
         }
     }
@@ -52,27 +69,19 @@ impl Kind {
     /// Trouble at so many sites has followed the job, however many are left. Machines often lose a mount or fill up together.
     fn most_sites(self) -> usize {
         match self {
-            Kind::Breakdown | Kind::Crash => LEAST_SITES,
+            Kind::ChangedInput | Kind::DamagedInput => 2,
             Kind::Refusal | Kind::Overflow => 8,
+            _ => LEAST_SITES,
         }
     }
 }
 
-pub(super) enum Ruling {
-    /// The job goes on, without these members. There may be none.
-    Evict(Vec<Eviction>),
-    /// Each of these pairs of members changes ranks.
-    Swap(Vec<[Rank; 2]>),
-    /// The job must fail, after so many attempts.
-    Fail(u32),
-}
-
 /// The workers that have had one kind of trouble since the job last advanced.
-#[derive(Default)]
 pub(super) struct Blame {
+    kind: Kind,
     /// By name.
     suspects: BTreeMap<String, Suspect>,
-    attempts: u32,
+    attempts: BTreeSet<Attempt>,
     /// The job's seconds of recovery at which trouble that might have passed is taken to last.
     gives_up_at: Option<f64>,
     /// The partitions that have been on the machine of every crash. The program may crash on one of them anywhere.
@@ -81,6 +90,7 @@ pub(super) struct Blame {
 
 struct Suspect {
     worker: WorkerInfo,
+    since: Attempt,
     is_convicted: bool,
     has_swapped: bool,
 }
@@ -97,27 +107,48 @@ enum Extent {
 }
 
 impl Blame {
+    pub fn new(kind: Kind) -> Blame {
+        let (suspects, attempts) = Default::default();
+        Blame { kind, suspects, attempts, gives_up_at: None, suspect_partitions: None }
+    }
+
+    /// Whether the trouble has recurred in so many attempts before this one that the workers are no longer to blame.
+    pub fn has_recurred_before(&self, attempt: Attempt) -> bool {
+        self.attempts.range(..attempt).count() >= self.kind.least_attempts()
+    }
+
+    /// Whether the trouble has been confirmed by enough sites or, if there `is_one_site`, by enough attempts.
+    pub fn is_confirmed(&self, sites: Sites, is_one_site: bool) -> bool {
+        sites.of_all(self.suspects()).len() >= self.kind.most_sites()
+            || (is_one_site && self.attempts.len() >= self.kind.least_attempts())
+    }
+
     /// This is called once for each attempt that is over, with the members that have had this kind of trouble in it.
+    /// The error is the number of attempts after which the job must fail.
     pub fn judge(
         &mut self,
-        kind: Kind,
         troubled: &[Eviction],
         prospects: &Prospects,
         (has_loaded, tally): (bool, &Tally),
-    ) -> Ruling {
+    ) -> Result<Verdict, usize> {
+        let (kind, Prospects { record, attempt, context, .. }) = (self.kind, prospects);
+        let evict = |evictions| {
+            let crowding = Some(Crowding { members: attempt.seats().len(), is_certain: true });
+            let crowding = crowding.filter(|_| kind == Kind::Overflow);
+            Ok(Verdict { evictions, excludes_machines: kind == Kind::Crash, crowding, ..Verdict::default() })
+        };
         // Messages that fill the disks of a short-handed team may fit once it is whole again.
         if troubled.is_empty() || (kind == Kind::Overflow && !prospects.could_be_whole()) {
-            return Ruling::Evict(troubled.to_vec());
+            return evict(troubled.to_vec());
         }
-        let Prospects { record, attempt, context, .. } = *prospects;
-        let convicts = self.convict(kind, troubled, prospects);
+        let convicts = self.convict(troubled.iter().cloned(), attempt);
         let is_excluded = |worker: &WorkerInfo| {
             let mut convicts = convicts.iter().map(|&(rank, _)| attempt.worker(rank));
             convicts.any(|it| it == worker || (kind == Kind::Crash && it.machine == worker.machine))
         };
         let can_spare = prospects.can_do_without(is_excluded);
         let sites = Sites { are_machines: self.has_second_machine(prospects) };
-        let extent = self.extent(kind, sites, prospects, can_spare);
+        let extent = self.extent(sites, prospects, can_spare);
 
         let may_pass = match kind {
             Kind::Refusal => has_loaded,
@@ -127,40 +158,44 @@ impl Blame {
                     && record.spec.program.code.is_none()
                     && !record.checkpoints.is_empty()
             }
-            Kind::Crash | Kind::Overflow => false,
+            _ => false,
         };
-        let has_retried = self.attempts >= MOST_RETRIES;
+        let has_retried = self.attempts.len() >= MOST_RETRIES;
         let must_fail = match extent {
             // A job that is refused before it has loaded may well name the wrong files, and has nothing to lose.
             Extent::Local => kind == Kind::Refusal && has_retried && !can_spare && !has_loaded,
-            _ if !may_pass => self.attempts >= kind.least_attempts(),
+            _ if !may_pass => self.attempts.len() >= kind.least_attempts(),
             Extent::General => self.has_waited(record, tally),
             Extent::OnlySite => {
                 self.has_waited(record, tally) && (has_retried || context.config.ephemeral.is_some())
             }
         };
         if must_fail || (kind == Kind::Crash && self.is_own_crash(sites, prospects, tally, is_excluded)) {
-            return Ruling::Fail(self.attempts);
+            return Err(self.attempts.len());
         }
         let swaps = if can_spare { Vec::new() } else { self.swap(&convicts, sites, prospects) };
         match extent {
-            _ if !swaps.is_empty() => Ruling::Swap(swaps),
+            _ if !swaps.is_empty() => Ok(Verdict { swaps, ..Verdict::default() }),
             // An exclusion would only delay the remaining attempts.
-            Extent::General | Extent::OnlySite if !may_pass => Ruling::Evict(Vec::new()),
-            _ => Ruling::Evict(convicts),
+            Extent::General | Extent::OnlySite if !may_pass => Ok(Verdict::default()),
+            _ => evict(convicts),
         }
     }
 
-    /// Returns those of the troubled members whose trouble is no chance.
-    fn convict(&mut self, kind: Kind, troubled: &[Eviction], prospects: &Prospects) -> Vec<Eviction> {
-        self.attempts += 1;
-        let mut convicts = Vec::from_iter(BTreeMap::from_iter(troubled.iter().cloned()));
+    /// Counts the members' trouble, once for each attempt. Returns those whose trouble is no chance.
+    pub fn convict(
+        &mut self,
+        troubled: impl IntoIterator<Item = Eviction>,
+        attempt: &LiveAttempt,
+    ) -> Vec<Eviction> {
+        let (mut convicts, now) = (Vec::from_iter(BTreeMap::from_iter(troubled)), attempt.plan().attempt);
         convicts.retain(|&(rank, _)| {
-            let worker = prospects.attempt.worker(rank).clone();
-            let before = self.suspects.remove(&worker.name);
-            let is_convicted = kind != Kind::Breakdown || before.is_some();
-            let has_swapped = before.is_some_and(|it| it.has_swapped);
-            self.suspects.insert(worker.name.clone(), Suspect { worker, is_convicted, has_swapped });
+            self.attempts.insert(now);
+            let worker = attempt.worker(rank).clone();
+            let (since, has_swapped) =
+                self.suspects.get(&worker.name).map_or((now, false), |it| (it.since, it.has_swapped));
+            let is_convicted = !self.kind.may_be_chance() || since < now;
+            self.suspects.insert(worker.name.clone(), Suspect { worker, since, is_convicted, has_swapped });
             is_convicted
         });
         convicts
@@ -190,9 +225,9 @@ impl Blame {
             || (has_absentees(prospects) && context.membership.has_had_several_machines())
     }
 
-    fn extent(&self, kind: Kind, sites: Sites, prospects: &Prospects, can_spare: bool) -> Extent {
+    fn extent(&self, sites: Sites, prospects: &Prospects, can_spare: bool) -> Extent {
         let Prospects { record, attempt, context, .. } = *prospects;
-        let (struck, convicted) = (sites.of_all(self.suspects()).len(), sites.of_all(self.convicts()));
+        let convicted = sites.of_all(self.convicts());
         if convicted.len() == 1 {
             let mut workers =
                 context.membership.joined_for(record).filter(|it| it.build == record.started().build);
@@ -203,7 +238,7 @@ impl Blame {
         let at_hand = sites.of_all(attempt.seats().iter().map(|seat| &seat.worker).chain(&spares));
         let untried = at_hand.difference(&convicted).count();
         let is_at_most = convicted.len() >= LEAST_SITES && convicted.len() > untried;
-        match !convicted.is_empty() && (untried == 0 || is_at_most || struck >= kind.most_sites()) {
+        match !convicted.is_empty() && (untried == 0 || is_at_most || self.is_confirmed(sites, false)) {
             true => Extent::General,
             false => Extent::Local,
         }
@@ -239,7 +274,7 @@ impl Blame {
         let has_cleared_none = !suspects.is_empty() && self.suspect_partitions.as_ref() == Some(&suspects);
         self.suspect_partitions = Some(suspects);
         let has_nothing = record.checkpoints.is_empty() && !tally.has_local_checkpoints;
-        !sites.are_machines || (self.attempts >= MOST_CRASHES && (has_cleared_none || has_nothing))
+        !sites.are_machines || (self.attempts.len() >= MOST_CRASHES && (has_cleared_none || has_nothing))
     }
 
     /// A worker that has changed ranks and had the same trouble again is at fault itself, so each does that once.

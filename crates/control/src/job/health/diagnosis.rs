@@ -12,7 +12,7 @@ use lockstep_protocol::{Phase, Trouble, Work};
 use lockstep_store::Error;
 
 use super::backoff::Backoff;
-use super::blame::{Blame, Kind, LEAST_REFUSAL_SECONDS, Ruling};
+use super::blame::{Blame, Kind, LEAST_REFUSAL_SECONDS};
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::input_faults::InputFaults;
@@ -57,16 +57,13 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
-    /// This and the next six are since the job last advanced.
+    /// This and the next four are since the job last advanced.
     troubled_attempts: u32,
     has_failed_to_rebuild: bool,
     input_faults: InputFaults,
-    breakdowns: Blame,
-    crashes: Blame,
-    overflows: Blame,
     links: BrokenLinks,
-    /// Members compute on until an upload is refused, so these are since the last checkpoint in the store.
-    refusals: Blame,
+    /// Members compute on until an upload is refused, so refusals count from the last checkpoint in the store instead.
+    blames: BTreeMap<Kind, Blame>,
     /// The seconds for which the job had computed when a member was last refused.
     computed_at_refusal: f64,
     /// It runs once a member of this attempt has found the list of input files damaged.
@@ -74,7 +71,7 @@ pub(super) struct Diagnosis {
     /// It runs once a member of this attempt has missed a file in the store.
     search: Option<Task<Findings>>,
     lacks_checkpoint_files: bool,
-    misreads: Misreads,
+    pub misreads: Misreads,
     store_silence: StoreSilence,
     newcomers: Newcomers,
 }
@@ -172,13 +169,12 @@ impl Diagnosis {
         if evidence.has_input_fault {
             let prospects = Prospects { record, attempt, exclusions, footprint: meter.footprint(), context };
             match self.input_faults.judge(io, &prospects) {
-                Ok(remedy) => remedy.apply(exclusions, attempt, io.now(), timeout),
+                Ok(verdict) => verdict.impose(exclusions, attempt),
                 Err(health) => return health,
             }
         }
-        let crowding = |is_certain| Some(Crowding { members: attempt.seats().len(), is_certain });
-        let unfit =
-            Verdict { evictions: evidence.unfit.clone(), crowding: crowding(false), ..Verdict::default() };
+        let crowding = Some(Crowding { members: attempt.seats().len(), is_certain: false });
+        let unfit = Verdict { evictions: evidence.unfit.clone(), crowding, ..Verdict::default() };
         let mut verdicts = vec![unfit];
         let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
         let was_outage = silences.was_shared(io.now(), timeout);
@@ -196,7 +192,7 @@ impl Diagnosis {
         } else if evidence.only_links {
             backoff.count_relapse();
         }
-        verdicts.iter().for_each(|verdict| verdict.impose(exclusions, attempt, io.now(), timeout));
+        verdicts.iter().for_each(|verdict| verdict.impose(exclusions, attempt));
         if evidence.only_links {
             self.links.count(&evidence.links, attempt);
         }
@@ -212,24 +208,17 @@ impl Diagnosis {
             evidence.breakdowns.append(&mut evidence.failed_rebuilds);
         }
         let has_loaded = record.tally.loaded || self.frontier != (None, None);
-        for (kind, blame, troubled) in [
-            (Kind::Refusal, &mut self.refusals, &evidence.refusals),
-            (Kind::Breakdown, &mut self.breakdowns, &evidence.breakdowns),
-            (Kind::Crash, &mut self.crashes, &evidence.crashes),
-            (Kind::Overflow, &mut self.overflows, &evidence.overflows),
+        for (kind, troubled) in [
+            (Kind::Refusal, &evidence.refusals),
+            (Kind::Breakdown, &evidence.breakdowns),
+            (Kind::Crash, &evidence.crashes),
+            (Kind::Overflow, &evidence.overflows),
         ] {
             let prospects = Prospects { record, attempt, exclusions, footprint: meter.footprint(), context };
-            match blame.judge(kind, troubled, &prospects, (has_loaded, meter.tally())) {
-                Ruling::Evict(evictions) => {
-                    let (excludes_machines, crowding) =
-                        (kind == Kind::Crash, crowding(true).filter(|_| kind == Kind::Overflow));
-                    let verdict = Verdict { evictions, excludes_machines, crowding, ..Verdict::default() };
-                    verdict.impose(exclusions, attempt, io.now(), timeout)
-                }
-                Ruling::Swap(pairs) => exclusions
-                    .swaps
-                    .extend(pairs.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation))),
-                Ruling::Fail(attempts) => {
+            let blame = self.blames.entry(kind).or_insert_with(|| Blame::new(kind));
+            match blame.judge(troubled, &prospects, (has_loaded, meter.tally())) {
+                Ok(verdict) => verdict.impose(exclusions, attempt),
+                Err(attempts) => {
                     let reason = explain_failure(kind, &troubled[0], attempts, attempt);
                     return self.verdict.insert(Health::Hopeless(reason)).clone();
                 }
@@ -324,13 +313,12 @@ impl Diagnosis {
         let has_passed =
             frontier != self.frontier && computed >= self.computed_at_refusal + LEAST_REFUSAL_SECONDS;
         if has_passed || frontier.1 != self.frontier.1 {
-            self.refusals = Blame::default();
+            self.blames.remove(&Kind::Refusal);
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.troubled_attempts, self.breakdowns, self.crashes, self.overflows, self.links) =
+            (self.troubled_attempts, self.has_failed_to_rebuild, self.links, self.misreads) =
                 Default::default();
-            self.has_failed_to_rebuild = false;
-            self.misreads.note_progress();
+            self.blames.retain(|&kind, _| kind == Kind::Refusal);
         }
     }
 
@@ -375,10 +363,9 @@ enum Missed<'a> {
     Code { path: &'a String, why: &'a String },
 }
 
-fn explain_failure(kind: Kind, (rank, what): &Eviction, attempts: u32, attempt: &LiveAttempt) -> String {
+fn explain_failure(kind: Kind, (rank, what): &Eviction, attempts: usize, attempt: &LiveAttempt) -> String {
     let reason = format!("worker {} {what}", attempt.name(*rank));
     match kind {
-        Kind::Refusal | Kind::Crash => reason,
         Kind::Overflow => format!(
             "the job's messages outgrew the scratch disks in {attempts} attempts: {reason}; send fewer or combine them, \
              or give the job more workers, --memory or --scratch"
@@ -387,5 +374,6 @@ fn explain_failure(kind: Kind, (rank, what): &Eviction, attempts: u32, attempt: 
             "{attempts} attempts broke down without progress: {reason}; look in that worker's log, and if its \
              machine ran out of memory, lower its --memory"
         ),
+        _ => reason,
     }
 }

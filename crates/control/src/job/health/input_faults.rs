@@ -4,18 +4,18 @@
 //! elsewhere if it can, and otherwise pauses and tries again. It fails when two sites, or the only machine, see the same
 //! other version or the same damaged file, or when the file stays out of reach for [`LONGEST_OUTAGE`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{InputFault, Rank, Trouble, WorkerInfo};
 use lockstep_store::split_url;
 
-use super::blame::Sites;
+use super::blame::{Blame, Kind, Sites};
 use super::verdict::{Eviction, Health, Verdict};
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
-use crate::job::staffing::{Exclusions, Prospects};
+use crate::job::staffing::Prospects;
 
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 
@@ -29,6 +29,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) struct InputFaults {
     /// The complaints of earlier attempts, since the job last got past its input.
     earlier: Vec<Complaint>,
+    /// Those of changed and damaged files, by the URL and by what was said of the other version.
+    by_version: BTreeMap<(String, String), Blame>,
     outage_began: Option<Tick>,
     pauses: u32,
     /// This attempt's pause. It gives whether a file that the coordinator missed too has come back.
@@ -37,33 +39,11 @@ pub(super) struct InputFaults {
 
 #[derive(Clone, PartialEq)]
 struct Complaint {
+    rank: Rank,
     worker: WorkerInfo,
     url: String,
     fault: InputFault,
     why: String,
-}
-
-/// What the next attempt does differently.
-#[derive(Default)]
-pub(super) struct Remedy {
-    verdict: Verdict,
-    swaps: Vec<[Rank; 2]>,
-    /// The workers that were evicted for what has proved to be no fault of theirs.
-    pardoned: Vec<WorkerInfo>,
-}
-
-impl Remedy {
-    pub fn apply(
-        &self,
-        exclusions: &mut Exclusions,
-        attempt: &LiveAttempt,
-        now: Tick,
-        failure_timeout: Duration,
-    ) {
-        self.pardoned.iter().for_each(|worker| exclusions.lift(worker.incarnation, &worker.machine));
-        exclusions.swaps.extend(self.swaps.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)));
-        self.verdict.impose(exclusions, attempt, now, failure_timeout);
-    }
 }
 
 impl InputFaults {
@@ -80,13 +60,14 @@ impl InputFaults {
     }
 
     /// Judges an attempt whose evidence is in. The error is the attempt's health if it is not to be replaced now.
-    pub fn judge(&mut self, io: &Io, prospects: &Prospects) -> Result<Remedy, Health> {
+    pub fn judge(&mut self, io: &Io, prospects: &Prospects) -> Result<Verdict, Health> {
         let new = complaints(prospects.attempt);
-        let Some(first) = new.first() else { return Ok(Remedy::default()) };
+        let Some(first) = new.first() else { return Ok(Verdict::default()) };
         let (all, sites) = ([&self.earlier[..], &new].concat(), Sites::of_cluster(prospects));
         let elsewhere = sites.avoid(&all, prospects);
         let is_last_word = !sites.are_machines && elsewhere.is_none();
-        if let Some(proven) = new.iter().find(|it| self.is_proven(it, &all, &sites, is_last_word)) {
+        if let Some(proven) = new.iter().find(|it| self.is_proven(it, prospects.attempt, sites, is_last_word))
+        {
             return Err(Health::Hopeless(proven.reason()));
         }
         let began = *self.outage_began.get_or_insert(io.now());
@@ -112,24 +93,32 @@ impl InputFaults {
         }
         self.pauses += u32::from(!has_returned);
         let missed = self.earlier.extract_if(.., |it| it.fault == InputFault::Missing);
-        Ok(Remedy { pardoned: missed.map(|it| it.worker).collect(), ..Remedy::default() })
+        Ok(Verdict { pardoned: missed.map(|it| it.worker).collect(), ..Verdict::default() })
     }
 
     /// Whether the fault is the file's. With `is_last_word`, the cluster has one machine and no other worker to ask.
-    fn is_proven(&self, complaint: &Complaint, all: &[Complaint], sites: &Sites, is_last_word: bool) -> bool {
-        let is_alike = |it: &&Complaint| (&it.url, it.fault) == (&complaint.url, complaint.fault);
-        let is_elsewhere = |it: &Complaint| sites.of(&it.worker) != sites.of(&complaint.worker);
-        let mut alike = all.iter().filter(is_alike);
-        match complaint.fault {
-            // One site that has seen two other versions has seen the file being written.
-            InputFault::Changed => {
-                is_last_word || alike.any(|it| is_elsewhere(it) == (it.why == complaint.why))
-            }
-            InputFault::Damaged => {
-                alike.any(is_elsewhere) || (is_last_word && self.earlier.iter().any(|it| is_alike(&it)))
-            }
-            InputFault::Missing | InputFault::Denied => false,
-        }
+    fn is_proven(
+        &mut self,
+        complaint: &Complaint,
+        attempt: &LiveAttempt,
+        sites: Sites,
+        is_last_word: bool,
+    ) -> bool {
+        let Complaint { rank, worker, url, fault, why } = complaint;
+        let (kind, version) = match fault {
+            InputFault::Changed => (Kind::ChangedInput, why.clone()),
+            InputFault::Damaged => (Kind::DamagedInput, String::new()),
+            InputFault::Missing | InputFault::Denied => return false,
+        };
+        let blame = self.by_version.entry((url.clone(), version)).or_insert_with(|| Blame::new(kind));
+        blame.convict([(*rank, why.clone())], attempt);
+        // One site that has seen two other versions has seen the file being written.
+        let has_other_version = |it: &Complaint| {
+            (&it.url, it.fault, sites.of(&it.worker)) == (url, InputFault::Changed, sites.of(worker))
+                && it.why != *why
+        };
+        blame.is_confirmed(sites, is_last_word)
+            || (kind == Kind::ChangedInput && self.earlier.iter().any(has_other_version))
     }
 }
 
@@ -143,7 +132,7 @@ impl Complaint {
 fn complaints(attempt: &LiveAttempt) -> Vec<Complaint> {
     let complaint = |(rank, trouble): (Rank, &Trouble)| match trouble.clone() {
         Trouble::Unreadable { url, fault, why } if fault != InputFault::Denied => {
-            Some(Complaint { worker: attempt.worker(rank).clone(), url, fault, why })
+            Some(Complaint { rank, worker: attempt.worker(rank).clone(), url, fault, why })
         }
         _ => None,
     };
@@ -158,7 +147,7 @@ impl Sites {
     }
 
     /// Returns how the next attempt can have the files read at a site that has not complained, if it can.
-    fn avoid(&self, complaints: &[Complaint], prospects: &Prospects) -> Option<Remedy> {
+    fn avoid(&self, complaints: &[Complaint], prospects: &Prospects) -> Option<Verdict> {
         let attempt = prospects.attempt;
         let at_site_of =
             |worker: &WorkerInfo| complaints.iter().rfind(|it| self.of(&it.worker) == self.of(worker));
@@ -167,8 +156,7 @@ impl Sites {
             let eviction =
                 |(rank, it): (Rank, &Complaint)| (rank, format!("cannot read the input: {}", it.why));
             let evictions: Vec<Eviction> = struck.map(eviction).collect();
-            let verdict = Verdict { evictions, excludes_machines: self.are_machines, ..Verdict::default() };
-            return Some(Remedy { verdict, ..Remedy::default() });
+            return Some(Verdict { evictions, excludes_machines: self.are_machines, ..Verdict::default() });
         }
         // Splits are dealt by rank, so a member that changes ranks with a reader gives the second opinion.
         let readers = attempt.troubles().filter(|(_, it)| {
@@ -176,7 +164,7 @@ impl Sites {
         });
         let others = attempt.ranks().filter(|&rank| at_site_of(attempt.worker(rank)).is_none());
         let swaps = Vec::from_iter(readers.zip(others).map(|((reader, _), other)| [reader, other]));
-        (!swaps.is_empty()).then_some(Remedy { swaps, ..Remedy::default() })
+        (!swaps.is_empty()).then_some(Verdict { swaps, ..Verdict::default() })
     }
 }
 

@@ -168,13 +168,8 @@ impl BrokenLinks {
                     workers.contains(&end.worker).then(|| (rank, "cannot reach all of its peers".to_owned()))
                 }
             };
-            Verdict {
-                evictions: attempt.ranks().filter_map(eviction).collect(),
-                excludes_machines,
-                are_cut_off: true,
-                pace: None,
-                crowding: None,
-            }
+            let evictions = attempt.ranks().filter_map(eviction).collect();
+            Verdict { evictions, excludes_machines, are_cut_off: true, ..Verdict::default() }
         })
     }
 }

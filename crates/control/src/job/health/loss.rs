@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Comparison, Packets};
 
-use super::slow_links::testimony::{Machine, median};
+use super::slow_links::testimony::Machine;
 use crate::job::attempt::LiveAttempt;
+use crate::job::pace::median;
 
 /// A path is lossy if this share of its packets was retransmitted, and this many times the share of the other
 /// machines' paths to or from the same peer. TCP itself causes some loss wherever it fills a queue.

@@ -43,7 +43,7 @@ mod vertex_cover;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, Incarnation, Rank};
+use lockstep_protocol::{CheckpointName, Footprint, Incarnation};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
@@ -54,8 +54,7 @@ use self::handover::Handover;
 use self::silence::Silences;
 use self::slow_links::SlowLinks;
 use self::stranded::Stranded;
-use self::verdict::Verdict;
-pub(super) use self::verdict::{Departure, Health};
+pub(super) use self::verdict::{Departure, Health, Verdict};
 use super::pace::Pace;
 use super::staffing::{Exclusions, Prospects};
 use super::status::{Congestion, Meter};
@@ -64,7 +63,6 @@ use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::ledger::{JobRecord, Seat};
-use crate::output::Output;
 
 /// Members that are evicted for slowness have as long to leave by a move as a rollback would cost, and at least this.
 const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
@@ -126,6 +124,10 @@ impl Monitor {
         self.diagnosis.is_checkpoint_damaged(attempt)
     }
 
+    pub fn unreadable_checkpoint(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<CheckpointName> {
+        self.diagnosis.misreads.unreadable_checkpoint(attempt, record.next_attempt())
+    }
+
     pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
         self.silences.take_given_up()
     }
@@ -171,11 +173,9 @@ impl Monitor {
             self.diagnosis.end_attempt(departure.reason);
         }
         match &mut self.checkup {
-            Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
+            Some(checkup) => checkup.examine(&self.io, &prospects, meter),
             None => {
-                let (exclusions, footprint) = (&self.exclusions, meter.footprint());
-                self.silences
-                    .examine(&self.io, &Prospects { record, attempt, exclusions, footprint, context });
+                self.silences.examine(&self.io, &prospects);
                 let sanctions = (&mut self.exclusions, &mut self.backoff);
                 let observations = (self.handover, &self.slow_links, &self.silences);
                 self.diagnosis.examine(&self.io, record, attempt, observations, sanctions, (context, meter))
@@ -201,7 +201,6 @@ impl Monitor {
         attempt: &LiveAttempt,
         footprint: Option<Footprint>,
         pace: &Pace,
-        output: &Output,
         context: &Context,
     ) {
         let (now, timeout) = (self.io.now(), context.config.failure_timeout);
@@ -216,41 +215,25 @@ impl Monitor {
         let caution = self.backoff.caution_for_slowness();
         if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {
             self.backoff.count_eviction(now, verdict.pace);
-            self.evict_for_slowness(&verdict, record, attempt, pace, timeout);
-        } else if let Some(evictions) = self.stranded.examine(&self.io, output, &prospects) {
+            self.evict_for_slowness(&verdict, record, attempt, pace);
+        } else if let Some(evictions) = self.stranded.examine(&self.io, &prospects) {
             let verdict = Verdict { evictions, ..Verdict::default() };
-            verdict.impose(&mut self.exclusions, attempt, now, timeout);
+            verdict.impose(&mut self.exclusions, attempt);
             verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
             self.io.step_soon();
         }
     }
 
-    /// Each of the stragglers comes with its slowness.
-    pub fn evict_stragglers(
-        &mut self,
-        stragglers: &[(Rank, f64)],
-        record: &JobRecord,
-        attempt: &LiveAttempt,
-        pace: &Pace,
-        failure_timeout: Duration,
-    ) {
-        let eviction =
-            |&(rank, slowness): &_| (rank, format!("is {slowness:.1} times as slow as the others"));
-        let verdict = Verdict { evictions: stragglers.iter().map(eviction).collect(), ..Verdict::default() };
-        self.evict_for_slowness(&verdict, record, attempt, pace, failure_timeout);
-    }
-
     /// The members leave by a move, unless waiting for the next barrier would cost more than a rollback.
-    fn evict_for_slowness(
+    pub fn evict_for_slowness(
         &mut self,
         verdict: &Verdict,
         record: &JobRecord,
         attempt: &LiveAttempt,
         pace: &Pace,
-        failure_timeout: Duration,
     ) {
         let Some(reason) = verdict.reason(attempt) else { return };
-        verdict.impose(&mut self.exclusions, attempt, self.io.now(), failure_timeout);
+        verdict.impose(&mut self.exclusions, attempt);
         let rollback =
             Rollback::of(record, attempt, pace).seconds(pace.usual().unwrap_or_default().as_secs_f64());
         let patience = LEAST_TIME_TO_LEAVE.max(Duration::from_secs_f64(rollback));

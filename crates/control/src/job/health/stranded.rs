@@ -6,6 +6,7 @@
 use lockstep_protocol::{Phase, Rank};
 use lockstep_store::Error;
 
+use super::blame::{Blame, Kind};
 use super::verdict::Eviction;
 use crate::Tick;
 use crate::config::Config;
@@ -14,8 +15,8 @@ use crate::job::attempt::LiveAttempt;
 use crate::job::input;
 use crate::job::staffing::Prospects;
 use crate::ledger::JobRecord;
+use crate::output::commit;
 use crate::output::tenure::Tenure;
-use crate::output::{Output, commit};
 
 /// At the default failure timeout, this outlasts a request that was sent into an outage that has since ended.
 const PATIENCE_TIMEOUTS: u32 = 12;
@@ -24,16 +25,13 @@ const PATIENCE_TIMEOUTS: u32 = 12;
 /// Up to half may still be suspects if spares can take their places, since a mistake then leaves the job no smaller.
 const MEMBERS_FOR_EACH_SUSPECT: usize = 8;
 
-/// If the replacements get stuck too, the fault is in a file that they take over.
-const MOST_VERDICTS: u32 = 3;
-
 #[derive(Default)]
 pub(super) struct Stranded {
     inquiry: Option<Inquiry>,
     /// The furthest phase, and the superstep of the furthest checkpoint in the store, in any attempt.
     frontier: (Phase, Option<u64>),
-    /// Since the frontier last moved.
-    verdicts: u32,
+    /// The members that have been evicted since the frontier last moved.
+    stalls: Option<Blame>,
 }
 
 struct Inquiry {
@@ -48,13 +46,16 @@ impl Stranded {
         self.inquiry = None;
     }
 
-    pub fn examine(&mut self, io: &Io, output: &Output, prospects: &Prospects) -> Option<Vec<Eviction>> {
+    pub fn examine(&mut self, io: &Io, prospects: &Prospects) -> Option<Vec<Eviction>> {
         let Prospects { record, attempt, context, .. } = *prospects;
         let saved = record.newest_checkpoint().map(|id| id.superstep);
         let frontier = (attempt.furthest_phase().max(self.frontier.0), saved.max(self.frontier.1));
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            self.verdicts = 0;
+            self.stalls = None;
         }
+        let stalls = self.stalls.get_or_insert_with(|| Blame::new(Kind::Stall));
+        // If the replacements get stuck too, the fault is in a file that they take over.
+        let is_general = stalls.has_recurred_before(record.next_attempt());
         let waiting: Vec<Rank> = attempt.ranks().filter(|&rank| obstacle(attempt, rank).is_some()).collect();
         self.inquiry.take_if(|inquiry| {
             inquiry.suspects.retain(|rank| waiting.contains(rank));
@@ -69,12 +70,12 @@ impl Stranded {
         let routes = attempt.routes();
         let share_a_machine =
             !routes.is_one_machine() && waiting.iter().all(|&it| routes.share_a_machine(waiting[0], it));
-        if waiting.is_empty() || (!share_a_machine && !are_few()) || self.verdicts == MOST_VERDICTS {
+        if waiting.is_empty() || (!share_a_machine && !are_few()) || is_general {
             self.inquiry = None;
             return None;
         }
         let inquiry = self.inquiry.get_or_insert_with(|| Inquiry {
-            trial: try_storage(io, record, attempt, output, context.config),
+            trial: try_storage(io, record, attempt, context.config),
             suspects: waiting,
             got_through_at: None,
         });
@@ -82,10 +83,8 @@ impl Stranded {
         let since = *inquiry.got_through_at.get_or_insert(io.now());
         let patience = context.config.failure_timeout * PATIENCE_TIMEOUTS;
         let is_proven = io.has_reached(since + patience) && context.store_contact > patience;
-        (is_proven && prospects.can_spare(&inquiry.suspects)).then(|| {
-            self.verdicts += 1;
-            inquiry.suspects.iter().map(|&rank| eviction(attempt, rank)).collect()
-        })
+        let evictions = inquiry.suspects.iter().map(|&rank| eviction(attempt, rank));
+        (is_proven && prospects.can_spare(&inquiry.suspects)).then(|| stalls.convict(evictions, attempt))
     }
 }
 
@@ -115,13 +114,12 @@ fn try_storage(
     io: &Io,
     record: &JobRecord,
     attempt: &LiveAttempt,
-    output: &Output,
     config: &Config,
 ) -> Task<Result<(), Error>> {
     if attempt.furthest_phase() == Phase::Loading {
         return Task::start(io, |io| input::Original::of(config, record).check_unchanged(io));
     }
-    let tenure = Tenure::of(config, record, output);
+    let tenure = Tenure::of(config, record);
     Task::start(io, |io| async move {
         commit::stage_marker(&io, &tenure, None).await?;
         commit::check_still_free(io, tenure).await.map(drop)

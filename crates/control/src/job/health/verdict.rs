@@ -1,10 +1,7 @@
 //! What the failure detectors conclude about an attempt and its members.
 
-use std::time::Duration;
+use lockstep_protocol::{Rank, WorkerInfo};
 
-use lockstep_protocol::Rank;
-
-use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::staffing::{Crowding, Exclusions};
 
@@ -34,7 +31,7 @@ pub(super) type Eviction = (Rank, String);
 
 /// The members to go on without for one reason.
 #[derive(Default)]
-pub(super) struct Verdict {
+pub(crate) struct Verdict {
     pub evictions: Vec<Eviction>,
     /// Whether the fault lies in their machines, so that no other worker there may take their place.
     pub excludes_machines: bool,
@@ -44,6 +41,10 @@ pub(super) struct Verdict {
     pub pace: Option<f64>,
     /// This is set if they may do in a larger team.
     pub crowding: Option<Crowding>,
+    /// Each of these pairs of members changes ranks.
+    pub swaps: Vec<[Rank; 2]>,
+    /// The workers that were evicted for what has proved to be no fault of theirs.
+    pub pardoned: Vec<WorkerInfo>,
 }
 
 impl Verdict {
@@ -51,19 +52,12 @@ impl Verdict {
         self.evictions.last().map(|(rank, why)| format!("worker {} {why}", attempt.name(*rank)))
     }
 
-    pub fn impose(
-        &self,
-        exclusions: &mut Exclusions,
-        attempt: &LiveAttempt,
-        now: Tick,
-        failure_timeout: Duration,
-    ) {
+    pub fn impose(&self, exclusions: &mut Exclusions, attempt: &LiveAttempt) {
+        self.pardoned.iter().for_each(|worker| exclusions.lift(worker.incarnation, &worker.machine));
+        exclusions.swaps.extend(self.swaps.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)));
         for (rank, why) in &self.evictions {
-            exclusions.impose(attempt.worker(*rank), why, self.are_cut_off, now, failure_timeout);
-            exclusions.note_crowding(attempt.worker(*rank), self.crowding);
-            if self.excludes_machines {
-                exclusions.widen_to_machine(attempt.worker(*rank));
-            }
+            let exclusion = exclusions.impose(attempt, *rank, why, self.excludes_machines);
+            (exclusion.is_for_links, exclusion.crowding) = (self.are_cut_off, self.crowding);
         }
     }
 }

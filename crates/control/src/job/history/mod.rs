@@ -170,7 +170,7 @@ impl Historian {
             superstep: moved_at.or(rolled_back_from).unwrap_or(logged.superstep_before),
             state: None,
             reason: logged.reason.clone(),
-            to_superstep: moved_at.is_none().then(|| logged.first_superstep()),
+            to_superstep: moved_at.is_none().then(|| logged.plan.first_superstep()),
             lost: logged.lost.clone(),
         });
         // A rollback or a move begins its attempt, so it comes before that attempt's checkpoints, and after any others.

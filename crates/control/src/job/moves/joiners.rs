@@ -90,7 +90,7 @@ impl Joiners {
 fn gain(attempt: &LiveAttempt, candidates: &[Candidate], quotas: &[u32]) -> Option<f64> {
     let busy_seconds = |rank| {
         let progress = attempt.progress(rank)?;
-        let supersteps = progress.superstep.saturating_sub(attempt.first_superstep());
+        let supersteps = progress.superstep.saturating_sub(attempt.plan().first_superstep());
         (supersteps >= LEAST_SUPERSTEPS).then(|| progress.own.busy.as_secs_f64() / supersteps as f64)
     };
     let busiest = attempt.ranks().try_fold(0.0, |most: f64, rank| Some(most.max(busy_seconds(rank)?)))?;

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::Tick;
+use crate::job::pace::median;
 
 const WINDOW: Duration = Duration::from_millis(500);
 
@@ -169,10 +170,4 @@ impl Window {
 /// Gives `expected` if `measured` differs from it by less than the factor.
 pub(super) fn round_to(expected: f64, measured: f64, factor: f64) -> f64 {
     if expected.max(measured) < expected.min(measured) * factor { expected } else { measured }
-}
-
-/// Of two in the middle this takes the lower, so that of two members the slower stands out.
-fn median(mut values: Vec<f64>) -> f64 {
-    let middle = (values.len() - 1) / 2;
-    *values.select_nth_unstable_by(middle, f64::total_cmp).1
 }

@@ -7,19 +7,19 @@
 //! A worker that has lacked room in a short-handed team may have enough in a larger one, where its share is smaller.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use lockstep_protocol::{Incarnation, WorkerInfo};
+use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
 
 use crate::Tick;
+use crate::job::attempt::LiveAttempt;
 
 const LONGEST_BAR_TIMEOUTS: u32 = 8;
 
-pub(super) struct Exclusion {
+pub(crate) struct Exclusion {
     pub until: Tick,
     pub reason: String,
-    is_for_links: bool,
-    crowding: Option<Crowding>,
+    pub is_for_links: bool,
+    pub crowding: Option<Crowding>,
 }
 
 /// The size of the team in which a worker may have been evicted only because its share was too large.
@@ -43,34 +43,27 @@ impl Exclusions {
     /// Every eviction comes through here. `why` follows the worker's name in a sentence.
     pub fn impose(
         &mut self,
-        worker: &WorkerInfo,
+        attempt: &LiveAttempt,
+        rank: Rank,
         why: &str,
-        is_for_links: bool,
-        now: Tick,
-        failure_timeout: Duration,
-    ) {
+        is_of_machine: bool,
+    ) -> &mut Exclusion {
+        let worker = attempt.worker(rank);
         let evictions = self.evictions.entry(worker.incarnation).or_default();
-        let until = now + failure_timeout * 2u32.saturating_pow(*evictions).min(LONGEST_BAR_TIMEOUTS);
+        let until = attempt.after_timeouts(2u32.saturating_pow(*evictions).min(LONGEST_BAR_TIMEOUTS));
         *evictions += 1;
         let reason = format!("worker {} {why}", worker.name);
         tracing::warn!(event = "evicted", worker = worker.name, "evicted: {reason}");
-        self.workers.insert(worker.incarnation, Exclusion { until, reason, is_for_links, crowding: None });
-    }
-
-    /// Adds this to the exclusion that was just imposed on a worker.
-    pub fn note_crowding(&mut self, worker: &WorkerInfo, crowding: Option<Crowding>) {
-        self.workers.entry(worker.incarnation).and_modify(|exclusion| exclusion.crowding = crowding);
+        let exclusion = Exclusion { until, reason, is_for_links: false, crowding: None };
+        self.workers.remove(&worker.incarnation);
+        match is_of_machine {
+            true => self.machines.entry(worker.machine.clone()).insert_entry(exclusion).into_mut(),
+            false => self.workers.entry(worker.incarnation).or_insert(exclusion),
+        }
     }
 
     pub(super) fn crowding_of(&self, worker: &WorkerInfo) -> Option<Crowding> {
         self.on(worker).filter(|_| !self.machines.contains_key(&worker.machine))?.crowding
-    }
-
-    /// Moves the exclusion that was just imposed on a worker to its whole machine.
-    pub fn widen_to_machine(&mut self, worker: &WorkerInfo) {
-        self.machines.extend(
-            self.workers.remove(&worker.incarnation).map(|exclusion| (worker.machine.clone(), exclusion)),
-        );
     }
 
     pub fn lift(&mut self, worker: Incarnation, machine: &str) {

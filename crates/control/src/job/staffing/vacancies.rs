@@ -117,7 +117,7 @@ impl Vacancies {
             return None;
         }
         let (footprint, exchange) =
-            meter.fitted().filter(|_| prospects.attempt.outgrew_memory_in().is_none())?;
+            meter.tally().fitted.filter(|_| prospects.attempt.outgrew_memory_in().is_none())?;
         let prospects = Prospects { footprint: Some(footprint), ..*prospects };
         let is_untried = |team: &Team| {
             !self.misfits.contains(&(team.iter().map(|(worker, _)| worker.incarnation).collect(), exchange))
@@ -140,7 +140,7 @@ impl Vacancies {
         if self.fresh_starts.is_empty() || !record.checkpoints.is_empty() {
             return None;
         }
-        let prospects = Prospects { footprint: Some(meter.fitted()?.0), ..*prospects };
+        let prospects = Prospects { footprint: Some(meter.tally().fitted?.0), ..*prospects };
         let team = best_team(io, &prospects, |_| true).ok().filter(|team| team.len() >= workers)?;
         let members = team.iter().map(|(worker, _)| worker.incarnation).collect();
         if !self.have_lasted(io, stake(&prospects, meter, pace, None))
@@ -197,7 +197,7 @@ fn is_too_large(prospects: &Prospects, meter: &Meter) -> bool {
     match attempt.outgrew_memory_in() {
         Some(0) if !has_been_further => true,
         Some(_) => context.config.ephemeral.is_some(),
-        None => attempt.ran_out_of_memory() && !meter.has_loaded() && record.checkpoints.is_empty(),
+        None => attempt.ran_out_of_memory() && !meter.tally().loaded && record.checkpoints.is_empty(),
     }
 }
 

@@ -153,7 +153,7 @@ fn cause(
     }
 }
 
-fn list(noun: &str, names: Vec<&str>) -> String {
+pub(in crate::job) fn list(noun: &str, names: Vec<&str>) -> String {
     let (named, rest) = names.split_at(names.len().min(MOST_NAMES));
     match (named, rest.len()) {
         ([name], _) => format!("{noun} {name}"),

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Checkpoint, CheckupStatus, Exchange, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Rank,
-    Summary, Trouble, seconds,
+    Checkpoint, CheckupStatus, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Rank, Summary,
+    Trouble, seconds,
 };
 
 use super::event_logger;
@@ -75,14 +75,6 @@ impl Meter {
         self.tally.footprint
     }
 
-    pub fn has_loaded(&self) -> bool {
-        self.tally.loaded
-    }
-
-    pub fn fitted(&self) -> Option<(Footprint, Exchange)> {
-        self.tally.fitted
-    }
-
     /// Forgets what the attempts since the members last computed have needed, and goes back to their exchange.
     pub fn fall_back(&mut self, attempt: &LiveAttempt) {
         if let Some((footprint, exchange)) = self.tally.fitted {
@@ -134,7 +126,7 @@ impl Meter {
         if is_rollback {
             status.attempt = shown;
             let reached =
-                std::mem::replace(&mut status.superstep, logged.first_superstep()).max(status.superstep);
+                std::mem::replace(&mut status.superstep, logged.plan.first_superstep()).max(status.superstep);
             status.supersteps_redone += reached - status.superstep;
             self.superstep_at_rollback = Some(reached);
         }
@@ -144,7 +136,7 @@ impl Meter {
     /// Whether the last rollback has cost more supersteps than another leader would work out from the log.
     pub fn has_unlogged_rollback(&self, record: &JobRecord) -> bool {
         let logged = &record.tally.status;
-        let first_superstep = record.attempt.as_ref().map_or(0, |attempt| attempt.first_superstep());
+        let first_superstep = record.attempt.as_ref().map_or(0, |it| it.plan.first_superstep());
         logged.attempt < self.tally.status.attempt
             && logged.supersteps_redone + logged.superstep.saturating_sub(first_superstep)
                 < self.tally.status.supersteps_redone
@@ -155,7 +147,7 @@ impl Meter {
     /// computed beyond the barrier at which they stopped, if the move was logged late.
     pub fn failed_move(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<u64> {
         let reached = record.moved_at()?.max(self.superstep_at_move);
-        Some(attempt.first_superstep()).filter(|&resumed| resumed < reached)
+        Some(attempt.plan().first_superstep()).filter(|&resumed| resumed < reached)
     }
 
     /// Takes in how far an attempt came under earlier leaders, before it is rolled back. The log does not have that.

@@ -11,6 +11,6 @@ mod unsaved;
 pub(super) use self::age::InheritedAge;
 pub use self::description::describe;
 pub(super) use self::event_logger::EventLogger;
-pub(super) use self::holdup::{Congestion, Holdup};
+pub(super) use self::holdup::{Congestion, Holdup, list};
 pub(super) use self::meter::Meter;
 pub(super) use self::unsaved::Unsaved;

@@ -275,3 +275,8 @@ impl World {
 pub fn assert_refused(reply: Reply, reason: &str) {
     assert!(matches!(&reply, Reply::Refused(text) if text.contains(reason)), "{reply:?}");
 }
+
+/// Returns the paths in the store of the segments that a member is to read.
+pub fn stored_segments(plan: &AttemptPlan) -> Vec<String> {
+    plan.resume_from.iter().flat_map(|it| &it.segments).filter_map(|it| it.sources.stored.clone()).collect()
+}

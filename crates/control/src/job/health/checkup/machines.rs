@@ -9,10 +9,11 @@ use std::time::Duration;
 use lockstep_protocol::{CheckupStatus, CheckupStep, Comparison, MachineFault, Packets};
 
 use super::super::loss;
-use super::super::slow_links::testimony::{Flow, Machine, Path, TOLERANCE, Testimony, median};
+use super::super::slow_links::testimony::{Flow, Machine, Path, TOLERANCE, Testimony};
 use super::super::slow_links::testimony_so_far;
 use crate::Tick;
 use crate::job::attempt::LiveAttempt;
+use crate::job::pace::median;
 use crate::ledger::JobRecord;
 
 /// The verdict is renewed this often, so that a doctor that loses the coordinator still has a recent one.

@@ -17,9 +17,9 @@ use super::vertex_cover::vertex_cover;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
-use crate::job::context::Context;
 use crate::job::history::barrier;
-use crate::job::status::Meter;
+use crate::job::staffing::Prospects;
+use crate::job::status::{Meter, list};
 use crate::ledger::JobRecord;
 
 /// How long a verdict waits for members that are still trying the store.
@@ -28,7 +28,6 @@ const LONGEST_INQUIRY_TIMEOUTS: u32 = 4;
 const NOTABLE_WAIT_SECONDS: f64 = 0.25;
 /// Keep a log entry and a screen small when a whole cluster is broken.
 const MOST_PROBLEMS_OF_A_KIND: usize = 10;
-const MOST_NAMES_IN_A_TEXT: usize = 4;
 
 const LINK_ADVICE: &str =
     "check --listen and --advertise, any firewall on the way, and that large packets get through";
@@ -51,14 +50,8 @@ pub(super) struct Checkup {
 }
 
 impl Checkup {
-    pub fn examine(
-        &mut self,
-        io: &Io,
-        record: &JobRecord,
-        attempt: &LiveAttempt,
-        context: &Context,
-        meter: &mut Meter,
-    ) -> Health {
+    pub fn examine(&mut self, io: &Io, prospects: &Prospects, meter: &mut Meter) -> Health {
+        let Prospects { record, attempt, context, .. } = *prospects;
         self.lost.extend(attempt.ranks().filter(|&rank| attempt.is_lost(rank, context.membership)));
         let is_unfinished = attempt.common_phase() < Phase::Finished;
         let overdue = if is_unfinished { enforce_time_limit(io, record, meter) } else { None };
@@ -232,12 +225,7 @@ fn abridged(mut problems: impl Iterator<Item = Problem>) -> Vec<Problem> {
 }
 
 fn who(attempt: &LiveAttempt, ranks: &[Rank]) -> String {
-    let (named, rest) = ranks.split_at(ranks.len().min(MOST_NAMES_IN_A_TEXT));
-    match (names(attempt, named).join(", "), ranks.len(), rest.len()) {
-        (name, 1, _) => format!("worker {name}"),
-        (names, _, 0) => format!("workers {names}"),
-        (names, _, more) => format!("workers {names} and {more} more"),
-    }
+    list("worker", ranks.iter().map(|&rank| attempt.name(rank)).collect())
 }
 
 fn names(attempt: &LiveAttempt, ranks: &[Rank]) -> Vec<String> {

@@ -8,8 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::testimony::{Excess, Machine, TOLERANCE, Testimony, median};
+use super::testimony::{Excess, Machine, TOLERANCE, Testimony};
 use crate::job::health::cost::Loss;
+use crate::job::pace::median;
 
 /// These bound the coordinator's work on a large network that is bad everywhere.
 const MOST_WINDOWS: usize = 512;

@@ -151,13 +151,8 @@ impl SlowLinks {
         };
         let ranks = attempt.ranks().filter(|rank| finding.machines.contains(&machines[rank.index()]));
         let pace = attempt.furthest().map(|_| finding.pace);
-        Some(Verdict {
-            evictions: ranks.map(eviction).collect(),
-            excludes_machines: true,
-            are_cut_off: false,
-            pace,
-            crowding: None,
-        })
+        let evictions = ranks.map(eviction).collect();
+        Some(Verdict { evictions, excludes_machines: true, pace, ..Verdict::default() })
     }
 
     /// Gives the traffic that members have reported since the last call.

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::job::pace::median;
+
 /// Sound machines differ in speed by this factor.
 pub const TOLERANCE: f64 = 2.0;
 
@@ -178,12 +180,6 @@ impl Testimony {
         loads.values_mut().for_each(|bytes| *bytes /= typical);
         loads
     }
-}
-
-/// Of two candidates this gives the lower, and of no values 0.
-pub fn median(mut values: Vec<f64>) -> f64 {
-    let Some(index) = values.len().div_ceil(2).checked_sub(1) else { return 0.0 };
-    *values.select_nth_unstable_by(index, f64::total_cmp).1
 }
 
 #[cfg(test)]

@@ -49,7 +49,7 @@ pub(super) fn quotas(candidates: &[Candidate], tolerance: f64) -> Option<Vec<u32
         quotas[busiest] -= 1;
     }
 
-    let distances = distances_to_donors(candidates, &quotas);
+    let distances = distances_to_givers(candidates, &quotas);
     let claim = |index: usize, quota: u32| {
         // Positive floats are ordered as their bits are.
         let load = candidates[index].load(quota + 1).min(level * NEARLY_LEVEL).to_bits();
@@ -78,17 +78,17 @@ fn lowest_level(candidates: &[Candidate], partitions: u32) -> Option<f64> {
     Some(high)
 }
 
-/// A donor's own machine is nearest, since what moves within it adds no traffic. Otherwise neighbouring ranks
+/// The machine of a member that gives partitions up is nearest, since what moves within it adds no traffic. Otherwise neighbouring ranks
 /// usually hold neighbouring ranges.
-fn distances_to_donors(candidates: &[Candidate], quotas: &[u32]) -> Vec<(bool, usize)> {
-    let donors = Vec::from_iter((0..quotas.len()).filter(|&index| quotas[index] < candidates[index].held));
-    let mut has_donor = vec![false; candidates.len()];
-    donors.iter().for_each(|&index| has_donor[candidates[index].machine] = true);
+fn distances_to_givers(candidates: &[Candidate], quotas: &[u32]) -> Vec<(bool, usize)> {
+    let givers = Vec::from_iter((0..quotas.len()).filter(|&index| quotas[index] < candidates[index].held));
+    let mut has_giver = vec![false; candidates.len()];
+    givers.iter().for_each(|&index| has_giver[candidates[index].machine] = true);
     let distance = |index: usize| {
-        let next = donors.partition_point(|&donor| donor < index);
+        let next = givers.partition_point(|&giver| giver < index);
         let nearest =
-            donors[next.saturating_sub(1)..].iter().take(2).map(|donor| donor.abs_diff(index)).min();
-        (!has_donor[candidates[index].machine], nearest.unwrap_or(0))
+            givers[next.saturating_sub(1)..].iter().take(2).map(|giver| giver.abs_diff(index)).min();
+        (!has_giver[candidates[index].machine], nearest.unwrap_or(0))
     };
     (0..quotas.len()).map(distance).collect()
 }
