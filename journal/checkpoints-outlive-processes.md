@@ -119,3 +119,7 @@ blocked or caught the signal. None of another 600 died when the starter had bloc
 
 If the leader is lost with all workers' disks, only the history in the store knows how far the job had come, and that is saved every 2 s. An exact `supersteps_redone` would take a write to the
 store in every superstep, so the count can miss those seconds.
+
+The simulator's rolling upgrades showed two more faults. The files on a worker of another build did not count, so a job started over beside its whole checkpoint. Letting members read them, while that
+worker got no orders, had the leader release a protected checkpoint in 25 of 600 seeds. Now a worker's build does not matter for its files. And a new leader waited only for members before it granted
+permits, although spares upload too.

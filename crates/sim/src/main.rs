@@ -81,7 +81,7 @@ struct Options {
     /// Have five jobs of different priorities and sizes compete, so that they backfill and preempt each other
     #[arg(long, group = "suite")]
     priorities: bool,
-    /// Restart the processes one by one with another build, and go back, while a job must keep to its own
+    /// Restart the processes one by one with another build, and go back, while a job keeps to its own or starts again
     #[arg(long, group = "suite")]
     upgrade: bool,
     /// Stop soon after the first seed that fails

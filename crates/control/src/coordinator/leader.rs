@@ -30,6 +30,8 @@ pub(super) struct Leader {
     io: Io,
     /// The ledger's open jobs, in its order.
     jobs: Vec<Job>,
+    /// A spare may be uploading on an earlier leader's permit. If the operator has set a bound, it has until then to say so.
+    awaits_spares_until: Tick,
     /// Of ended jobs, until their histories are in the store.
     historians: Vec<Historian>,
     permits: Permits,
@@ -45,9 +47,13 @@ pub(super) struct Leader {
 
 impl Leader {
     pub fn new(io: &Io, config: &Config, id: CoordinatorId, ledger: &Ledger) -> Leader {
+        let is_bounded = config.max_store_transfers.is_some() || config.store_bytes_per_second.is_some();
+        let has_begun = ledger.open_records().any(|record| record.start.is_some());
         Leader {
             io: io.clone(),
             jobs: ledger.open_records().map(|record| Job::new(io, config, ledger, record, true)).collect(),
+            awaits_spares_until: io.now()
+                + config.failure_timeout * 3 / 4 * u32::from(is_bounded && has_begun),
             historians: Vec::new(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             uploads: Uploads::default(),
@@ -249,9 +255,11 @@ impl Leader {
 
     fn grant_permits(&mut self, membership: &Membership) -> Vec<Incarnation> {
         let mut granted = Vec::new();
-        // A member that has yet to report to this leader may hold a permit that we have not heard of.
-        if !membership.awaits_first_reports() {
-            let attempts = self.jobs.iter().filter_map(Job::live_attempt);
+        // A member or a spare that has yet to report to this leader may hold a permit that we have not heard of.
+        let attempts = self.jobs.iter().filter_map(Job::live_attempt);
+        let awaits_spares =
+            self.io.now() < self.awaits_spares_until && membership.awaits_others_than([].into_iter());
+        if !awaits_spares && !membership.awaits_first_reports() {
             let members: usize = attempts.map(|attempt| attempt.seats().len()).sum();
             granted = self.permits.grant(self.io.now(), members.max(self.permits.uploaders()));
         }

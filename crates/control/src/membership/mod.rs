@@ -478,9 +478,10 @@ impl Membership {
 
     /// Whether this leader is new, and some of the cluster's workers may have yet to find it, other than these.
     pub fn awaits_others_than<'a>(&self, workers: impl Iterator<Item = &'a WorkerInfo>) -> bool {
-        let names = BTreeSet::from_iter(workers.map(|it| &it.name).chain(self.joined().map(|it| &it.name)));
+        let names = workers.map(|it| &it.name).chain(self.joined().map(|it| &it.name));
         let search_time = self.failure_timeout + search_spread(self.failure_timeout, self.most_workers);
-        names.len() < self.most_workers as usize && !self.io.has_reached(self.took_lead_at + search_time)
+        self.io.now() < self.took_lead_at + search_time
+            && BTreeSet::from_iter(names).len() < self.most_workers as usize
     }
 
     pub fn anyone_is_leaving(&self) -> bool {

@@ -146,7 +146,20 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.attempts.push(attempt);
         }
         JobEvent::Recounted => {}
-        JobEvent::Requeued => return Err("a job is queued again, although all have its build".to_owned()),
+        JobEvent::Requeued => {
+            ensure!(world.scenario.theme == Theme::Upgrade, "a job is queued again without an upgrade");
+            let last = job
+                .attempts
+                .last_mut()
+                .filter(|_| job.start.take().is_some())
+                .ok_or("a queued job is queued again")?;
+            let has_member =
+                last.roster.seats.iter().any(|it| world.checks.reach.is_led(world, it.worker.incarnation));
+            ensure!(!has_member, "a job is queued again, although a worker of its build is left");
+            last.has_paused = true;
+            (job.graph, job.checkpoints, job.newest_ever_stored) = Default::default();
+            job.segments.forget_after(job.attempts.len());
+        }
         JobEvent::MoveFailed { resumed_superstep } => moves::check_failure(world, job, resumed_superstep)?,
         JobEvent::GraphSaved(files) => {
             ensure!(!uses_prepared(world, job), "a prepared graph is saved again");
@@ -273,7 +286,7 @@ fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
     ensure!(roster.owners.len() as u32 == start.partitions, "not every partition has an owner");
     let names: BTreeSet<_> = roster.seats.iter().map(|seat| &seat.worker.name).collect();
     ensure!(names.len() == roster.seats.len(), "a worker has two ranks");
-    let build = job.attempts.first().map_or(roster, |first| &first.roster).seats[0].worker.build;
+    let build = job.start.as_ref().ok_or("a job has an attempt before its start")?.build;
     ensure!(
         roster.seats.iter().all(|it| it.worker.build == build),
         "a member has another build than the job"

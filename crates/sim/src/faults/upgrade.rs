@@ -7,8 +7,7 @@ use crate::coverage::Seen;
 use crate::world::seconds;
 
 impl Saboteur {
-    /// The coordinators go first, and then some or all workers. The files on workers of another build do not
-    /// count, so the job may have to start again, as the manual warns.
+    /// The coordinators go first, and then some or all workers.
     pub(super) async fn upgrade_and_go_back(&self) {
         let (world, dice) = (self.world(), self.dice());
         world.await_seeing(&self.process, Seen::PeerCheckpointComplete, seconds(60)).await;

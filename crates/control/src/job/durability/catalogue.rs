@@ -1,4 +1,4 @@
-//! What the live workers report of one job's checkpoints.
+//! What the live workers report of one job's checkpoints. A worker never parses its files, so its build does not matter.
 
 use std::collections::BTreeSet;
 
@@ -36,7 +36,7 @@ impl<'a> Catalogue<'a> {
         let (mut workers, mut sites) = (Vec::new(), Vec::new());
         for (worker, zone, files) in membership.keepers() {
             let role = role_of(worker);
-            if role == Role::Excluded || worker.build != record.started().build {
+            if role == Role::Excluded {
                 continue;
             }
             let is_staying = role == Role::Keeper
