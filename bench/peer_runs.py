@@ -45,6 +45,7 @@ class SparkJob:
             "driver.extraJavaOptions": f"-Xms{heap_mib}m -XX:+UseParallelGC -XX:+UseTransparentHugePages",
             "driver.host": "127.0.0.1",
             "local.dir": self.folder / "spark-scratch",
+            "checkpoint.dir": self.folder / "spark-checkpoints",
             "ui.enabled": "false",
         }
         submit = ["env", f"SPARK_HOME={self.home}", self.home / "bin" / "spark-submit", "--class", self.name]

@@ -16,7 +16,12 @@ def read_edges(folder: str) -> polars.DataFrame:
     names = ["source", "target"]
     types = dict.fromkeys(names, polars.UInt32)
     rows = polars.scan_csv(
-        f"{folder}/*.tsv", separator="\t", has_header=False, new_columns=names, schema_overrides=types
+        f"{folder}/*.tsv",
+        separator="\t",
+        has_header=False,
+        new_columns=names,
+        schema_overrides=types,
+        extra_columns="ignore",
     )
     return rows.select(names).collect()
 
