@@ -30,14 +30,15 @@ pub(super) fn unpack(
         };
     }
     let grouped = in_groups!(
-        0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32 33 34 35 36 37 38 39 40
+        0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32 33 34 35 36 37 38 39 40 64
     );
     unpack_singly(packed, next_bit + grouped * width, width, &mut rest[grouped..], &mut map);
     Some(())
 }
 
 /// Returns how many numbers it has unpacked. With the width a constant, each costs a load, a shift and a mask.
-/// A number must lie within the 8 bytes that start at its first, so the width must be at most 57.
+/// A number must lie within the 8 bytes that start at its first, so the width must be at most 57, or whole bytes.
+/// Differences between random ids have all 64 bits.
 #[inline(always)]
 fn unpack_groups<const WIDTH: usize>(
     mut packed: &[u8],
@@ -50,7 +51,7 @@ fn unpack_groups<const WIDTH: usize>(
         for (index, number) in group.iter_mut().enumerate() {
             let bit = index * WIDTH;
             let word = u64::from_le_bytes(bytes[bit / 8..][..8].try_into().expect("8 bytes"));
-            *number = map(word >> (bit % 8) & ((1 << WIDTH) - 1));
+            *number = map(word >> (bit % 8) & !u64::MAX.unbounded_shl(WIDTH as u32));
         }
         (packed, done) = (&packed[WIDTH..], done + GROUP);
     }
