@@ -1,40 +1,74 @@
 //! Lists of neighbours: packed for travelling, and hashed for intersecting.
 
-use lockstep_program::{VertexId, record};
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use lockstep_program::{Datum, VertexId};
 
 use crate::neighbours::Neighbour;
 
-record! {
-    /// Each neighbour is its count of edges, and then as many bytes of its id as the greatest needs.
-    #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
-    pub struct List {
-        id_bytes: u8,
-        bytes: Vec<u8>,
+/// Each neighbour is its count of edges, and then as many bytes of its id as the greatest needs.
+#[derive(Clone, Default)]
+pub struct List {
+    id_bytes: u8,
+    /// The list begins here, so that its tails can share its bytes.
+    start: u32,
+    shared: Option<Arc<[u8]>>,
+}
+
+impl Datum for List {
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.id_bytes, self.bytes().len() as u32).encode(out);
+        out.extend_from_slice(self.bytes());
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Option<List> {
+        let (id_bytes, length): (u8, u32) = Datum::decode(input)?;
+        Some(List { id_bytes, start: 0, shared: Some(input.split_off(..length as usize)?.into()) })
+    }
+
+    fn order(&self, other: &List) -> Ordering {
+        (self.id_bytes, self.bytes()).cmp(&(other.id_bytes, other.bytes()))
+    }
+
+    #[inline]
+    fn heap_bytes(&self) -> usize {
+        self.bytes().len()
     }
 }
 
 impl List {
     pub(super) fn new(neighbours: &[Neighbour]) -> List {
         let id_bytes = neighbours.iter().fold(1, |bits, (id, _)| bits | id).ilog2() as usize / 8 + 1;
-        let mut bytes = Vec::with_capacity(neighbours.len() * (1 + id_bytes));
-        for (id, edges) in neighbours {
-            bytes.push(*edges);
-            bytes.extend_from_slice(&id.to_le_bytes()[..id_bytes]);
+        let mut bytes = Vec::with_capacity(neighbours.len() * (1 + id_bytes) + size_of::<VertexId>());
+        for &(id, edges) in neighbours {
+            (edges, id).encode(&mut bytes);
+            bytes.truncate(bytes.len() + id_bytes - size_of::<VertexId>());
         }
-        List { id_bytes: id_bytes as u8, bytes }
+        List { id_bytes: id_bytes as u8, start: 0, shared: Some(bytes.into()) }
     }
 
+    #[inline]
+    fn bytes(&self) -> &[u8] {
+        self.shared.as_ref().map_or(&[], |shared| &shared[self.start as usize..])
+    }
+
+    #[inline]
     fn stride(&self) -> usize {
         1 + usize::from(self.id_bytes)
     }
 
+    #[inline]
     pub(super) fn len(&self) -> usize {
-        self.bytes.len() / self.stride()
+        self.bytes().len() / self.stride()
     }
 
     /// Returns those that follow the `nth`.
+    #[inline]
     pub(super) fn after(&self, nth: usize) -> List {
-        List { bytes: self.bytes[(nth + 1) * self.stride()..].to_vec(), ..*self }
+        List { start: self.start + ((nth + 1) * self.stride()) as u32, ..self.clone() }
     }
 
     #[inline]
@@ -44,7 +78,7 @@ impl List {
 
     #[inline]
     pub(super) fn get(&self, nth: usize) -> Neighbour {
-        let (&edges, rest) = self.bytes[nth * self.stride()..].split_first().expect("it has so many");
+        let (&edges, rest) = self.bytes()[nth * self.stride()..].split_first().expect("it has so many");
         let word = match rest.first_chunk() {
             Some(&word) => u64::from_le_bytes(word),
             None => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),

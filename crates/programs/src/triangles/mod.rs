@@ -30,10 +30,11 @@ pub type Triangles = TriangleSearch<false>;
 /// See [`Clustering`] and [`Triangles`].
 pub struct TriangleSearch<const COEFFICIENT: bool>;
 
-/// For each vertex. So a superstep's offers hold at most this many ids for each edge of the graph.
-const OFFERS_A_SUPERSTEP: usize = 12;
-/// All vertices with up to so many neighbours have this size, so they need not tell it.
-const LEAST_SIZE: u64 = 24;
+/// All vertices with up to so many neighbours have this size, so they need not tell it. A vertex also makes so many of its
+/// shortest offers at once, so those of this size get all theirs in one superstep.
+const LEAST_SIZE: u64 = 64;
+/// A vertex makes so many offers in each later superstep, whose offers thus hold at most this many ids for each edge.
+const OFFERS_A_SUPERSTEP: u64 = 16;
 
 record! {
     /// It is written as the coefficient.
@@ -115,7 +116,7 @@ impl<const COEFFICIENT: bool> TriangleSearch<COEFFICIENT> {
         for message in messages {
             match message {
                 Message::Higher(list) => higher = list,
-                Message::Offer((lowest, edges_to_lowest), offered) => {
+                Message::Offer(lowest, edges_to_lowest, offered) => {
                     // Each corner is credited with the edges of the opposite side.
                     let accounts = accounts.get_or_insert_with(|| Accounts::new(&higher));
                     let (mut lowests_credit, mut own_credit) = (0, 0);
@@ -140,16 +141,19 @@ impl<const COEFFICIENT: bool> TriangleSearch<COEFFICIENT> {
     }
 
     fn make_offers(vertex: &mut Vertex<Self>, higher: List) {
-        let (id, made) = (vertex.id(), (vertex.superstep() - 1) as usize * OFFERS_A_SUPERSTEP);
+        let (id, superstep) = (vertex.id(), vertex.superstep());
+        let made_after = LEAST_SIZE + (superstep - 1) * OFFERS_A_SUPERSTEP;
+        let made_before = if superstep == 1 { 0 } else { made_after - OFFERS_A_SUPERSTEP };
         // The last of a list has nothing to be offered.
-        for nth in (made..higher.len().saturating_sub(1)).take(OFFERS_A_SUPERSTEP) {
+        let middles = (0..higher.len().saturating_sub(1)).rev();
+        for nth in middles.take(made_after as usize).skip(made_before as usize) {
             let (middle, edges) = higher.get(nth);
-            vertex.send(middle, Message::Offer((id, edges), higher.after(nth)));
+            vertex.send(middle, Message::Offer(id, edges, higher.after(nth)));
         }
         vertex.aggregate(higher.len() as u64);
         // No lower neighbour has a list that is longer than this vertex's size.
         let longest = vertex.value.neighbours.max(LEAST_SIZE).min(*vertex.aggregated());
-        let may_get_offers = made == 0 || made as u64 + 1 < longest;
+        let may_get_offers = superstep == 1 || made_before + 1 < longest;
         if may_get_offers && higher.len() > 0 {
             vertex.send(id, Message::Higher(higher));
         }
