@@ -19,6 +19,7 @@ mod change_log;
 mod coding;
 mod computation;
 mod contract;
+mod counting_sort;
 mod erased;
 mod error;
 mod frames;

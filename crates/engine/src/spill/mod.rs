@@ -7,4 +7,5 @@ pub mod read_ahead;
 pub mod scratch;
 pub mod send_index_codec;
 pub mod sorter;
+mod unsorted;
 pub mod usage;

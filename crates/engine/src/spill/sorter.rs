@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use lockstep_program::Datum;
 
 use super::folder::{Folder, MakeRoom};
+use super::unsorted::{TakeSorted, Unsorted, order};
 use crate::{Caller, Error, Extent, Result, Scratch};
 
 /// A run is read and written a page at a time: vertex, message, vertex, message, ...
@@ -155,8 +156,7 @@ impl Pile {
 
 pub(crate) struct Sorter<M> {
     spill: Arc<Spill>,
-    buffer: Vec<(u32, M)>,
-    buffer_bytes: usize,
+    buffer: Unsorted<M>,
     limit_bytes: usize,
     runs: Vec<Arc<Run>>,
     scratch: Option<Scratch>,
@@ -169,8 +169,7 @@ impl<M: Datum> Sorter<M> {
         let limit_bytes = (spill.allowance_bytes.load(Relaxed) / 4 / sorters).clamp(PAGE_BYTES, 16 << 20);
         Sorter {
             spill: spill.clone(),
-            buffer: Vec::new(),
-            buffer_bytes: 0,
+            buffer: Unsorted::default(),
             limit_bytes,
             runs: Vec::new(),
             scratch: None,
@@ -179,17 +178,16 @@ impl<M: Datum> Sorter<M> {
 
     #[inline]
     pub fn push(&mut self, vertex: u32, message: M) -> Result<()> {
-        self.buffer_bytes += size_of::<(u32, M)>() + message.heap_bytes();
-        self.buffer.push((vertex, message));
-        if self.buffer_bytes >= self.limit_bytes { self.seal() } else { Ok(()) }
+        self.buffer.push(vertex, &message);
+        if self.buffer.bytes() >= self.limit_bytes { self.seal() } else { Ok(()) }
     }
 
     /// Gives up the buffer's memory until more is pushed.
     pub fn rest(&mut self) -> Result<()> {
-        if !self.buffer.is_empty() {
+        if self.buffer.bytes() > 0 {
             self.seal()?;
         }
-        self.buffer = Vec::new();
+        self.buffer = Unsorted::default();
         Ok(())
     }
 
@@ -199,38 +197,42 @@ impl<M: Datum> Sorter<M> {
 
     fn seal(&mut self) -> Result<()> {
         let mut buffer = std::mem::take(&mut self.buffer);
-        buffer.sort_unstable_by(order);
-        self.write_run(0, buffer.drain(..))?;
-        (self.buffer, self.buffer_bytes) = (buffer, 0);
+        self.write_run(0, |write| buffer.drain_sorted(write))?;
+        self.buffer = buffer;
         while let Some(first) = self.runs.len().checked_sub(FAN_IN)
             && self.runs[first].generation == self.runs[self.runs.len() - 1].generation
         {
             let generation = self.runs[first].generation + 1;
             let mut merge = Merge::new(self.runs.split_off(first));
-            self.write_run(generation, merge.by_ref())?;
+            self.write_run(generation, |write| merge.try_for_each(|entry| write(&[entry])))?;
             merge.finish()?;
         }
         Ok(())
     }
 
-    fn write_run(&mut self, generation: u32, messages: impl Iterator<Item = (u32, M)>) -> Result<()> {
-        let mut run = Run::new(&self.spill, generation);
-        let (mut messages, mut page) = (messages.peekable(), Vec::new());
-        while let Some(entry) = messages.next() {
-            entry.encode(&mut page);
-            if page.len() >= PAGE_BYTES || messages.peek().is_none() {
-                run.push(&page, &mut self.scratch)?;
-                page.clear();
+    /// Writes a run of the messages that `produce` hands over, which must come in order.
+    fn write_run(
+        &mut self,
+        generation: u32,
+        produce: impl FnOnce(TakeSorted<M>) -> Result<()>,
+    ) -> Result<()> {
+        let (mut run, mut page) = (Run::new(&self.spill, generation), Vec::new());
+        produce(&mut |entries| {
+            for entry in entries {
+                entry.encode(&mut page);
+                if page.len() >= PAGE_BYTES {
+                    run.push(&page, &mut self.scratch)?;
+                    page.clear();
+                }
             }
+            Ok(())
+        })?;
+        if !page.is_empty() {
+            run.push(&page, &mut self.scratch)?;
         }
         self.runs.push(Arc::new(run));
         Ok(())
     }
-}
-
-#[inline]
-fn order<M: Datum>(a: &(u32, M), b: &(u32, M)) -> Ordering {
-    a.0.cmp(&b.0).then_with(|| a.1.order(&b.1))
 }
 
 /// Reads runs as one sorted stream. It ends early on an error, which [`Self::finish`] gives.

@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
-use lockstep_graph::{EdgeOrder, OutEdges, Sender};
+use lockstep_graph::{EdgeOrder, Numbering, OutEdges, Sender};
 use lockstep_net::Round;
 use lockstep_program::host::{Change, Given, Host, Neighbourhoods, PropertySource};
 use lockstep_program::{Edges, Program, VertexId, combine_all};
@@ -11,6 +11,7 @@ use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
 use crate::change_log::ChangeLog;
+use crate::counting_sort::Grouped;
 use crate::in_edges::InEdgeOutbox;
 use crate::plan::shard::{HUB, Hub, Outlet, Shard};
 use crate::properties::PropertyReader;
@@ -148,22 +149,26 @@ impl<'a, P: Program> Outbox<'a, P> {
     }
 
     fn send_batch(&mut self) -> Result<()> {
-        sort_by_id(&mut self.batch);
-        let cuts = &self.plan.cuts;
+        let mut numbering = Numbering::default();
+        numbering.number_mostly_distinct(&Vec::from_iter(self.batch.iter().map(|&(id, _)| id)));
+        let by_target = Grouped::new(numbering.numbers.iter().copied().zip(0u32..), numbering.distinct.len());
+        let mut targets = numbering.distinct.iter().copied().zip(by_target.groups()).peekable();
+        let mut take = |&nth: &u32| std::mem::take(&mut self.batch[nth as usize].1);
         let (mut ids, mut messages) = (Vec::new(), Vec::new());
-        let mut rest = &mut self.batch[..];
-        while let Some(&(first, _)) = rest.first() {
-            let partition = cuts.partition_of(first);
-            let count = rest.partition_point(|&(id, _)| cuts.partition_of(id) == partition);
-            let group = rest.split_off_mut(..count).expect("a part of the rest");
-            for same in group.chunk_by_mut(|a, b| self.settings.combine && a.0 == b.0) {
-                ids.push(same[0].0);
-                messages.push(match same {
-                    [(_, only)] => std::mem::take(only),
-                    _ => combine_all::<_, P::Combiner>(
-                        same.iter_mut().map(|(_, message)| std::mem::take(message)),
-                    ),
-                });
+        while let Some(&(first, _)) = targets.peek() {
+            let partition = self.plan.cuts.partition_of(first);
+            let (end, mut count) = (self.plan.cuts.end_of(partition), 0);
+            while let Some((id, same)) = targets.next_if(|&(id, _)| end.is_none_or(|end| id < end)) {
+                count += same.len();
+                if self.settings.combine && same.len() > 1 {
+                    ids.push(id);
+                    messages.push(combine_all::<_, P::Combiner>(same.iter().map(&mut take)));
+                    continue;
+                }
+                for nth in same {
+                    ids.push(id);
+                    messages.push(take(nth));
+                }
             }
             let frame = frames::addressed(partition, &ids, &messages);
             Caller::waiting(|| self.round.send(self.plan.owners[partition.index()], count as u64, frame))?;
@@ -251,9 +256,4 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
             });
         }
     }
-}
-
-/// Apart from the outbox, so that programs with the same type of message share one compiled sort.
-fn sort_by_id<M>(batch: &mut [(VertexId, M)]) {
-    batch.sort_by_key(|&(id, _)| id);
 }

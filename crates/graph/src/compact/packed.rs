@@ -187,6 +187,10 @@ impl<Bytes: AsRef<[u8]>> Packed<Bytes> {
     pub fn find(&self, from: usize, id: u64) -> Option<usize> {
         let last = self.len().checked_sub(1).filter(|&last| from <= last)?;
         let (ahead, span) = (id.checked_sub(self.get(from))?, self.get(last) - self.get(from));
+        // Most ids have no gap before them, and then the division can be spared.
+        if ahead <= (last - from) as u64 && self.get(from + ahead as usize) == id {
+            return Some(from + ahead as usize);
+        }
         let guess =
             from + ((ahead as f64 / span as f64 * (last - from) as f64 + 0.5) as usize).min(last - from);
         let (mut start, mut step) = (guess, 1);

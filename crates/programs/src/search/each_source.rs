@@ -67,7 +67,7 @@ impl Fold for NextSource {
 }
 
 impl EachSource {
-    #[inline]
+    #[inline(always)]
     fn take(&self, vertex: &mut Vertex<Self>, found: Found) {
         let Distances { latest, is_target, .. } = *vertex.value;
         if latest.round != found.round {
@@ -102,7 +102,7 @@ impl Program for EachSource {
         Query::new(parameters).map(EachSource)
     }
 
-    #[inline]
+    #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         if vertex.superstep() == 0 {
             (vertex.value.is_waiting, vertex.value.is_target) =
