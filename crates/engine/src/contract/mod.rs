@@ -51,8 +51,6 @@ pub const CONTRACTION_VERTEX_BYTES: u64 = 12;
 enum Stage {
     /// Links give vertices their parents. Where a vertex has two candidates, a new link connects those.
     Hook,
-    /// Between two supersteps of hooking, each label moves up to its grandparent, as in Shiloach and Vishkin's algorithm.
-    Shortcut,
     /// Labels find their roots by pointer jumping, while the last few links wait.
     Jump,
     /// Every member gets those links, and unites the trees that they connect.
@@ -90,16 +88,15 @@ impl<C: ComponentProgram> Engine<Folding<C>> for Contracting<C> {
         };
         let (delivery, calls) = match stage {
             Stage::Hook => self.hook(exchange, note),
-            Stage::Shortcut | Stage::Jump => self.jump(exchange, note),
+            Stage::Jump => self.jump(exchange, note),
             Stage::Join => self.join(exchange, note),
             Stage::Fold => self.fold(exchange, note),
         }?;
         let (all, step) = tally.advance(&self.program, delivery.notes, delivery.cost, calls * WORK)?;
         self.stage = match stage {
             Stage::Hook if all.sent > MOST_JOINED_LINKS.min(plan.vertices / VERTICES_A_JOINED_LINK) => {
-                Stage::Shortcut
+                Stage::Hook
             }
-            Stage::Shortcut => Stage::Hook,
             Stage::Hook => Stage::Jump,
             Stage::Jump if all.any_requests => Stage::Jump,
             Stage::Jump => Stage::Join,
@@ -175,8 +172,6 @@ impl<C: ComponentProgram> Contracting<C> {
         let (shards, role) = (&self.plan.shards, Role::Climbing);
         let mut nothing = Vec::from_iter(shards.iter().map(|shard| vec![(); shard.ids.len()]));
         let (requests, cost) = request::<()>(exchange, shards, &self.forests, &mut nothing, role)?;
-        // A root may still get a parent while links are being applied.
-        let roots_stay = self.stage == Stage::Jump;
         let climbers = requests.iter().map(Requests::count).sum();
         let mut delivery = exchange.round(|round| {
             let all_are_roots =
@@ -185,7 +180,7 @@ impl<C: ComponentProgram> Contracting<C> {
                     requests.respond(exchange, round, |place| {
                         let (parent, is_root) = forest.parent_of(place);
                         all_are_roots &= is_root;
-                        (parent, is_root && roots_stay)
+                        (parent, is_root)
                     })?;
                     Ok(all_are_roots)
                 })?;
