@@ -3,6 +3,8 @@
 //! Parts are checked one by one, and all that is remembered of them is at most a bit for each vertex.
 
 use std::fmt::Debug;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::algorithms::compensated_sum;
 use crate::marks::Marks;
@@ -64,11 +66,13 @@ pub(crate) fn output(parts: &Parts, expected: &Expected) -> Result<Verified, Err
 /// Checks the third column of an output whose ids and labels are right.
 fn check_sizes(parts: &Parts, truth: &Truth) -> Result<(), Error> {
     let place_of_label = |id: u64| Some(truth.find(truth.find(id)?.1)?.0 as usize);
-    let mut sizes = vec![0u64; truth.vertices() as usize];
-    for place in 0..truth.vertices() {
-        sizes[place_of_label(truth.id_at(place) as u64).expect("a label is a vertex")] += 1;
-    }
-    let check_row = |(&id, &found): (&u64, &u64)| match place_of_label(id).map_or(0, |place| sizes[place]) {
+    let sizes: Vec<AtomicU64> = bytemuck::zeroed_vec(truth.vertices() as usize);
+    let size_of = |id| &sizes[place_of_label(id).expect("the ids and labels are right")];
+    parts.map(|part| {
+        part.ids.iter().for_each(|&id| _ = size_of(id).fetch_add(1, Relaxed));
+        Ok(())
+    })?;
+    let check_row = |(&id, &found): (&u64, &u64)| match size_of(id).load(Relaxed) {
         size if size == found => Ok(()),
         size => {
             let id = truth.signedness().number(id);
