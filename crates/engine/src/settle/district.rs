@@ -105,6 +105,14 @@ impl<P: Program> District<P> {
             }
             return;
         }
+        // A vertex that is awake may begin a new phase of the program, whose priorities start low again.
+        if self.mail.lowest().is_none() {
+            self.mail.queue.lower_floor(Key::LEAST);
+        }
+        if scene.limit == Key::MOST {
+            // No message was left anywhere, so whoever sends next does not correct an earlier message.
+            self.senders.fill(0);
+        }
         self.risers.retain(|&vertex| bits::remove(&mut self.awake, vertex as usize));
         for vertex in std::mem::take(&mut self.risers) {
             caller.turn_to(vertex as usize);
