@@ -6,7 +6,7 @@
 //! BY_SLOT    { partition_and_lane  messages  entries  length:u32  body } ...
 //! body       PLAIN  [slot:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
 //! LENT       ticket                        of a BY_SLOT frame in shared memory
-//! ADDRESSED  partition  ids  message ...
+//! ADDRESSED  partition  ids  message ...   in a synchronous superstep, several of these may share a frame
 //! REQUESTS   partition  asking_partition  first  ids
 //! responses  asking_partition  first  value ...
 //! ```
@@ -130,11 +130,16 @@ pub fn parcels_from(frame: &[u8], first: usize) -> Option<Vec<Parcel>> {
 /// `ids` ascend.
 pub fn addressed<M: Datum>(partition: PartitionId, ids: &[u64], messages: &[M]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(32 + size_of_val(ids) + size_of_val(messages));
-    frame.push(ADDRESSED);
-    put_count(&mut frame, partition.0.into());
-    Packed::put_ids(ids, &mut frame);
-    M::encode_all(messages, &mut frame);
+    put_addressed(&mut frame, partition, ids, messages);
     frame
+}
+
+/// Appends what [`addressed`] returns.
+pub fn put_addressed<M: Datum>(frame: &mut Vec<u8>, partition: PartitionId, ids: &[u64], messages: &[M]) {
+    frame.push(ADDRESSED);
+    put_count(frame, partition.0.into());
+    Packed::put_ids(ids, frame);
+    M::encode_all(messages, frame);
 }
 
 /// The partition that an `ADDRESSED` or a `REQUESTS` frame is for.

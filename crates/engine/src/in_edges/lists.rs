@@ -17,7 +17,7 @@ use crate::slots::rows::by_partition;
 use crate::spill::sorter::{Merge, Sorter};
 use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Spill, paged_lists, parallel_map};
 
-/// Every page of a shard but its last has this many edges. They are few, because a lone vertex has a whole page decoded.
+/// Every page of a shard but its last has this many edges. They are few, because a lone vertex has a whole page copied.
 const PAGE_EDGES: usize = 2 << 10;
 const FRAME_EDGES: usize = 16 << 10;
 
@@ -146,7 +146,7 @@ pub(crate) struct InEdgeReader<'a> {
 #[derive(Default)]
 struct Decoded {
     page: Option<usize>,
-    sources: Vec<u64>,
+    sources: Packed,
     weights: Vec<f64>,
 }
 
@@ -157,6 +157,7 @@ impl<'a> InEdgeReader<'a> {
 
     /// Returns the other end and the weight. The program cannot be handed an error, so a page that cannot be read ends its call
     /// by unwinding.
+    #[inline]
     pub fn edge(&self, list: usize, nth: u64) -> (u64, f64) {
         let edge = (self.first_edges.get(list) + nth) as usize;
         let Decoded { page, sources, weights } = &mut *self.latest.borrow_mut();
@@ -164,11 +165,8 @@ impl<'a> InEdgeReader<'a> {
             let mut buffer = PageBuffer::default();
             let input =
                 &mut self.pages[edge / PAGE_EDGES].read(&mut buffer).unwrap_or_else(|error| error.unwind());
-            sources.clear();
-            *weights = Packed::take_ids(input, sources)
-                .and_then(|()| take_array(input))
-                .expect("it is a page of lists");
+            (*sources, *weights) = Packed::take(input).zip(take_array(input)).expect("it is a page of lists");
         }
-        (sources[edge % PAGE_EDGES], weights.get(edge % PAGE_EDGES).copied().unwrap_or(1.0))
+        (sources.get(edge % PAGE_EDGES), weights.get(edge % PAGE_EDGES).copied().unwrap_or(1.0))
     }
 }

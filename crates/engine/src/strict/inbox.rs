@@ -231,8 +231,17 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             let shard = shard.ok_or_else(Error::malformed_frame)?;
             return Caller::waiting(|| self.requests.lock()[shard].push(frame));
         }
-        let (partition, ids, mut input) =
-            frames::open_addressed(&frame).ok_or_else(Error::malformed_frame)?;
+        // Only the member's total of messages matters, so the first partition counts them all.
+        let mut rest = self.receive_addressed(messages, &frame)?;
+        while !rest.is_empty() {
+            rest = self.receive_addressed(0, rest)?;
+        }
+        Ok(())
+    }
+
+    /// Takes one partition's messages from the front of a `frame`, and returns the rest.
+    fn receive_addressed<'f>(&self, messages: u64, frame: &'f [u8]) -> Result<&'f [u8]> {
+        let (partition, ids, mut input) = frames::open_addressed(frame).ok_or_else(Error::malformed_frame)?;
         let index = self.plan.shard_index(partition).ok_or_else(Error::malformed_frame)?;
         let (shard, mut arrived) = (&self.plan.shards[index], self.lock(index));
         arrived.addressed += messages;
@@ -251,7 +260,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             };
             arrived.push(shard, vertex as u32, message)?;
         }
-        Ok(())
+        Ok(input)
     }
 
     /// Another thread may hold the lock while it waits for the scratch disk.

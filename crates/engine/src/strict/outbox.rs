@@ -155,11 +155,14 @@ impl<'a, P: Program> Outbox<'a, P> {
         let mut targets = numbering.distinct.iter().copied().zip(by_target.groups()).peekable();
         let mut take = |&nth: &u32| std::mem::take(&mut self.batch[nth as usize].1);
         let (mut ids, mut messages) = (Vec::new(), Vec::new());
+        // Consecutive partitions of one member share a frame.
+        let (mut frame, mut count) = (Vec::new(), 0);
+        let owner_of = |id| self.plan.owners[self.plan.cuts.partition_of(id).index()];
         while let Some(&(first, _)) = targets.peek() {
             let partition = self.plan.cuts.partition_of(first);
-            let (end, mut count) = (self.plan.cuts.end_of(partition), 0);
+            let end = self.plan.cuts.end_of(partition);
             while let Some((id, same)) = targets.next_if(|&(id, _)| end.is_none_or(|end| id < end)) {
-                count += same.len();
+                count += same.len() as u64;
                 if self.settings.combine && same.len() > 1 {
                     ids.push(id);
                     messages.push(combine_all::<_, P::Combiner>(same.iter().map(&mut take)));
@@ -170,8 +173,13 @@ impl<'a, P: Program> Outbox<'a, P> {
                     messages.push(take(nth));
                 }
             }
-            let frame = frames::addressed(partition, &ids, &messages);
-            Caller::waiting(|| self.round.send(self.plan.owners[partition.index()], count as u64, frame))?;
+            frames::put_addressed(&mut frame, partition, &ids, &messages);
+            if targets.peek().is_none_or(|&(next, _)| owner_of(next) != owner_of(first)) {
+                Caller::waiting(|| {
+                    self.round.send(owner_of(first), std::mem::take(&mut count), frame.clone())
+                })?;
+                frame.clear();
+            }
             ids.clear();
             messages.clear();
         }
