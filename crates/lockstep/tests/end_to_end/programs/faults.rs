@@ -32,8 +32,8 @@ fn labels_on_their_way_outlive_a_worker() {
 #[test]
 fn lists_of_neighbours_on_their_way_outlive_a_worker() {
     side_by_side([Folder, Bucket], |storage| {
-        // Most pairs are neighbours, so lists are offered in supersteps 3 to 14 or so.
-        let mut rig = start(storage, graphs::random(200, 40_000));
+        // Most pairs are neighbours, so lists are offered in supersteps 1 to 14 or so.
+        let mut rig = start(storage, graphs::random(330, 110_000));
         let mut job = rig.submit("job", ("lcc", ""), [2, 3], "--checkpoint-every 1");
         // A job does not wait for its checkpoints, and cannot be held for one, since they begin between supersteps.
         // So each superstep past the fifth takes twice as long as the last, which leaves a slow store many seconds.
