@@ -48,7 +48,7 @@ RECOVERY_THEMES = {
     | {"megabits_per_second": 200, "mebibytes": 88, "has_bucket": False},
     # The workers first have too little memory, and then the least that their job advises.
     "scratch": UNAIDED
-    | {"job_workers": [4, 4], "min_workers": 4, "machine_sizes": [1] * 6, "checkpoint_every": 3}
+    | {"machine_sizes": [1] * 8, "checkpoint_every": 3}
     | {"megabits_per_second": 200, "mebibytes": 20, "has_bucket": False},
     "phases": {"users": 1, "job_workers": [4, 8], "machine_sizes": [2, 2, 1, 1, 1, 1]}
     | {"megabits_per_second": 100, "is_meddling": False},
@@ -80,12 +80,16 @@ GRAPH_FILES = {
     "sorted": "web --scale 18 --files 5 --format parquet",
     "shuffled": "web --scale 18 --ids random --shuffle --uneven --files 7",
     "skewed": "power-law --scale 16 --files 4 --format parquet",
+    "hubs": "power-law --scale 18 --files 4 --format parquet",
+    "hashed": "web --scale 16 --ids random --copies 32 --files 8 --format parquet",
     "roads": "road --side 600 --files 3 --format csv",
 }
 # These take seconds to load and to write. A round of `phases` draws among all, and one of `scratch` has one.
 LARGE_JOBS = [
     "pagerank --iterations 80 --damping 0.99 --input sorted",
     "pagerank --iterations 60 --damping 0.99 --input shuffled",
+    "pagerank --iterations 40 --damping 0.3 --input hubs",
+    "pagerank --iterations 25 --input hashed",
     "checksum --iterations 80 --input sorted",
     "checksum --iterations 60 --input shuffled",
     "checksum --iterations 8 --no-combiner --input sorted",
@@ -125,6 +129,9 @@ def draw_settings(seed, chosen_themes, has_defaults):
     if theme in ["phases", "scratch"]:
         jobs = [job.split() for job in LARGE_JOBS]
         settings["jobs"] = jobs if theme == "phases" else [jobs[seed // len(chosen_themes) % len(jobs)]]
+    if theme == "scratch":
+        settings["min_workers"] = workers = random.choice([4, 6, 6])
+        settings["job_workers"] = [workers, workers]
     if theme in RECOVERY_THEMES:
         # The checks need the history of every job.
         settings["retention_seconds"] = 86400
