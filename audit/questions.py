@@ -10,7 +10,7 @@ import pyarrow.parquet
 import reference
 import storage
 
-STIR, HEAT = (str(Path(__file__).resolve().parent / "programs" / it) for it in ["stir.py", "heat.py"])
+IN_PYTHON = {file.stem: str(file) for file in (Path(__file__).resolve().parent / "programs").glob("*.py")}
 # With leading zeros, strings sort as their numbers do.
 STRING_ID = "page/{:020}"
 
@@ -83,7 +83,7 @@ def work_out():
     def ask(program, name, *flags, **options):
         graph, words = (
             graphs[name],
-            [*{"stir": [STIR], "heat": [HEAT], "katz": []}.get(program, [program]), *flags],
+            [*[IN_PYTHON.get(program, program)] * (program != "katz"), *flags],
         )
         words += [word for option, value in options.items() for word in (f"--{option}", value)]
         values = getattr(reference, program)(graph, **options)
@@ -114,6 +114,8 @@ def work_out():
         ask("stir", "web", "--vertex-timeout", "2s", rounds=200),
         ask("stir", "web", "--doom", 150, rounds=200),
         ask("stir", "web", "--doom", 50, "--hangs", 1, "--vertex-timeout", "2s", rounds=200),
+        ask("reshape", "web", rounds=200, every=20),
+        ask("reshape", "prepared", rounds=30, every=3),
         ask("heat", "eightfold", rounds=300),
         ask("heat", "eightfold", "--repeatable", rounds=300),
         # Two such jobs must meet in one round before their bits can be compared.

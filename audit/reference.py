@@ -215,3 +215,23 @@ def stir(graph, rounds):
     for _ in range(rounds):
         values = (values * 31 + graph.sum_over_in_edges(values) + values.sum()) % prime
     return values
+
+
+def reshape(graph: Graph, rounds: int, every: int) -> np.ndarray:
+    prime, count = 1_000_003, len(graph.ids)
+    residues = values = (graph.ids % np.uint64(prime)).astype(np.int64)
+    sources, targets, groups, is_there = graph.sources, graph.targets, np.arange(count), np.ones(count, bool)
+    for superstep in range(rounds):
+        inboxes, total = np.bincount(targets, values[sources], count), values[is_there].sum()
+        if superstep % every == every - 1:
+            lots, vertices = (values[sources] + residues[targets]) % 200, np.arange(count)
+            pairs = Graph(np.r_[vertices, sources[lots == 8]], np.r_[vertices, targets[lots == 8]])
+            least, copies = wcc(pairs).astype(int), np.select([lots < 4, lots < 8], [0, 2], 1)
+            is_there[least[is_there & (values % 97 == 0)]] = False
+            is_there &= least == vertices
+            sources, targets = least[sources.repeat(copies)], least[targets.repeat(copies)]
+            is_kept = is_there[sources] & is_there[targets]
+            sources, targets, groups = sources[is_kept], targets[is_kept], least[groups]
+            inboxes = np.bincount(least, inboxes, count)
+        values = np.where(is_there, (values * 31 + inboxes.astype(int) + total) % prime, values)
+    return values[groups]

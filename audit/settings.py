@@ -97,6 +97,8 @@ LARGE_JOBS = [
     "sssp --source 0,1,2,3 --undirected --nearest --input sorted",
     "bfs --source 0,180300 --each-source --max-distance 400 --input roads",
     "wcc --sizes --input shuffled",
+    "louvain --input shuffled",
+    "louvain --input roads",
     "scc --input sorted",
     "kcore --input skewed",
     "triangles --input sorted",

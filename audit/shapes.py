@@ -5,12 +5,12 @@ from random import Random
 
 import numpy as np
 import reference
-from questions import Question
+from questions import IN_PYTHON, Question
 
 Ends = tuple[np.ndarray, np.ndarray]
 SIZES = [2, 3, 9, 70, 600, 3000, 3000, 20_000, 20_000, 60_000]
 # The references of the other programs are plain Python, and take too long on more vertices than this.
-SMALL_SIZE, FAST_PROGRAMS = 3000, ["pagerank", "checksum", "sssp", "wcc"]
+SMALL_SIZE, FAST_PROGRAMS = 3000, ["pagerank", "checksum", "sssp", "wcc", "reshape"]
 PROGRAMS = [*FAST_PROGRAMS * 2, "bfs", "cdlp", "scc", "kcore", "triangles"]
 
 
@@ -54,12 +54,13 @@ def draw(random: Random) -> Question:
             "damping": random.choice([0.85, 0.999]),
         },
         "checksum": {"iterations": random.choice([20, 100])},
+        "reshape": {"rounds": 20, "every": random.choice([1, 3, 7])},
         "cdlp": {"iterations": 10},
         "sssp": {"source": int(ids[sources[0]])},
         "bfs": {"source": int(ids[sources[0]])},
     }
     options = choices.get(program, {})
-    words = [program, *(f"--{name}={value}" for name, value in options.items())]
+    words = [IN_PYTHON.get(program, program), *(f"--{name}={value}" for name, value in options.items())]
     files = graph.files("{}") if program == "sssp" or random.random() < 0.5 else graph.parquet_files()
     name, values = f"{shape}-{size}-{random.getrandbits(32)}", getattr(reference, program)(graph, **options)
     return Question(program, words, name, files, len(sources), graph.ids, values)
