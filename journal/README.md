@@ -69,6 +69,7 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [wheel](wheel.md): Zig links the wheel against an old glibc, and its LLD links Python programs, so users need no compiler.
 - [networkx](networkx.md): The backend converts no graph ahead of a call, and declines what Lockstep would answer differently.
 - [spark](spark.md): Spark writes and reads a DataFrame as Parquet, but only where its executors are sure to see the folder.
+- [pipelines](pipelines.md): What held when retries, priorities, tables and launchers were tried from the manual.
 - [manual](manual.md): The manual keeps what a user acts on, and exact rules, lists of tests and old runs lie elsewhere.
 - [python-inputs](python-inputs.md): A Python object is read only if it has one meaning, and compiled and uncompiled runs share one order of messages and edges.
 

@@ -14,6 +14,12 @@
 
 The page on how it works no longer links to source files. It had over a hundred such links, so most moves of a file broke it.
 
-The example for Airflow was run once, with `airflow dags test` on Airflow 3.3.2. CI runs the script that it calls, but does not install Airflow for two lines.
+**A second pass** took about 1,600 words more. The rules for tables in Python, for the type of the output's ids and for DIMACS went to the formats crate, thresholds to `INTERNALS.md`, and the
+conditions on distances to the reference crate. `wc -w` counts each bar of a table as a word, which adds about 2,100. What remains is mostly reference that tests hold to the code, or promises.
 
-The figures in `docs/prepare.md` were recorded at `2474812`, and those in `docs/webgraph.md` at `e9cef0c`.
+**The site** was opened in Chromium at 1,200 pixels. No page had a table that overflowed, a list left as raw text, a failed request or a script's error, and a search for "airflow" found its section first.
+Two comments in the README's first block were cut off, and were shortened.
+
+**Airflow** has a virtual environment of its own in the tests, because it pins about 130 packages. Installing it took 56 s and its test 39 s, on a busy machine.
+
+The speeds for WebGraph in the formats crate's page were recorded at `e9cef0c`.
