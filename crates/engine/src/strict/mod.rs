@@ -157,11 +157,18 @@ impl<P: Program> Engine<P> for Strict<P> {
     }
 
     fn take_in(&mut self) -> Result<u64> {
-        let received =
-            parallel_chores(self.plan.shards.iter().zip(&mut self.states), |buffers, (shard, state)| {
-                let shared = (&self.from_hubs, self.from_mirrors.as_ref());
-                state.inbox.open(&*self.program, shard, shared, &self.trays, buffers)
-            })?;
+        // The messages that have been sent make way for the totals of those that have arrived.
+        self.only_broadcast = false;
+        let shards = self.plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
+        let received = parallel_chores(shards, |buffers, ((shard, state), broadcast)| {
+            broadcast.messages = Vec::new();
+            let shared = (&self.from_hubs, self.from_mirrors.as_ref());
+            let received = state.inbox.open(&*self.program, shard, shared, &self.trays, buffers)?;
+            if state.inbox.mail.is_empty() {
+                state.inbox.close(&self.trays);
+            }
+            Ok(received)
+        })?;
         Ok(received.iter().map(|received| received.messages).sum())
     }
 
@@ -367,6 +374,7 @@ impl<P: Program> Strict<P> {
                 let shared = (&self.from_hubs, self.from_mirrors.as_ref());
                 let received = state.inbox.open(program, shard, shared, &self.trays, buffers)?;
                 let outlets = if state.has_active() { shard.read_outlets(&mut buffers[0])? } else { &[] };
+                broadcast.messages.resize_with(shard.outlet_places(), Default::default);
                 let responses = std::mem::take(&mut state.responses);
                 let mut outbox =
                     Outbox::new(program, plan, (shard, outlets), round, &self.settings).with(responses);

@@ -72,6 +72,7 @@ impl Rule {
     ) -> Option<()> {
         let mut batch = Batch::default();
         broadcast.senders.clear();
+        broadcast.messages.resize_with(shard.outlet_places(), Default::default);
         for span in senders.spans() {
             batch.choose(outlets, senders, span);
             batch.predict::<V, M>(self, shard, outlets, values)?;

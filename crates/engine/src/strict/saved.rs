@@ -123,6 +123,7 @@ fn restore_vertices<P: Program>(
             if let Waiting::Combined(combined) = &mut state.inbox.messages
                 && !state.inbox.mail.is_empty()
             {
+                broadcast.messages = Vec::new();
                 combined.resize(vertices, P::Combiner::empty());
                 for vertex in state.inbox.mail.ascending() {
                     combined[vertex] = Datum::decode(input)?;

@@ -128,6 +128,7 @@ impl Budget {
         // An attempt that restores nothing decodes no fragments. That memory first makes up for any slack that is lacking.
         let unused_bytes =
             if assignment.resumes_midway() { 0 } else { self.decoding_bytes(counts).min(spare.free_bytes) };
+        let unused_bytes = unused_bytes + self.inbox_bytes(counts);
         self.pager.allow(need.least_page_bytes + without_holes(spare.for_pages() + unused_bytes))?;
         // Spools give way to pages when those are written, but the worker's checkpoints cannot evict them.
         let unplaced_bytes =

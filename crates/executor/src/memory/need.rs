@@ -77,7 +77,12 @@ impl Budget {
             }
             false => (counts.resident_bytes, counts.partition_bytes),
         };
-        let bytes = state_bytes + counts.vertices * self.initial_bytes + self.decoding_bytes(counts);
+        let bytes = state_bytes
+            + counts.vertices * self.initial_bytes
+            + self.decoding_bytes(counts)
+            + self.inbox_bytes(counts);
+        // A small share leaves enough of the fixed buffers unused for the binary's pages, but a larger one does not.
+        let bytes = bytes + CODE_SLACK_BYTES.min(state_bytes) / 2;
         let upload_bytes = (bytes + page_bytes).min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
         let fixed_bytes = BASE_BYTES
             + self.threads * THREAD_BYTES.max(need.thread_bytes)
@@ -168,6 +173,13 @@ impl Budget {
     /// Returns the memory for decoding fragments. It grows with the share, so it is no part of a footprint's fixed bytes.
     pub(super) fn decoding_bytes(&self, counts: Counts) -> u64 {
         DECODING_BYTES.min(SEGMENT_COPIES * counts.vertices * self.value_bytes) * u64::from(self.snapshots)
+    }
+
+    /// Returns how much more a total for each vertex takes than the senders' messages, which it replaces in a checkpoint with inboxes.
+    /// Pages may have this memory, since the batches that make those totals are freed then.
+    pub(super) fn inbox_bytes(&self, counts: Counts) -> u64 {
+        let has_inboxes = self.snapshots && self.combine && !self.settles;
+        counts.vertices.saturating_sub(counts.senders) * self.message_bytes * u64::from(has_inboxes)
     }
 
     /// Returns the scratch space that checkpoints should have. A job can run without it, but then has fewer of them.

@@ -55,6 +55,16 @@ fn the_first_advice_is_enough_for_every_kind_of_program() {
 }
 
 #[test]
+fn a_large_share_stays_within_its_limit_through_the_last_checkpoint() {
+    let (site, limits) = (Site::new(), Limits { memory_mebibytes: 515, scratch_mebibytes: None });
+    // Each vertex has one edge, so the vertices' state is most of the need.
+    site.write("edges", String::from_iter((0..16_000_000).map(|id| format!("{id} {}\n", id ^ 1))));
+    let cluster = limits.start(&site, "store", 1);
+    let job = cluster.submit("checksum --iterations 2 --input edges --output out --checkpoint-every 1");
+    limits.assert_kept(&cluster.await_done(&job));
+}
+
+#[test]
 fn a_graph_is_prepared_and_then_computed_on_from_disk() {
     let site = Site::new();
     let limits = Limits::TINY.advice_for(&site, &format!("checksum --input {HASHED}"), 2);
