@@ -88,7 +88,7 @@ pub struct AttemptPlan {
     pub attempt: Attempt,
     /// The leader that logged the attempt. A log that has lost its tail uses a number again, but never with this.
     pub author: CoordinatorId,
-    /// Sums are taken in the order of their ranks, so a replacement takes the rank and the partitions of
+    /// Sums are taken in an order that follows from their ranks, so a replacement takes the rank and the partitions of
     /// the worker it replaces, and results keep their bits if it is in the same row.
     pub members: u32,
     /// The number of each member's machine, by rank. Machines are numbered from 0 in the order of their first members.
