@@ -40,7 +40,7 @@ pub struct Executor {
     options: ProgramSpec,
     traits: Traits,
     combine: bool,
-    budget: Budget,
+    pub budget: Budget,
     spill: Arc<Spill>,
     loader: Loader,
     /// The one that runs the job's supersteps. It is known once there is a plan.

@@ -95,10 +95,11 @@ pub fn serve(
     } else if let Some(code) = binary_of(&job).filter(|_| !is_users_binary) {
         succession::run(&line, &job, &resources, code)
     } else {
+        let pager = guard::PagerCell::default();
         if job.spec.program.code.is_some() {
-            guard::start(line.clone(), &job, &resources)?;
+            guard::start(line.clone(), &job, &resources, pager.clone())?;
         }
-        run_program(&line, &job, &resources, find_program)
+        run_program(&line, &job, &resources, &pager, find_program)
     }
 }
 
@@ -106,6 +107,7 @@ fn run_program(
     line: &Line,
     job: &Arc<JobSetup>,
     resources: &Resources,
+    pager: &guard::PagerCell,
     find_program: impl Fn(&ProgramSpec, Option<&Path>) -> Result<Arc<dyn AnyProgram>, String>,
 ) -> ! {
     let mut executor = None;
@@ -123,6 +125,7 @@ fn run_program(
             Some(executor) => executor,
             None => executor.insert(Executor::new(job.clone(), resources.clone(), build)?),
         };
+        pager.get_or_init(|| executor.budget.pager.clone());
         executor.run(assignment, build)
     })
 }

@@ -198,6 +198,12 @@ impl Pager {
         self.divide_allowance(0)
     }
 
+    /// Lowers the allowance to so many `bytes` less than is held now. Returns whether that has evicted anything.
+    pub fn give_back(&self, bytes: u64) -> bool {
+        let (held_bytes, has_pages) = (self.held_bytes(), !self.held.lock().is_empty());
+        has_pages && self.allow(held_bytes.saturating_sub(bytes).min(self.allowance_bytes())).is_ok()
+    }
+
     /// Sets memory aside for reading far ahead, if much of the tape is on scratch, and returns how much. A superstep alternates
     /// between mostly reading and mostly sending, and this lets the disk work through both. It lasts until the next allowance.
     pub(crate) fn open_window(&self) -> Result<u64> {
@@ -613,6 +619,14 @@ mod tests {
         assert!(reservation.is_some() && pages.iter().all(Page::is_on_scratch));
         drop((pages, reservation));
         assert_eq!((pager.held_bytes(), pager.scratch_bytes(), pager.held.lock().len()), (0, 0, 0));
+    }
+
+    #[test]
+    fn memory_is_given_back_for_as_long_as_pages_have_any() {
+        let (pager, _folder) = pager(1000);
+        let _pages = [1u8, 2].map(|byte| pager.keep(Tape, vec![byte; 100]).unwrap());
+        let outcomes = [(); 3].map(|()| (pager.give_back(50), pager.held_bytes()));
+        assert_eq!(outcomes, [(true, 100), (true, 0), (false, 0)]);
     }
 
     #[test]

@@ -4,16 +4,17 @@
 //! A thread looks at the others forty times a second, and when it finds one of these it says where, as the executor's last words.
 //!
 //! A library allocates nothing. So memory that none of its calls has taken is the engine's, and only ends the attempt.
+//! Pages use whatever memory the budget leaves, so they go to scratch before any program is said to have run out.
 
 mod crash;
 mod stay;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use lockstep_engine::Caller;
+use lockstep_engine::{Caller, Pager};
 use lockstep_protocol::{CodeKind, Footprint, JobSetup, Phase, Progress, Resources, Share, Trouble};
 
 use self::stay::Stay;
@@ -30,7 +31,14 @@ const CHORE_MICROS_AN_EDGE: u64 = 1;
 /// itself taken this part of the limit is stopped that much sooner.
 const MARGINS_IN_LIMIT: u64 = 8;
 
+/// Pages give way by this part of the limit more than they must, so that the program has room to go on growing.
+const EVICTIONS_IN_LIMIT: u64 = 16;
+
+/// This has the executor's pager, once there is one.
+pub type PagerCell = Arc<OnceLock<Arc<Pager>>>;
+
 struct Guard {
+    pager: PagerCell,
     line: Arc<Line>,
     vertex_timeout: Duration,
     limit_bytes: u64,
@@ -41,12 +49,13 @@ struct Guard {
     stays: BTreeMap<i32, Stay>,
 }
 
-pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources) -> io::Result<()> {
+pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources, pager: PagerCell) -> io::Result<()> {
     // If the machine runs out of memory all the same, let it be this process that goes.
     let _not_allowed = fs::write("/proc/self/oom_score_adj", "1000");
     let vertex_timeout = job.spec.vertex_timeout.unwrap_or(DEFAULT_VERTEX_TIMEOUT);
     let is_library = job.spec.program.code.is_some_and(|code| code.kind != CodeKind::Executable);
     let mut guard = Guard {
+        pager,
         line,
         vertex_timeout,
         limit_bytes: resources.memory_bytes,
@@ -124,6 +133,14 @@ impl Guard {
             if resident_bytes <= allowed_bytes {
                 return None;
             }
+            let excess_bytes = resident_bytes - allowed_bytes;
+            if self
+                .pager
+                .get()
+                .is_some_and(|it| it.give_back(excess_bytes + self.limit_bytes / EVICTIONS_IN_LIMIT))
+            {
+                return None;
+            }
             if self.is_library {
                 self.ask_for(resident_bytes + margin_bytes);
                 return None;
@@ -172,6 +189,7 @@ mod tests {
             (progress.phase, progress.own.footprint) = (Phase::Running, Some(Footprint::default()));
         });
         let guard = Guard {
+            pager: PagerCell::default(),
             line,
             vertex_timeout: Duration::MAX,
             limit_bytes: 1000,
