@@ -38,6 +38,21 @@ pub(super) struct Outline<'a> {
     pub targets: &'a [PartitionId],
 }
 
+/// Spreads the stripes that a member keeps for itself evenly among those that it sends. Its own take the most reading and the others
+/// the most sending, so a tape on scratch then keeps the disk and the network at work together.
+pub(super) fn interleave(outlines: Vec<Outline>) -> Vec<Outline> {
+    let is_own = |outline: &Outline| outline.turn == Turn::OwnRow(u32::MAX);
+    let cost = |outline: &Outline| if is_own(outline) { outline.edges } else { outline.rows };
+    let mut sums = [0, 0];
+    let with_start = |outline| {
+        let sum = &mut sums[usize::from(is_own(&outline))];
+        (std::mem::replace(sum, *sum + u128::from(cost(&outline))), outline)
+    };
+    let mut outlines = Vec::from_iter(outlines.into_iter().map(with_start));
+    outlines.sort_by_key(|(start, outline)| start * sums[usize::from(!is_own(outline))]);
+    outlines.into_iter().map(|(_, outline)| outline).collect()
+}
+
 /// What a member has for one partition.
 #[derive(Clone, Copy)]
 struct Load {

@@ -9,13 +9,16 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use lockstep_graph::{Block, BlockView, Numbering, Packed, Rows, words};
 
-use super::outline::{Outline, Placement};
+use super::outline::{Outline, Placement, interleave};
 use super::threads::threads_for;
 use crate::partition::BlockPage;
 use crate::slots::rows::{Piece, RowMap};
 use crate::slots::stripe::{Outflow, Stripe, Tile};
 use crate::slots::wave::Wave;
 use crate::{Page, PageBuffer, PageKind, Pager, ReadAhead, Result, parallel_map_on};
+
+/// The tape takes at least about this much.
+const TAPE_BYTES_AN_EDGE: u64 = 3;
 
 /// What one block has in one wave.
 struct Cell {
@@ -55,6 +58,8 @@ impl Tiling<'_> {
         let (outlines, edges) = self.placement.outline(self.working_bytes)?;
         let (mut waves, mut rows) = (Vec::<Range<usize>>::new(), 0);
         let mut stripe_of = vec![0; self.placement.cuts.partitions()];
+        let may_be_paged = edges.iter().sum::<u64>() * TAPE_BYTES_AN_EDGE > self.pager.allowance_bytes();
+        let outlines = if may_be_paged { interleave(outlines) } else { outlines };
         for (stripe, outline) in outlines.iter().enumerate() {
             outline.targets.iter().for_each(|target| stripe_of[target.index()] = stripe as u32);
             match waves.last_mut() {

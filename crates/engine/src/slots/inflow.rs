@@ -3,6 +3,7 @@
 //! Invariant: the senders' batches are folded in the order of their [turns](turn_of), whenever they arrive. That is about the
 //! order in which they are sent, so a member that is short of memory can fold most of them as they come, with the same bits.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -25,6 +26,11 @@ const LEAST_GROUP_SLOTS: usize = if cfg!(test) { 1 } else { 1 << 15 };
 const PLACES_A_GROUP_SLOT: usize = 2;
 /// The batches of fewer groups take no more memory than their totals and one group do, so they are not folded early.
 const LEAST_EARLY_GROUPS: usize = 4;
+
+thread_local! {
+    /// Its buffers are kept from one group to the next.
+    static DECODER: Cell<Decoder> = Cell::default();
+}
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
 #[derive(Default)]
@@ -280,7 +286,7 @@ impl Group {
             return Ok(0);
         }
         let all_places: &[u16] = self.places.read_as(places_buffer)?;
-        let (mut messages, mut decoder) = (0, Decoder::default());
+        let (mut messages, mut decoder) = (0, DECODER.take());
         for inflow in &self.inflows {
             let Some(index) = parcels.find(inflow.from) else { continue };
             let Delivered { parcel, body, .. } = parcels.waiting.remove(index);
@@ -303,6 +309,7 @@ impl Group {
                 .ok_or_else(Error::malformed_frame)?;
             messages += parcel.messages;
         }
+        DECODER.set(decoder);
         Ok(messages)
     }
 }

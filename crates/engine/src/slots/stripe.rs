@@ -158,7 +158,9 @@ impl Stripe {
                 sending.send_plain(relay, messages, outflows, totals)?;
                 continue;
             }
-            let mut frame = vec![BY_SLOT];
+            // Growing a frame step by step is slow in a heap that has many holes.
+            let mut frame = Vec::with_capacity(frame_bytes(outflows, size_of::<P::Message>()));
+            frame.push(BY_SLOT);
             for outflow in outflows {
                 outflow.put(
                     &sending.encoder,
