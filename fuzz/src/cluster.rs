@@ -5,13 +5,13 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, InitialValues, PagedPartition, Pager, Plan, PlanRoom, Result,
-    Settings, Spill, erase,
+    AnyProgram, Compression, Computation, InitialValues, Links, PagedPartition, Pager, Plan, PlanRoom,
+    Result, Settings, Spill, erase, erase_component_program,
 };
 use lockstep_graph::{Alone, Chunk, Cuts, Partition};
 use lockstep_net::{Mesh, MeshOptions, Routes};
 use lockstep_program::{Edges, Parameters, Program, Weights};
-use lockstep_programs::{Clustering, PageRank, ShortestPaths};
+use lockstep_programs::{Clustering, PageRank, ShortestPaths, SizedComponents, StrongComponents};
 use lockstep_protocol::{Attempt, Compress, Credentials, Exchange, JobKey, PartitionId, Rank, Tls};
 use lockstep_security::{Identity, Stream};
 use socket2::SockRef;
@@ -22,7 +22,6 @@ use self::components::Components;
 mod components;
 
 pub const PARTITIONS: u32 = 4;
-const SUPERSTEPS: usize = 5;
 
 pub static IDENTITY: LazyLock<Identity> =
     LazyLock::new(|| Identity::new(Credentials { key_seed: [1; 32], tls: Tls::Auto }));
@@ -31,12 +30,13 @@ pub struct Job {
     program: Arc<dyn AnyProgram>,
     combine: bool,
     settle: bool,
+    supersteps: usize,
     pub cuts: Arc<Cuts>,
     pub partitions: Vec<Arc<PagedPartition>>,
 }
 
 /// The last one settles.
-pub static JOBS: LazyLock<[Job; 6]> = LazyLock::new(|| {
+pub static JOBS: LazyLock<[Job; 8]> = LazyLock::new(|| {
     let source = [("source", "3")];
     [
         Job::new::<PageRank>(&[]),
@@ -44,6 +44,9 @@ pub static JOBS: LazyLock<[Job; 6]> = LazyLock::new(|| {
         Job::new::<Components>(&[]),
         Job::new::<Clustering>(&[]),
         Job::new::<ShortestPaths>(&source),
+        Job::new::<StrongComponents>(&[]),
+        // Each stage of a contraction has frames of its own, so this job runs to its end.
+        Job { supersteps: 16, ..Job::of(erase_component_program(SizedComponents::default())) },
         Job { settle: true, ..Job::new::<ShortestPaths>(&source) },
     ]
 });
@@ -63,15 +66,25 @@ fn paged(partition: Partition) -> Arc<PagedPartition> {
 impl Job {
     fn new<P: Program>(options: &[(&str, &str)]) -> Job {
         let options = options.iter().map(|&(name, value)| (name.into(), value.into()));
-        let (program, mut graph) = (erase(Parameters::build::<P>(options.collect()).unwrap()), graph());
-        let traits = program.traits();
+        Job::of(erase(Parameters::build::<P>(options.collect()).unwrap()))
+    }
+
+    fn of(program: Arc<dyn AnyProgram>) -> Job {
+        let (traits, mut graph) = (program.traits(), graph());
         graph.weights.retain(|_| traits.weights != Weights::Ignored);
         if traits.edges == Edges::Both {
             graph.add_reversed();
         }
         let cuts = Alone::cut(&graph, 1, PARTITIONS, traits.edges != Edges::Own);
         let partitions = Alone::build(&graph, &cuts).into_iter().map(paged).collect();
-        Job { program, combine: traits.has_combiner, settle: false, cuts: Arc::new(cuts), partitions }
+        Job {
+            program,
+            combine: traits.has_combiner,
+            settle: false,
+            supersteps: 5,
+            cuts: Arc::new(cuts),
+            partitions,
+        }
     }
 
     /// With the first partition replaced.
@@ -87,7 +100,13 @@ impl Job {
         let own = all.filter(|(id, _)| owners[id.index()] == mesh.rank()).collect();
         let room =
             PlanRoom { pager: Pager::new(Default::default()), working_bytes: 1 << 30, wave_rows: u64::MAX };
-        let plan = Plan::agree(mesh, self.cuts.clone(), owners, own, combine && !settle, &room)?;
+        let (plan, links) = match self.program.traits().contracts {
+            true => self.contract(mesh, owners, &room.pager)?,
+            false => (
+                Plan::agree(mesh, self.cuts.clone(), owners, own, combine && !settle, &room)?,
+                Links::default(),
+            ),
+        };
         let spill = Arc::new(Spill::new(std::env::temp_dir()));
         spill.allow(1 << 20);
         let compression = Compression { when: Compress::Always, may_round: true, with_history: true };
@@ -99,23 +118,39 @@ impl Job {
             index: Ok(()),
             spill,
             initial: InitialValues::default(),
-            links: Default::default(),
+            links,
         };
         self.program.clone().start(Arc::new(plan), settings)
     }
 
-    pub fn run(&self, mesh: &Mesh) -> Result<()> {
-        run_on(&mut *self.start(mesh)?, mesh)
+    /// The members take turns at the edges, so that most vertices get links from several.
+    fn contract(&self, mesh: &Mesh, owners: Vec<Rank>, pager: &Arc<Pager>) -> Result<(Plan, Links)> {
+        let Chunk { sources, targets, vertices, .. } = graph();
+        let [sources, targets] = [sources, targets]
+            .map(|ids| ids.into_iter().skip(mesh.rank().index()).step_by(mesh.members()).collect());
+        let share = Chunk { sources, targets, vertices, weights: Vec::new() };
+        let exchange = lockstep_engine::Exchange { mesh, cuts: &self.cuts, owners: &owners, pager };
+        let links = Links::from_input(exchange, &[true; PARTITIONS as usize], 0, &|take| take(&share))?;
+        let own = (0..PARTITIONS).map(PartitionId).filter(|id| owners[id.index()] == mesh.rank());
+        let listed = |(nth, id)| {
+            Ok((id, paged(Partition::without_edges(links.vertices(nth, &mut Default::default())?))))
+        };
+        let partitions = own.enumerate().map(listed).collect::<Result<_>>()?;
+        Ok((Plan::agree_on_listed(mesh, self.cuts.clone(), owners, partitions, pager)?, links))
     }
-}
 
-pub fn run_on(computation: &mut dyn Computation, mesh: &Mesh) -> Result<()> {
-    for _ in 0..SUPERSTEPS {
-        if !computation.position().finished {
-            computation.step(mesh, &|| false)?;
-        }
+    pub fn run(&self, mesh: &Mesh) -> Result<()> {
+        self.run_on(&mut *self.start(mesh)?, mesh)
     }
-    computation.save(mesh, &|_, _| Ok(())).map(drop)
+
+    pub fn run_on(&self, computation: &mut dyn Computation, mesh: &Mesh) -> Result<()> {
+        for _ in 0..self.supersteps {
+            if !computation.position().finished {
+                computation.step(mesh, &|| false)?;
+            }
+        }
+        computation.save(mesh, &|_, _| Ok(())).map(drop)
+    }
 }
 
 /// It makes no call, sends no ping, and times nobody out.

@@ -13,7 +13,7 @@ use lockstep_store::{Pace, Store};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Seeds;
-use crate::cluster::{self, JOBS, lone_mesh, run_on};
+use crate::cluster::{self, JOBS, lone_mesh};
 use crate::inputs::{Folder, read_all};
 use crate::pieces::{choose, join, split, tagged};
 
@@ -95,7 +95,7 @@ pub fn checkpoint(input: &[u8]) -> Option<()> {
     let (pieces, mut computation) = (split(input), job.start(lone_mesh()).unwrap());
     let of = |id: PartitionId| pieces[1..].iter().filter_map(move |piece| piece.strip_prefix(&[id.0 as u8]));
     computation.restore(pieces[0], &|id, take| of(id).try_for_each(take)).ok()?;
-    run_on(&mut *computation, lone_mesh()).ok()
+    job.run_on(&mut *computation, lone_mesh()).ok()
 }
 
 pub fn assert_is_saved_whole(partition: &Partition) {
