@@ -99,9 +99,11 @@ impl<P: Program> District<P> {
 
     fn call_all(&mut self, scene: &Scene<P>, outcome: &mut Outcome<P>, caller: &Caller) {
         if scene.superstep.number == 0 {
-            for vertex in 0..self.values.len() {
-                caller.turn_to(vertex);
-                self.call::<true>(scene, outcome, vertex, None);
+            for shard in self.adjacency.shards.clone() {
+                for (place, vertex) in self.adjacency.vertices_of(shard).enumerate() {
+                    caller.turn_to(vertex);
+                    self.call::<true>(scene, outcome, (vertex, Some((shard, place))), None);
+                }
             }
             return;
         }
@@ -116,7 +118,7 @@ impl<P: Program> District<P> {
         self.risers.retain(|&vertex| bits::remove(&mut self.awake, vertex as usize));
         for vertex in std::mem::take(&mut self.risers) {
             caller.turn_to(vertex as usize);
-            self.call::<false>(scene, outcome, vertex as usize, None);
+            self.call::<false>(scene, outcome, (vertex as usize, None), None);
         }
         outcome.awake_work = std::mem::replace(&mut outcome.front, Front::NONE).work;
         let mut batch = Vec::new();
@@ -131,7 +133,7 @@ impl<P: Program> District<P> {
                 let vertex = entry.vertex as usize;
                 caller.turn_to(vertex);
                 if let Some(message) = self.mail.take(vertex) {
-                    self.call::<false>(scene, outcome, vertex, Some(message));
+                    self.call::<false>(scene, outcome, (vertex, None), Some(message));
                 }
             }
         }
@@ -142,14 +144,15 @@ impl<P: Program> District<P> {
         &mut self,
         scene: &Scene<P>,
         outcome: &mut Outcome<P>,
-        vertex: usize,
+        (vertex, home): (usize, Option<(usize, usize)>),
         message: Option<P::Message>,
     ) {
         let District { adjacency, values, mail, awake, risers, senders } = self;
         let edges = adjacency.edges_of(vertex);
         let hub = if edges.is_empty() { adjacency.hub_at(vertex) } else { None };
         let out_degree = hub.map_or(edges.len() as u64, |hub| hub.degree);
-        let mut host = Desk { plan: scene.plan, initial: &scene.initial, adjacency, earlier: Vec::new() };
+        let mut host =
+            Desk { plan: scene.plan, initial: &scene.initial, adjacency, home, earlier: Vec::new() };
         let (value, aggregate) = (&mut values[vertex], &mut outcome.aggregate);
         let edge = &|_| unreachable!("a program that settles does not read its edges");
         let call =
@@ -220,12 +223,14 @@ struct Desk<'a, M> {
     plan: &'a Plan,
     initial: &'a InitialValues,
     adjacency: &'a Adjacency,
+    /// This has the vertex's shard and its place there, if the caller knows them. In superstep 0 most programs ask for every id.
+    home: Option<(usize, usize)>,
     earlier: Vec<M>,
 }
 
 impl<P: Program> Host<P> for Desk<'_, P::Message> {
     fn id(&self, vertex: usize) -> VertexId {
-        let (shard, vertex) = self.adjacency.home_of(vertex);
+        let (shard, vertex) = self.home.unwrap_or_else(|| self.adjacency.home_of(vertex));
         self.plan.shards[shard].names().get(vertex)
     }
 
@@ -234,7 +239,7 @@ impl<P: Program> Host<P> for Desk<'_, P::Message> {
     }
 
     fn given(&self, vertex: usize) -> Given {
-        let (shard, vertex) = self.adjacency.home_of(vertex);
+        let (shard, vertex) = self.home.unwrap_or_else(|| self.adjacency.home_of(vertex));
         self.initial.get(shard, vertex)
     }
 
