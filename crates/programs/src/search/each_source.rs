@@ -11,6 +11,7 @@ use lockstep_program::{
 
 use super::horizon::Targets;
 use super::query::Query;
+use super::rare_list::RareList;
 
 pub struct EachSource(Query);
 
@@ -41,11 +42,19 @@ impl Fold for Found {
 record! {
     #[derive(Clone, Default)]
     pub struct Distances {
-        /// It is of the last round that has reached the vertex.
-        latest: Found,
-        earlier: Vec<Found>,
+        /// These two are of the last round that has reached the vertex. As a [`Found`] they would be padded.
+        distance: f64,
+        round: u32,
+        earlier: RareList<Found>,
         is_target: bool,
         is_waiting: bool,
+    }
+}
+
+impl Distances {
+    #[inline]
+    fn latest(&self) -> Found {
+        Found { distance: self.distance, round: self.round }
     }
 }
 
@@ -69,7 +78,7 @@ impl Fold for NextSource {
 impl EachSource {
     #[inline(always)]
     fn take(&self, vertex: &mut Vertex<Self>, found: Found) {
-        let Distances { latest, is_target, .. } = *vertex.value;
+        let (latest, is_target) = (vertex.value.latest(), vertex.value.is_target);
         if latest.round != found.round {
             if latest.round > 0 && self.0.writes(is_target, latest.distance) {
                 vertex.value.earlier.push(latest);
@@ -78,7 +87,7 @@ impl EachSource {
                 vertex.aggregate((Targets::reached_at(found.distance), NextSource::identity(), Vec::new()));
             }
         }
-        vertex.value.latest = found;
+        (vertex.value.distance, vertex.value.round) = (found.distance, found.round);
         vertex.send_to_neighbours(Found { distance: found.distance + self.0.hop().unwrap_or(0.0), ..found });
     }
 }
@@ -148,7 +157,7 @@ impl Program for EachSource {
     }
 
     #[inline]
-    fn is_superseded(&self, found: &Found, Distances { latest, .. }: &Distances) -> bool {
+    fn is_superseded(&self, found: &Found, latest: &Distances) -> bool {
         found.round == latest.round && found.distance >= latest.distance
             || found.distance > self.0.max_distance
     }
@@ -156,7 +165,8 @@ impl Program for EachSource {
     fn rows(&self, values: &[Distances], (_, _, sources): &(Targets, (bool, u64), Vec<VertexId>)) -> Rows {
         let mut rows = Vec::new();
         for (vertex, value) in values.iter().enumerate().filter(|(_, it)| self.0.writes(it.is_target, 0.0)) {
-            let all = value.earlier.iter().chain([&value.latest]).filter(|found| found.round > 0);
+            let all =
+                value.earlier.items().iter().copied().chain([value.latest()]).filter(|found| found.round > 0);
             let start = rows.len();
             if self.0.writes(value.is_target, f64::INFINITY) {
                 rows.extend(sources.iter().map(|&source| (vertex, source, f64::INFINITY)));
@@ -192,6 +202,6 @@ impl Program for EachSource {
 /// The job's rows come from [`EachSource::rows`].
 impl Output for Distances {
     fn columns(values: &[Self]) -> Vec<NamedColumn> {
-        f64::columns(&Vec::from_iter(values.iter().map(|value| value.latest.distance)))
+        f64::columns(&Vec::from_iter(values.iter().map(|value| value.distance)))
     }
 }

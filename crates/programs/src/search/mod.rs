@@ -6,6 +6,7 @@ mod each_source;
 mod horizon;
 mod label;
 mod query;
+mod rare_list;
 mod single;
 
 pub use self::each_source::EachSource;
