@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_net::Mesh;
 use lockstep_program::{Delivery, Edges, Max, Messages, Min, Parameters, Program, Sum, Vertex};
-use lockstep_programs::ShortestPaths;
+use lockstep_programs::{EachSource, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::{Footprint, Trouble};
 
@@ -211,6 +211,17 @@ fn settling_saves_most_supersteps_and_repeats_little_work() {
     assert!(settled.values == strict.values);
     assert!(settled.supersteps * 6 < strict.supersteps, "{} supersteps", settled.supersteps);
     assert!(settled.totals.messages_sent < edges.len() as u64 * 3 / 2);
+}
+
+#[test]
+fn a_later_search_from_each_source_sends_hardly_more_than_it_would_alone() {
+    let (edges, sources) =
+        (grid(300, true, |dice| (1 + dice % 100) as f64), ["7", "30150", "45020", "89000"]);
+    let messages = |sources: &str| {
+        SETTLING.run(program::<EachSource>(&[("source", sources)]), &edges).unwrap().totals.messages_sent
+    };
+    let (together, alone): (u64, u64) = (messages(&sources.join(",")), sources.map(messages).iter().sum());
+    assert!(together < alone * 11 / 10, "{together} against {alone}");
 }
 
 #[test]
