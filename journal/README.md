@@ -47,7 +47,7 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [lean](lean.md): The main job and components on one-core machines whose shares lie on disk.
 - [tape](tape.md): Supersteps read tiles of edges from pages, which lie in memory or on scratch, so there is one edge loop.
 - [communities](communities.md): A crawl whose ids hide its sites is renumbered by label propagation, for long jobs and in `prepare`.
-- [components](components.md): `wcc` floods from a pivot and then follows parents' labels, for which programs gained requests.
+- [components](components.md): `wcc` contracts the graph as it reads it. The earlier vertex program is why programs have requests.
 - [predecessors](predecessors.md): Ties are broken so that no order of delivery shows, and large answers are checked by conditions.
 
 ## Programs
@@ -56,6 +56,7 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [seeds](seeds.md): Seeds, targets and initial values are tables that are joined with the vertices, by number or by string.
 - [searches](searches.md): A search stops where its output ends, and each source of a table is a round of one job.
 - [arrays](arrays.md): Long records are copied on write, and compiled arrays lie on the stack unless they may get a second name.
+- [addressed-messages](addressed-messages.md): Messages to single vertices are sorted by counting, and wait encoded.
 - [in-edges](in-edges.md): Messages go against the edges of the one layout, by way of mirrors; `scc`, `kcore` and `triangles`.
 - [properties](properties.md): Columns of the input lie in pages beside the layout, and each attempt reads them again.
 - [changing-the-graph](changing-the-graph.md): Why a changed graph is state, and is kept in the checkpoints.
@@ -146,7 +147,7 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 
 - [baseline](baseline.md): Later versions are timed in turn with `d119af3`, through the public commands alone.
 - [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker. A second profile led to prefetching while loading.
-- [peers](peers.md): Each other engine runs its own PageRank, in the fastest ordinary set-up that we found.
+- [peers](peers.md): Each other engine runs its own algorithm, in the fastest ordinary set-up that we found.
 - [benchmarks-on-machines](benchmarks-on-machines.md): The store is SeaweedFS on many machines, and each victim deals its own fault.
 - [bad-network-benchmark](bad-network-benchmark.md): Each worker has a network namespace, and a lossy link drops whole bursts, which is the harder loss.
 - [verifying-in-shares](verifying-in-shares.md): A count and a sum of hashes show that the shares of an output hold every vertex once.

@@ -125,10 +125,33 @@ With `--memory 200MiB` a worker, which is 55 bytes a vertex in all, `dups26` too
 
 **Earlier labels** are read as edges. **Binary ids** are strings in hexadecimal within a job, which doubles their memory, and a UUID comes back as plain bytes.
 
-**Next steps.**
+## A second design of the later rounds
 
-1. Make 64-bit ids cheaper, starting with writing, which they slow most. Find the least `--memory`, also on a dense graph. The size of the large table is a guess.
-2. Build a second design, such as one that relabels all links by their roots between rounds, and compare them on shuffled rows.
-3. Add SciPy and GraphFrames to `bench/peers`. Maven has `io.graphframes:graphframes-spark4_2.13:0.12.3`, and `graphframes-graphx-spark4_2.13` beside it.
-4. Give `bench/machines/steps.py` a `wcc` job that loses two machines, for `generated:duplicates?scale=32&ids=random` on 64 workers.
-5. Let `lockstep::main` run a `ComponentProgram`, and add contraction's frames to the fuzz targets.
+Shiloach and Vishkin follow each round of hooking with a *shortcut*, in which every label moves up to its grandparent. The links that are passed on then lie nearer to the
+roots, so more of them should close a cycle and be dropped. `866fd9aa` has that design, and `b6458fb7` removes it.
+
+Both ran alternately three times from one binary, on 16 workers and without checkpoints. The graphs have shuffled rows and random 64-bit ids. The machine was overloaded,
+so the time is the job's user time. The shortcut's answers were verified.
+
+| | Design | Supersteps | Links, millions | Sent, MiB | Seconds |
+|---|---|--:|--:|--:|---|
+| `duplicates`, scale 24 | **Hooking alone** | 13 | 15.5 | 605 | 8.9, 8.9, 8.1 |
+| | With shortcuts | 16 | 14.7 | 1,043 | 11.8, 11.0, 10.7 |
+| `road`, scale 22 | **Hooking alone** | 16 | 10.0 | 256 | 4.2, 4.0, 4.4 |
+| | With shortcuts | 21 | 9.3 | 435 | 5.1, 5.5, 5.8 |
+
+A shortcut costs a request for every label, while the links get fewer by themselves in each round. So it lost on both graphs.
+
+## Memory for each vertex
+
+With a quarter of 64 workers lost, a survivor holds 89 million of 4.3 billion vertices. At 36 bytes each, that did not fit in 3.3 GiB. Both ends of a request
+now wait in pages (`1ec363b5`), which leaves 28 bytes: the id, the parent, the result, a byte of flags, and up to three of the index.
+
+That change broke the limit. A survivor with 33.5 million vertices peaked at 1,216 MiB under `--memory 1200MiB`. The last superstep frees many small pages, and the
+executor looked at its memory only between supersteps. It now returns the heap's holes during a contraction too (`0740b7b3`). The same job then peaked at 1,050 MiB,
+and at 968 under a limit of 1,060. No test has a share that is large enough to show this.
+
+## Fuzzing
+
+A whole `wcc --sizes` and the start of an `scc` are among the fuzzer's jobs. Four minutes of each of two targets tried 41,060 series of frames and 55,890 checkpoints,
+spread over all eight jobs, and found nothing.
