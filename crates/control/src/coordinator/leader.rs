@@ -187,6 +187,7 @@ impl Leader {
         let ledger = log.ledger();
         let checkups = ledger.open_records().filter(|job| job.spec.checkup.is_some());
         let mut context = Context {
+            io: &self.io,
             config,
             membership,
             free: Vec::new(),

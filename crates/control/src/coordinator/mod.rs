@@ -110,10 +110,10 @@ impl Coordinator {
                 self.membership.greet(connection, worker, &mut self.outbox);
             }
             ToCoordinator::Report(report) => {
-                if let Some(worker) = self.membership.hear(connection, &report)
-                    && let (Some(leader), Some(work)) = (&mut self.leader, report.work)
+                if let (Some((worker, work)), Some(leader)) =
+                    (self.membership.hear(connection, report), &mut self.leader)
                 {
-                    leader.handle_work(worker, *work);
+                    leader.handle_work(worker, work);
                 }
             }
             ToCoordinator::Request(id, request) if id == self.id => {

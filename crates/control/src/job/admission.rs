@@ -45,7 +45,6 @@ pub(super) enum Admission {
 
 /// Claims the output and makes sure of the input's listing, side by side, as soon as the job is in the log.
 pub(super) struct Preparation {
-    io: Io,
     since: Tick,
     claim: Task<Result<(), Error>>,
     listing: Task<Result<PinnedInput, Error>>,
@@ -58,7 +57,6 @@ impl Preparation {
         let claim = Claim::new(config, record);
         let (key, timeout) = (record.key, config.failure_timeout);
         Preparation {
-            io: io.clone(),
             since: io.now(),
             claim: Task::start(io, |io| claim::acquire(io, Output::of(record), key, claim, timeout)),
             listing: input::pin(io, config, record),
@@ -83,7 +81,7 @@ impl Preparation {
             (Some(Ok(())), Some(Ok(listed))) => listed.clone(),
             _ => {
                 let obstacle = self.obstacle();
-                let is_slow = self.claim.poll().is_none() && self.io.has_reached(self.since + CLAIM_TURN);
+                let is_slow = self.claim.poll().is_none() && context.io.has_reached(self.since + CLAIM_TURN);
                 let demand = if obstacle.is_none() && !is_slow { Demand::Imminent } else { Demand::Nothing };
                 let reason =
                     obstacle.unwrap_or_else(|| "claiming the output and listing the input".to_owned());
@@ -105,7 +103,7 @@ impl Preparation {
             } else {
                 ARRIVAL_GAP
             }),
-            is_complete: stopped_for(SHORTFALL_GRACE) && self.io.has_reached(self.since + SHORTFALL_GRACE),
+            is_complete: stopped_for(SHORTFALL_GRACE) && context.io.has_reached(self.since + SHORTFALL_GRACE),
             could_all_have_come: context.store_contact >= SHORTFALL_GRACE.max(context.config.failure_timeout),
         };
         let with_builds = |reason| match membership.describe_others(build) {

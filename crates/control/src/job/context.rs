@@ -6,12 +6,14 @@ use std::time::Duration;
 use lockstep_protocol::{Incarnation, WorkerInfo};
 
 use crate::config::Config;
+use crate::io::Io;
 use crate::ledger::Roster;
 use crate::membership::Membership;
 use crate::scheduler::Turn;
 
 #[derive(Clone)]
 pub(crate) struct Context<'a> {
+    pub io: &'a Io,
     pub config: &'a Config,
     pub membership: &'a Membership,
     /// The workers that the scheduler offers this job, less those that are `taken`.

@@ -119,12 +119,12 @@ impl Job {
             keeps_workers: false,
             demand: Demand::Imminent,
             pace: Pace::default(),
-            monitor: Monitor::new(io, record),
+            monitor: Monitor::new(record),
             mover: Mover::default(),
             move_on_its_way: None,
             holdup: Holdup::default(),
             unsaved: Unsaved::default(),
-            succession: Succession::new(io),
+            succession: Succession::default(),
             durability: Some(Durability::new(io, record)),
             roll_call: RollCall::default(),
             sweeper: Sweeper::default(),
@@ -292,7 +292,7 @@ impl Job {
         let mut events = if record.stage != Stage::Active {
             // A cancellation that has been refused must not take effect later.
             let is_cancelled = std::mem::take(&mut self.is_cancelled);
-            let event = self.ending.step(&self.io, record, is_cancelled, context, &mut self.meter);
+            let event = self.ending.step(record, is_cancelled, context, &mut self.meter);
             Vec::from_iter(event)
         } else if self.is_cancelled {
             vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }]
@@ -460,14 +460,8 @@ impl Job {
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
         }
-        let (timeout, log_obstacle) = (context.config.failure_timeout, log_obstacle.as_ref());
-        self.unsaved.observe(
-            &self.io,
-            &self.id,
-            attempt,
-            timeout,
-            durability.upload_obstacle().or(log_obstacle),
-        );
+        let obstacle = durability.upload_obstacle(self.io.now()).or(log_obstacle.as_ref());
+        self.unsaved.observe(&self.id, attempt, obstacle, context);
         self.sweeper.step(&self.io, &context.config.store_url, record);
         // A preempted attempt ends once that loses no superstep. Past its last superstep, it finishes instead.
         if let Some(reason) = preemption(context)
@@ -503,9 +497,7 @@ impl Job {
         if attempt.furthest_phase() >= Phase::Halted && !is_retracted {
             let start = || Precommit::start(&self.io, context.config, record);
             let precommit = self.precommit.get_or_insert_with(start);
-            if let ControlFlow::Break(event) =
-                precommit.step(&self.io, context.config, record, attempt, &mut self.meter)
-            {
+            if let ControlFlow::Break(event) = precommit.step(context, record, attempt, &mut self.meter) {
                 return Vec::from_iter(event);
             }
         }
@@ -589,7 +581,7 @@ impl Job {
                 let drain = leaver.flatten().map(|rank| format!("worker {} is leaving", attempt.name(rank)));
                 let preemption = preemption(context);
                 let departure = self.monitor.departure(&prospects).filter(|_| preemption.is_none());
-                self.mover.step(&self.io, &prospects, &self.pace, departure, drain.or(preemption))
+                self.mover.step(&prospects, &self.pace, departure, drain.or(preemption))
             }
             false => self.mover.withdraw(),
         };
@@ -600,7 +592,7 @@ impl Job {
                 let eviction = |(rank, it)| (rank, format!("is {it:.1} times as slow as the others"));
                 let evictions = stragglers.into_iter().map(eviction).collect();
                 let verdict = Verdict { evictions, ..Verdict::default() };
-                self.monitor.evict_for_slowness(&verdict, record, attempt, &self.pace);
+                self.monitor.evict_for_slowness(&self.io, &verdict, record, attempt, &self.pace);
                 None
             }
             Step::Restart(reason) => {

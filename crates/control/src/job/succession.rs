@@ -21,7 +21,7 @@ use super::pace::Pace;
 use super::staffing::{self, Prospects, Staffing, Vacancies};
 use super::status::Meter;
 use crate::Tick;
-use crate::io::{Io, Streak};
+use crate::io::Streak;
 use crate::ledger::{JobEvent, JobRecord, Roster};
 use crate::scheduler::{Demand, Release};
 
@@ -84,32 +84,22 @@ struct FirstPause {
     attempt: Attempt,
 }
 
+#[derive(Default)]
 pub(super) struct Succession {
-    io: Io,
     vacancies: Vacancies,
     first_pause: Option<FirstPause>,
     /// When the job last had workers while it was paused.
-    kept_workers_at: Tick,
+    kept_workers_at: Option<Tick>,
     outdated: Streak,
 }
 
 impl Succession {
-    pub fn new(io: &Io) -> Succession {
-        Succession {
-            io: io.clone(),
-            vacancies: Vacancies::default(),
-            first_pause: None,
-            kept_workers_at: io.now(),
-            outdated: Streak::default(),
-        }
-    }
-
     pub fn end_attempt(&mut self, attempt: &LiveAttempt) {
         self.vacancies.end_attempt(attempt);
     }
 
     pub fn can_staff(&self, prospects: &Prospects, meter: &Meter) -> bool {
-        self.vacancies.can_be_filled(&self.io, prospects, meter)
+        self.vacancies.can_be_filled(prospects, meter)
     }
 
     /// Returns the event to log, if any, and what the job asks of the scheduler.
@@ -146,10 +136,10 @@ impl Succession {
         let (record, attempt, exclusions) = (job.record, &*job.attempt, job.monitor.exclusions());
         let prospects = Prospects { record, attempt, exclusions, footprint: job.meter.footprint(), context };
         let grace = OUTDATED_TIMEOUTS * context.config.failure_timeout;
-        if self.outdated.exceeds(&self.io, prospects.is_outdated(), grace) {
+        if self.outdated.exceeds(context.io, prospects.is_outdated(), grace) {
             return Next::Requeue;
         }
-        let staffing = self.vacancies.fill(&self.io, &prospects, job.meter, job.pace);
+        let staffing = self.vacancies.fill(&prospects, job.meter, job.pace);
         let (roster, falls_back, starts_over) = match staffing {
             Staffing::Impossible(reason) => return Next::Fail(reason),
             _ if matches!(context.turn.release, Release::For(_)) => return Next::Pause(Cause::Preempted),
@@ -192,17 +182,18 @@ impl Succession {
     /// Whether a job that has stalled must leave its workers to others for now.
     fn must_back_off(&self, prospects: &Prospects) -> bool {
         let Prospects { record, context, .. } = *prospects;
-        let backoff_ends = self.kept_workers_at + STALLED_BACKOFF_TIMEOUTS * context.config.failure_timeout;
+        let backoff = STALLED_BACKOFF_TIMEOUTS * context.config.failure_timeout;
         context.turn.release == Release::IfStuck
             && !prospects.can_spare(&[])
-            && (!record.seats().is_empty() || !self.io.has_reached(backoff_ends))
+            && (!record.seats().is_empty()
+                || self.kept_workers_at.is_some_and(|at| !context.io.has_reached(at + backoff)))
     }
 
     fn pause(&mut self, job: Interrupted, cause: Cause, context: &Context) -> (Option<JobEvent>, Demand) {
         let Interrupted { record, attempt, reason, meter, .. } = job;
         let (membership, timeout) = (context.membership, context.config.failure_timeout);
         let (now, superstep, has_workers) =
-            (self.io.now(), meter.counters().superstep, !record.seats().is_empty());
+            (context.io.now(), meter.counters().superstep, !record.seats().is_empty());
         self.first_pause.take_if(|first| superstep > first.superstep);
         let first = *self.first_pause.get_or_insert(FirstPause {
             since: now,
@@ -210,14 +201,14 @@ impl Succession {
             attempt: record.last_attempt,
         });
         if has_workers {
-            self.kept_workers_at = now;
+            self.kept_workers_at = Some(now);
         }
 
         let is_overdue = self.is_overdue(context);
         let may_preempt =
             !job.monitor.has_stalled() && record.last_attempt.0 < first.attempt.0 + MOST_FUTILE_ATTEMPTS;
         let demand = Demand::Workers { may_preempt, is_overdue };
-        let is_stuck = is_overdue && self.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
+        let is_stuck = is_overdue && context.io.has_reached(first.since + STUCK_TIMEOUTS * timeout);
         let (need, yields, demand) = match (cause, context.turn.behind.filter(|_| !has_workers)) {
             (Cause::Shortage(_), Some(earlier)) => (format!("waiting behind job {earlier}"), false, demand),
             (Cause::Shortage(need), None) => {
@@ -244,7 +235,7 @@ impl Succession {
     /// Whether the lost workers have had the time to restart. They find the coordinator only through the store.
     fn is_overdue(&self, context: &Context) -> bool {
         let timeout = context.config.failure_timeout;
-        self.vacancies.have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * timeout)
+        self.vacancies.have_lasted(context.io, YIELD_AFTER_TIMEOUTS * timeout)
             && context.membership.arrivals_have_stopped(YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout)
             && context.store_contact >= YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout
     }

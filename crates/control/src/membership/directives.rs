@@ -67,7 +67,7 @@ impl Membership {
             }
             // The first directive on a connection says nothing about a silence on the one before it.
             let misses_reports = contact.told.is_some()
-                && contact.following == Some(term)
+                && contact.report.following == Some(term)
                 && now - contact.heard_at >= stall_time(failure_timeout, workers);
             let predecessors = if contact.told.is_none() { self.predecessors.clone() } else { Vec::new() };
             let assigned = assigned.or(assignment.as_ref().and(attempt_of(duty)));

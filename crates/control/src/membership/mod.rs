@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, Build, CoordinatorId, Duty, FileOrders, FromCoordinator, Incarnation, JobId, JobKey, KeptFiles,
-    LogEnd, Report, ScratchDisk, StoreId, Term, WorkerInfo,
+    LogEnd, Report, StoreId, Term, Work, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -115,14 +115,9 @@ struct Contact {
     sent_at: Duration,
     /// When its job gave it up, unless both it and its executor have been heard from since.
     given_up_at: Option<Tick>,
-    following: Option<Term>,
-    hears_us: bool,
-    is_leaving: bool,
-    notice: Duration,
-    only_job: Option<JobId>,
+    /// Its last report, without the work and the files.
+    report: Report,
     working_on: Option<JobKey>,
-    zone: Option<String>,
-    disk: Option<ScratchDisk>,
     /// As of its last report to this leader.
     files: KeptFiles,
     told: Option<Told>,
@@ -178,7 +173,7 @@ impl Membership {
         self.stand_by();
         (self.term, self.predecessors) = (Some(ledger.term()), ledger.predecessors.clone());
         (self.last_arrival, self.wave_began) = (self.io.now(), self.io.now());
-        let hearers = self.contacts.values().filter(|contact| contact.hears_us);
+        let hearers = self.contacts.values().filter(|contact| contact.report.hears_you);
         (self.aloof, self.took_lead_at) = (hearers.map(|it| it.worker.incarnation).collect(), self.io.now());
         self.most_workers = self.most_workers.max(most_workers);
         for seat in ledger.open_records().flat_map(|job| job.seats()) {
@@ -238,14 +233,8 @@ impl Membership {
                 heard_at,
                 sent_at: Duration::ZERO,
                 given_up_at: None,
-                following: None,
-                hears_us: false,
-                is_leaving: false,
-                notice: Duration::ZERO,
-                only_job: None,
+                report: Report::default(),
                 working_on: None,
-                zone: None,
-                disk: None,
                 // Its files are unknown until it reports them.
                 files: KeptFiles { is_scanning: true, ..KeptFiles::default() },
                 told: None,
@@ -255,11 +244,12 @@ impl Membership {
         self.io.step_shortly();
     }
 
-    /// Gives the sender, if it follows this coordinator.
-    pub fn hear(&mut self, connection: ConnectionId, report: &Report) -> Option<Incarnation> {
+    /// Gives the sender and its work, if it has any and follows this coordinator.
+    pub fn hear(&mut self, connection: ConnectionId, mut report: Report) -> Option<(Incarnation, Work)> {
         let contact = self.contacts.get_mut(&connection)?;
-        (contact.following, contact.hears_us) = (report.following, report.hears_you);
-        contact.only_job.clone_from(&report.only_job);
+        let (work, files) = (report.work.take(), report.files.take());
+        let before = std::mem::replace(&mut contact.report, report);
+        let report = &contact.report;
         if report.following.is_some() {
             self.aloof.remove(&contact.worker.incarnation);
         }
@@ -292,25 +282,18 @@ impl Membership {
             self.last_arrival = self.io.now();
             self.io.step_shortly();
         }
-        let executor_silence = report.work.as_ref().map_or(Duration::ZERO, |work| work.executor_silence);
+        let executor_silence = work.as_ref().map_or(Duration::ZERO, |work| work.executor_silence);
         if contact.given_up_at.take_if(|at| self.io.now() - *at > executor_silence).is_some() {
             self.register.note(self.io.now(), &contact.worker.name, format_args!("is back"));
             self.io.step_shortly();
         }
-        if report.is_leaving && !std::mem::replace(&mut contact.is_leaving, true) {
+        let (files, working_on) = (files.filter(|it| **it != contact.files), work.as_ref().map(|it| it.job));
+        if report.is_leaving != before.is_leaving || files.is_some() || working_on != contact.working_on {
             self.io.step_shortly();
         }
-        (contact.notice, contact.disk) = (report.notice, report.disk);
-        contact.zone.clone_from(&report.zone);
-        if let Some(files) = report.files.as_deref().filter(|&files| *files != contact.files) {
-            contact.files.clone_from(files);
-            self.io.step_shortly();
-        }
-        let working_on = report.work.as_ref().map(|work| work.job);
-        if std::mem::replace(&mut contact.working_on, working_on) != working_on {
-            self.io.step_shortly();
-        }
-        Some(contact.worker.incarnation)
+        files.into_iter().for_each(|files| contact.files = *files);
+        contact.working_on = working_on;
+        Some((contact.worker.incarnation, *work?))
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
@@ -332,7 +315,8 @@ impl Membership {
 
     /// Returns the scratch space that a worker can count on just now, in a job of so many `members`.
     pub fn scratch_room_bytes(&self, worker: &WorkerInfo, members: u32) -> u64 {
-        let disk = self.by_incarnation.get(&worker.incarnation).and_then(|it| self.contacts.get(it)?.disk);
+        let disk =
+            self.by_incarnation.get(&worker.incarnation).and_then(|it| self.contacts.get(it)?.report.disk);
         disk.map_or(u64::MAX, |disk| self.disks.room_bytes(worker, disk, members)).min(worker.scratch_bytes)
     }
 
@@ -365,7 +349,9 @@ impl Membership {
             outbox.push_back(Action::Close(connection));
         }
         self.forget_old_refusals();
-        self.disks.count(self.contacts.values().filter_map(|contact| Some((&contact.worker, contact.disk?))));
+        self.disks.count(
+            self.contacts.values().filter_map(|contact| Some((&contact.worker, contact.report.disk?))),
+        );
         self.machines.forget_old(self.io.now(), self.failure_timeout);
         if self.io.now() - self.took_lead_at > self.failure_timeout * ALOOF_TIMEOUTS {
             self.aloof.clear();
@@ -398,7 +384,7 @@ impl Membership {
 
     pub fn liveness(&self, worker: &WorkerInfo) -> Liveness {
         match self.contact(worker.incarnation).filter(|contact| contact.is_present()) {
-            Some(contact) if contact.is_leaving => Liveness::Leaving,
+            Some(contact) if contact.report.is_leaving => Liveness::Leaving,
             Some(contact) if self.io.now() - contact.heard_at > self.failure_timeout / 2 => Liveness::Quiet,
             Some(_) if self.machines.suspected_since(&worker.machine).is_some() => Liveness::Quiet,
             Some(_) => Liveness::Present,
@@ -428,7 +414,7 @@ impl Membership {
     pub fn keepers(&self) -> impl Iterator<Item = (&WorkerInfo, Option<&str>, &KeptFiles)> {
         let is_heard = |it: &&Contact| it.has_joined && it.given_up_at.is_none_or(|at| it.heard_at > at);
         let present = self.by_name.values().map(|id| &self.contacts[id]).filter(is_heard);
-        present.map(|contact| (&contact.worker, contact.zone.as_deref(), &contact.files))
+        present.map(|contact| (&contact.worker, contact.report.zone.as_deref(), &contact.files))
     }
 
     /// Returns the last report on files from each worker that is still connected, however silent it is, and when that came.
@@ -444,7 +430,7 @@ impl Membership {
 
     /// Returns the job that the worker was started for, if there is one.
     pub fn only_job(&self, worker: &WorkerInfo) -> Option<&JobId> {
-        self.contact(worker.incarnation)?.only_job.as_ref()
+        self.contact(worker.incarnation)?.report.only_job.as_ref()
     }
 
     /// Whether this coordinator has heard workers on more than one machine.
@@ -485,12 +471,12 @@ impl Membership {
     }
 
     pub fn anyone_is_leaving(&self) -> bool {
-        self.contacts.values().any(|contact| contact.is_leaving)
+        self.contacts.values().any(|contact| contact.report.is_leaving)
     }
 
     /// Returns the worker's `--notice`.
     pub fn notice_of(&self, worker: &WorkerInfo) -> Duration {
-        self.contact(worker.incarnation).map_or(Duration::ZERO, |contact| contact.notice)
+        self.contact(worker.incarnation).map_or(Duration::ZERO, |contact| contact.report.notice)
     }
 
     /// Whether no worker has arrived for `gap`, other than one that keeps restarting.
@@ -512,14 +498,17 @@ impl Membership {
     /// See [`lockstep_protocol::Beacon::workers`]. A worker that hears no coordinator knocks at every standby,
     /// and would follow none. If it counted, they would take the lead from each other for ever.
     pub fn beacon_count(&self) -> u32 {
-        self.contacts.values().filter(|contact| contact.hears_us && contact.following == self.term).count()
-            as u32
+        self.contacts
+            .values()
+            .filter(|contact| contact.report.hears_you && contact.report.following == self.term)
+            .count() as u32
     }
 
     /// Gives how many workers would follow this standby. One that has lately failed to do so does not count, or the lead
     /// would keep moving for its sake.
     pub fn reach(&self) -> u32 {
-        let would_follow = |it: &&Contact| it.hears_us && !self.aloof.contains(&it.worker.incarnation);
+        let would_follow =
+            |it: &&Contact| it.report.hears_you && !self.aloof.contains(&it.worker.incarnation);
         self.contacts.values().filter(would_follow).count() as u32
     }
 
@@ -537,7 +526,7 @@ impl Membership {
 
     fn suspect_machine_of(&mut self, worker: Incarnation) {
         let contact = self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection));
-        if let Some(contact) = contact.filter(|it| it.is_present() && !it.is_leaving) {
+        if let Some(contact) = contact.filter(|it| it.is_present() && !it.report.is_leaving) {
             let report_due = contact.heard_at + longest_report_gap(self.most_workers);
             self.machines.suspect(&contact.worker.machine, report_due.min(self.io.now()));
         }

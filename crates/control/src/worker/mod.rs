@@ -110,49 +110,30 @@ impl Worker {
     /// No two processes may be given the same seed.
     pub fn new(config: Config, seed: u64, now: Tick) -> Worker {
         let io = Io::new(now, seed);
-        let Config {
-            local_address,
-            notice,
-            store_url,
-            name,
-            address,
-            machine,
-            zone,
-            threads,
-            memory_bytes,
-            scratch,
-            scratch_bytes,
-            build,
-            only_job,
-        } = config;
-        let worker = name.clone();
+        let Config { threads, memory_bytes, scratch_bytes, build, notice, .. } = config;
         let info = WorkerInfo {
             incarnation: Incarnation(io.nonce()),
-            name,
-            address,
-            machine,
+            name: config.name.clone(),
+            address: config.address,
+            machine: config.machine,
             threads,
             memory_bytes,
             scratch_bytes,
             build,
         };
+        let report = Report { only_job: config.only_job, zone: config.zone, notice, ..Report::default() };
         Worker {
-            coordinators: Coordinators::new(
-                &io,
-                &store_url,
-                info,
-                Report { only_job, zone, notice, ..Report::default() },
-            ),
+            coordinators: Coordinators::new(&io, &config.store_url, info, report),
             keeper: Keeper::default(),
             verifier: Verifier::default(),
             reached: None,
             resources: Resources {
-                worker,
-                local_address,
-                store_url,
+                worker: config.name,
+                local_address: config.local_address,
+                store_url: config.store_url,
                 threads,
                 memory_bytes,
-                scratch,
+                scratch: config.scratch,
                 scratch_bytes,
                 build,
             },

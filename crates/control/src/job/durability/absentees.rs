@@ -29,10 +29,9 @@ impl Absentees {
     /// With `are_returning`, others have come back with their files, so the rest of that wave is waited for too.
     pub fn await_any<'a>(
         &mut self,
-        io: &Io,
         holders: impl Iterator<Item = &'a WorkerInfo>,
         (stake, are_returning): (Duration, bool),
-        Context { membership, config, .. }: &Context,
+        Context { io, membership, config, .. }: &Context,
     ) -> Option<String> {
         let scanned = membership.keepers().filter(|(.., files)| !files.is_scanning);
         // A worker of the same name has brought back whatever is left on that disk.
@@ -57,8 +56,8 @@ impl Absentees {
     }
 
     /// Returns whether the job is still to wait for workers that are cut off from their peers to pass their files on.
-    pub fn await_cut_off(&mut self, io: &Io, stake: Duration, failure_timeout: Duration) -> bool {
-        self.lasts(io, stake.min(MOST_TIMEOUTS * failure_timeout))
+    pub fn await_cut_off(&mut self, stake: Duration, context: &Context) -> bool {
+        self.lasts(context.io, stake.min(MOST_TIMEOUTS * context.config.failure_timeout))
     }
 
     fn lasts(&mut self, io: &Io, patience: Duration) -> bool {

@@ -59,8 +59,8 @@ pub(super) enum Resumption {
     Wait(String),
 }
 
+#[derive(Default)]
 pub(super) struct Durability {
-    io: Io,
     /// When this leader took the job over, if another had started it.
     inherited_at: Option<Tick>,
     /// When this leader first found a checkpoint on the workers.
@@ -86,25 +86,7 @@ pub(super) struct Durability {
 
 impl Durability {
     pub fn new(io: &Io, record: &JobRecord) -> Durability {
-        Durability {
-            io: io.clone(),
-            inherited_at: record.start.is_some().then(|| io.now()),
-            found_at: None,
-            next_review: io.now(),
-            job_age: Duration::ZERO,
-            levels: Levels::default(),
-            last_protected: None,
-            last_local: None,
-            proposed: BTreeSet::new(),
-            retention: Retention::default(),
-            protection: Protection::default(),
-            uploader: Uploader::default(),
-            hurry: Hurry::default(),
-            absentees: Absentees::default(),
-            is_waiting: false,
-            is_finished: false,
-            orders: FxHashMap::default(),
-        }
+        Durability { inherited_at: record.start.is_some().then(|| io.now()), ..Durability::default() }
     }
 
     /// An upload in these orders still lacks its permit.
@@ -121,8 +103,8 @@ impl Durability {
         self.uploader.lose_files(paths);
     }
 
-    pub fn upload_obstacle(&self) -> Option<&String> {
-        self.uploader.obstacle(self.io.now())
+    pub fn upload_obstacle(&self, now: Tick) -> Option<&String> {
+        self.uploader.obstacle(now)
     }
 
     /// Whether the job could go on, but waits for workers that have part of its checkpoint.
@@ -142,8 +124,7 @@ impl Durability {
         }
         self.last_protected.take_if(|(name, _)| record.ancestor_of(*name).is_none());
         self.last_local = logged.plan.resumed_name().filter(|_| over.is_some());
-        (self.proposed, self.absentees, self.is_finished) = Default::default();
-        self.next_review = self.io.now();
+        (self.proposed, self.absentees, self.is_finished, self.next_review) = Default::default();
     }
 
     /// Works out the workers' orders from their latest reports, and tells the `attempt` what its members need to know.
@@ -157,14 +138,14 @@ impl Durability {
     ) {
         self.job_age = job_age;
         let was_waiting = std::mem::take(&mut self.is_waiting);
-        if !self.io.has_reached(self.next_review) {
+        if !context.io.has_reached(self.next_review) {
             return;
         }
         let catalogue = Catalogue::new(record, context.membership, |worker| {
             let is_cut_off = exclusions.is_cut_off(worker) || self.protection.avoids(&worker.address);
             if is_cut_off { Role::Source } else { Role::Keeper }
         });
-        self.next_review = self.io.now() + review_gap(catalogue.workers.len() as u32);
+        self.next_review = context.io.now() + review_gap(catalogue.workers.len() as u32);
         let checkpoints = self.unreleased(&catalogue);
         self.measure(&catalogue, &checkpoints);
         self.orders.clear();
@@ -224,7 +205,7 @@ impl Durability {
         is_waiting: bool,
         context: &Context,
     ) {
-        let (record, levels, now) = (catalogue.record, self.levels, self.io.now());
+        let (record, levels, now) = (catalogue.record, self.levels, context.io.now());
         let longest_interval = match record.spec.checkpoint_every {
             Some(_) => Duration::ZERO,
             None => self.hurry.longest_interval().unwrap_or(Duration::MAX),
@@ -243,7 +224,8 @@ impl Durability {
                 false => Urgency::Routine,
             };
         self.protection.note_failures(now, catalogue, context.config.failure_timeout);
-        for (worker, order) in self.protection.step(&self.io, catalogue, levels, urgency, longest_interval) {
+        for (worker, order) in self.protection.step(context.io, catalogue, levels, urgency, longest_interval)
+        {
             self.orders.entry(worker).or_default().protect.push(order);
         }
         // The log takes no checkpoint of a committed job, whose workers keep the last one until the output is whole.
@@ -256,8 +238,12 @@ impl Durability {
             // An upload is dropped for a newer one only if the workers cannot be relied on to keep that.
             let is_exposed = levels.tolerance == 0 || is_waiting || (is_paused && has_leavers);
             let urgency = if is_exposed { urgency } else { Urgency::Routine };
-            let uploads =
-                self.uploader.step(&self.io, catalogue, (levels, urgency), (self.job_age, longest_interval));
+            let uploads = self.uploader.step(
+                context.io,
+                catalogue,
+                (levels, urgency),
+                (self.job_age, longest_interval),
+            );
             for (worker, order) in uploads {
                 self.orders.entry(worker).or_default().upload = Some(order);
             }
@@ -272,9 +258,9 @@ impl Durability {
         context: &Context,
     ) {
         let Some(local) = self.levels.local else { return };
-        let takeover_ends =
-            *self.found_at.get_or_insert(self.io.now()) + TAKEOVER_TIMEOUTS * context.config.failure_timeout;
-        let is_taking_over = self.inherited_at.is_some() && self.io.now() < takeover_ends;
+        let takeover_ends = *self.found_at.get_or_insert(context.io.now())
+            + TAKEOVER_TIMEOUTS * context.config.failure_timeout;
+        let is_taking_over = self.inherited_at.is_some() && context.io.now() < takeover_ends;
         // A checkpoint that has fragments may be protected for all that the leader knows, if some workers are silent.
         let last_protected = self.last_protected();
         let may_be_protected = |name| is_taking_over || catalogue.has_fragments(name);
@@ -346,7 +332,7 @@ impl Durability {
         let is_chosen = |name: &CheckpointName| self.proposed.iter().all(|&it| it >= Some(*name));
         let protected = self.levels.protected.filter(|name| self.levels.tolerance > 0 && is_chosen(name));
         let safe = protected.map(CheckpointName::id).max(record.newest_checkpoint());
-        self.hurry.observe(self.io.now(), attempt, protected.or(self.levels.local));
+        self.hurry.observe(context.io.now(), attempt, protected.or(self.levels.local));
         attempt.note_levels(self.levels.local.map(CheckpointName::id), protected.map(|name| name.superstep));
         attempt.order_checkpoints(
             safe,
@@ -403,7 +389,7 @@ impl Durability {
             let kept = choice.map_or(0, |name| name.superstep) as f64 / newest.superstep as f64;
             let age = self
                 .job_age
-                .saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| self.io.now() - at));
+                .saturating_sub(self.inherited_at.map_or(Duration::ZERO, |at| context.io.now() - at));
             stake = stake.max(age.mul_f64((1.0 - kept).max(0.0)));
         }
         let members = || attempt.seats().iter().map(|seat| &seat.worker);
@@ -419,9 +405,7 @@ impl Durability {
         let is_short = choice < expected || may_have_more;
         let holders = self.last_protected.iter().filter(|_| is_short).flat_map(|(_, holders)| holders);
         let awaited = match is_short || are_returning {
-            true => {
-                self.absentees.await_any(&self.io, members().chain(holders), (stake, are_returning), context)
-            }
+            true => self.absentees.await_any(members().chain(holders), (stake, are_returning), context),
             false => None,
         };
         // Without a member's word, the workers in sight may all have old disks.
@@ -432,9 +416,7 @@ impl Durability {
             format!(
                 "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
             )
-        } else if is_for_cut_off
-            && self.absentees.await_cut_off(&self.io, stake, context.config.failure_timeout)
-        {
+        } else if is_for_cut_off && self.absentees.await_cut_off(stake, context) {
             "waiting a moment for the workers that are cut off to pass the newest checkpoint on".to_owned()
         } else {
             self.proposed.extend(context.is_log_ready.then_some(choice));

@@ -54,6 +54,7 @@ pub(super) struct Uploader {
     failure: Option<(String, Tick)>,
 }
 
+#[derive(Default)]
 struct Target {
     name: CheckpointName,
     began: Tick,
@@ -133,7 +134,8 @@ impl Uploader {
         self.target.take_if(is_overtaken);
         self.was_interrupted |= self.target.take_if(|it| !it.can_be_finished(catalogue)).is_some();
         if self.target.is_none() {
-            self.target = self.choose(io, catalogue, levels, urgency).map(|name| Target::new(name, now));
+            let begin = |name| Target { name, began: now, ended: now, ..Target::default() };
+            self.target = self.choose(io, catalogue, levels, urgency).map(begin);
             self.hear(now, catalogue);
         }
         self.paused_until.retain(|_, until| !io.has_reached(*until));
@@ -189,21 +191,6 @@ impl Uploader {
 }
 
 impl Target {
-    fn new(name: CheckpointName, now: Tick) -> Target {
-        let (files, uploaders, ordered, failed, lost_paths) = Default::default();
-        Target {
-            name,
-            began: now,
-            ended: now,
-            files,
-            uploaders,
-            ordered,
-            failed,
-            lost_paths,
-            is_hopeless: false,
-        }
-    }
-
     fn is_complete(&self, record: &JobRecord) -> bool {
         record.ancestor_of(self.name).is_some_and(|ancestor| ancestor.members as usize == self.files.len())
     }

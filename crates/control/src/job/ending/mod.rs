@@ -69,10 +69,9 @@ impl Ending {
 
     pub fn step(
         &mut self,
-        io: &Io,
         record: &JobRecord,
         is_cancelled: bool,
-        context: &Context,
+        context @ &Context { io, .. }: &Context,
         meter: &mut Meter,
     ) -> Option<JobEvent> {
         meter.show_ending(record);

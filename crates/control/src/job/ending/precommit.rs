@@ -9,6 +9,7 @@ use super::input_check::InputCheck;
 use crate::config::Config;
 use crate::io::{Io, Task};
 use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 use crate::job::status::Meter;
 use crate::ledger::{Commit, JobEvent, JobRecord};
 use crate::output::commit::{self, Flaw};
@@ -49,8 +50,7 @@ impl Precommit {
     /// Breaks once the attempt no longer matters, with what to log if that is known yet.
     pub fn step(
         &mut self,
-        io: &Io,
-        config: &Config,
+        &Context { io, config, .. }: &Context,
         record: &JobRecord,
         attempt: &mut LiveAttempt,
         meter: &mut Meter,

@@ -24,7 +24,7 @@ use super::slow_links::SlowLinks;
 use super::store_silence::StoreSilence;
 use super::verdict::{Eviction, Health, Verdict};
 use crate::Tick;
-use crate::io::{Io, Task};
+use crate::io::Task;
 use crate::job::attempt::LiveAttempt;
 use crate::job::checkpoints::{self, Findings};
 use crate::job::context::Context;
@@ -87,19 +87,19 @@ impl Diagnosis {
 
     pub fn examine(
         &mut self,
-        io: &Io,
         record: &JobRecord,
         attempt: &LiveAttempt,
         (handover, slow_links, silences): (Handover, &SlowLinks, &Silences),
         (exclusions, backoff): (&mut Exclusions, &mut Backoff),
-        (context, meter): (&Context, &mut Meter),
+        context @ &Context { io, .. }: &Context,
+        meter: &mut Meter,
     ) -> Health {
         let computed = meter.tally().status.seconds.compute;
         self.note_progress(record, attempt, computed);
         self.newcomers.observe(attempt);
         self.input_faults.observe(io.now(), attempt, context.config.failure_timeout);
         let misreaders = self.misreads.examine(io, &context.config.store_url, attempt);
-        let search = self.search_for_missing_files(io, attempt, context, meter);
+        let search = self.search_for_missing_files(attempt, context, meter);
         // The input may be needed only because a member is mistaken about the saved graph.
         if search.as_ref().is_ok_and(Vec::is_empty)
             && let Some((rank, Trouble::Fatal(reason))) =
@@ -248,7 +248,6 @@ impl Diagnosis {
     /// those members if the files are there, or else the attempt's health if the search settles that.
     fn search_for_missing_files(
         &mut self,
-        io: &Io,
         attempt: &LiveAttempt,
         context: &Context,
         meter: &mut Meter,
@@ -274,7 +273,7 @@ impl Diagnosis {
                 _ => None,
             });
             let paths = checkpoint().chain(graph()).chain(code).cloned().collect();
-            Task::start(io, |io| checkpoints::look(io, context.config.store_url.clone(), paths))
+            Task::start(context.io, |io| checkpoints::look(io, context.config.store_url.clone(), paths))
         });
         let obstacle = search.obstacle();
         let Some(findings) = search.poll() else {

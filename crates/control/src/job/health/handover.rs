@@ -11,7 +11,6 @@ use lockstep_protocol::{Phase, Rank};
 
 use super::verdict::Departure;
 use crate::Tick;
-use crate::io::Io;
 use crate::job::pace::Pace;
 use crate::job::staffing::Prospects;
 use crate::periods::SIGNAL_SPREAD;
@@ -41,7 +40,7 @@ pub(super) enum Goal {
 }
 
 impl Handover {
-    pub fn step(&mut self, io: &Io, prospects: &Prospects, pace: &Pace) {
+    pub fn step(&mut self, prospects: &Prospects, pace: &Pace) {
         let Prospects { attempt, context, .. } = *prospects;
         let leavers = Vec::from_iter(attempt.leavers(context.membership));
         let (since, longest_wait) = match (*self, leavers.first()) {
@@ -54,12 +53,12 @@ impl Handover {
                     "worker {worker} has been given notice, and hands over"
                 );
                 let notice = context.membership.notice_of(attempt.worker(first));
-                (io.now(), notice - notice / SHARE_FOR_FILES)
+                (context.io.now(), notice - notice / SHARE_FOR_FILES)
             }
             _ => return,
         };
         *self = match goal(prospects, &leavers, pace, longest_wait)
-            .filter(|_| !io.has_reached(since + longest_wait))
+            .filter(|_| !context.io.has_reached(since + longest_wait))
         {
             Some(goal) => Handover::Waiting { since, longest_wait, goal },
             None => Handover::Over,
@@ -75,7 +74,7 @@ impl Handover {
     }
 
     /// Workers that were signalled together leave by one move. If they prove to be too many, none should be made.
-    pub fn departure(self, io: &Io, prospects: &Prospects) -> Option<Departure> {
+    pub fn departure(self, prospects: &Prospects) -> Option<Departure> {
         let Handover::Waiting { since, goal: Goal::Move, .. } = self else { return None };
         let leavers: Vec<Rank> = prospects.attempt.leavers(prospects.context.membership).collect();
         let first = prospects.attempt.name(*leavers.first()?);
@@ -83,7 +82,7 @@ impl Handover {
             0 => format!("worker {first} is leaving"),
             others => format!("worker {first} and {others} more are leaving"),
         };
-        io.has_reached(since + SIGNAL_SPREAD).then_some(Departure { leavers, reason })
+        prospects.context.io.has_reached(since + SIGNAL_SPREAD).then_some(Departure { leavers, reason })
     }
 }
 

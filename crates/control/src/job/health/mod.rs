@@ -68,8 +68,8 @@ use crate::ledger::{JobRecord, Seat};
 const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 
 /// Watches over all of one job's attempts.
+#[derive(Default)]
 pub(super) struct Monitor {
-    io: Io,
     diagnosis: Diagnosis,
     /// If the job is one, this judges it in place of the diagnosis.
     checkup: Option<Checkup>,
@@ -84,19 +84,8 @@ pub(super) struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(io: &Io, record: &JobRecord) -> Monitor {
-        Monitor {
-            io: io.clone(),
-            diagnosis: Diagnosis::default(),
-            checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
-            handover: Handover::default(),
-            silences: Silences::default(),
-            evicted: None,
-            slow_links: SlowLinks::default(),
-            stranded: Stranded::default(),
-            backoff: Backoff::default(),
-            exclusions: Exclusions::default(),
-        }
+    pub fn new(record: &JobRecord) -> Monitor {
+        Monitor { checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()), ..Monitor::default() }
     }
 
     pub fn begin_attempt(&mut self, seats: &[Seat]) {
@@ -168,17 +157,18 @@ impl Monitor {
             footprint: meter.footprint(),
             context,
         };
-        self.handover.step(&self.io, &prospects, pace);
-        if let Some((departure, _)) = self.evicted.take_if(|(_, deadline)| self.io.has_reached(*deadline)) {
+        self.handover.step(&prospects, pace);
+        if let Some((departure, _)) = self.evicted.take_if(|(_, deadline)| context.io.has_reached(*deadline))
+        {
             self.diagnosis.end_attempt(departure.reason);
         }
         match &mut self.checkup {
-            Some(checkup) => checkup.examine(&self.io, &prospects, meter),
+            Some(checkup) => checkup.examine(&prospects, meter),
             None => {
-                self.silences.examine(&self.io, &prospects);
+                self.silences.examine(&prospects);
                 let sanctions = (&mut self.exclusions, &mut self.backoff);
                 let observations = (self.handover, &self.slow_links, &self.silences);
-                self.diagnosis.examine(&self.io, record, attempt, observations, sanctions, (context, meter))
+                self.diagnosis.examine(record, attempt, observations, sanctions, context, meter)
             }
         }
     }
@@ -190,7 +180,7 @@ impl Monitor {
             leavers: Vec::from_iter(BTreeSet::from_iter([one.leavers, other.leavers].concat())),
             reason: one.reason,
         };
-        let departure = self.handover.departure(&self.io, prospects).into_iter().chain(evicted).reduce(join);
+        let departure = self.handover.departure(prospects).into_iter().chain(evicted).reduce(join);
         departure.filter(|departure| prospects.can_move_without(&departure.leavers))
     }
 
@@ -203,7 +193,7 @@ impl Monitor {
         pace: &Pace,
         context: &Context,
     ) {
-        let (now, timeout) = (self.io.now(), context.config.failure_timeout);
+        let (now, timeout) = (context.io.now(), context.config.failure_timeout);
         self.slow_links.observe(now, attempt, pace);
         if self.evicted.is_some() {
             // Past the last superstep there is no barrier to move at, and slowness matters little.
@@ -215,18 +205,19 @@ impl Monitor {
         let caution = self.backoff.caution_for_slowness();
         if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {
             self.backoff.count_eviction(now, verdict.pace);
-            self.evict_for_slowness(&verdict, record, attempt, pace);
-        } else if let Some(evictions) = self.stranded.examine(&self.io, &prospects) {
+            self.evict_for_slowness(context.io, &verdict, record, attempt, pace);
+        } else if let Some(evictions) = self.stranded.examine(&prospects) {
             let verdict = Verdict { evictions, ..Verdict::default() };
             verdict.impose(&mut self.exclusions, attempt);
             verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
-            self.io.step_soon();
+            context.io.step_soon();
         }
     }
 
     /// The members leave by a move, unless waiting for the next barrier would cost more than a rollback.
     pub fn evict_for_slowness(
         &mut self,
+        io: &Io,
         verdict: &Verdict,
         record: &JobRecord,
         attempt: &LiveAttempt,
@@ -239,10 +230,10 @@ impl Monitor {
         let patience = LEAST_TIME_TO_LEAVE.max(Duration::from_secs_f64(rollback));
         if attempt.all_compute() && verdict.pace.is_none_or(|pace| 2.0 * pace <= patience.as_secs_f64()) {
             let leavers = verdict.evictions.iter().map(|&(rank, _)| rank).collect();
-            self.evicted = Some((Departure { leavers, reason }, self.io.now() + patience));
+            self.evicted = Some((Departure { leavers, reason }, io.now() + patience));
         } else {
             self.diagnosis.end_attempt(reason);
         }
-        self.io.step_soon();
+        io.step_soon();
     }
 }

@@ -20,7 +20,6 @@ use std::time::Duration;
 use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
 
 use crate::Tick;
-use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 use crate::job::staffing::Prospects;
 use crate::membership::Liveness;
@@ -79,9 +78,9 @@ impl Silences {
         std::mem::take(&mut self.given_up)
     }
 
-    pub fn examine(&mut self, io: &Io, prospects: &Prospects) {
+    pub fn examine(&mut self, prospects: &Prospects) {
         let Prospects { attempt, context, .. } = *prospects;
-        let (now, timeout) = (io.now(), context.config.failure_timeout);
+        let (io, now, timeout) = (context.io, context.io.now(), context.config.failure_timeout);
         self.count_false_alarms(now, prospects);
         self.observe(now, prospects);
 

@@ -9,12 +9,10 @@ use lockstep_store::Error;
 use super::blame::{Blame, Kind};
 use super::verdict::Eviction;
 use crate::Tick;
-use crate::config::Config;
-use crate::io::{Io, Task};
+use crate::io::Task;
 use crate::job::attempt::LiveAttempt;
 use crate::job::input;
 use crate::job::staffing::Prospects;
-use crate::ledger::JobRecord;
 use crate::output::commit;
 use crate::output::tenure::Tenure;
 
@@ -46,7 +44,7 @@ impl Stranded {
         self.inquiry = None;
     }
 
-    pub fn examine(&mut self, io: &Io, prospects: &Prospects) -> Option<Vec<Eviction>> {
+    pub fn examine(&mut self, prospects: &Prospects) -> Option<Vec<Eviction>> {
         let Prospects { record, attempt, context, .. } = *prospects;
         let saved = record.newest_checkpoint().map(|id| id.superstep);
         let frontier = (attempt.furthest_phase().max(self.frontier.0), saved.max(self.frontier.1));
@@ -75,14 +73,14 @@ impl Stranded {
             return None;
         }
         let inquiry = self.inquiry.get_or_insert_with(|| Inquiry {
-            trial: try_storage(io, record, attempt, context.config),
+            trial: try_storage(prospects),
             suspects: waiting,
             got_through_at: None,
         });
         inquiry.trial.poll()?.as_ref().ok()?;
-        let since = *inquiry.got_through_at.get_or_insert(io.now());
+        let since = *inquiry.got_through_at.get_or_insert(context.io.now());
         let patience = context.config.failure_timeout * PATIENCE_TIMEOUTS;
-        let is_proven = io.has_reached(since + patience) && context.store_contact > patience;
+        let is_proven = context.io.has_reached(since + patience) && context.store_contact > patience;
         let evictions = inquiry.suspects.iter().map(|&rank| eviction(attempt, rank));
         (is_proven && prospects.can_spare(&inquiry.suspects)).then(|| stalls.convict(evictions, attempt))
     }
@@ -110,12 +108,8 @@ fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
 }
 
 /// Ends once the coordinator has reached what the members need in their present phase.
-fn try_storage(
-    io: &Io,
-    record: &JobRecord,
-    attempt: &LiveAttempt,
-    config: &Config,
-) -> Task<Result<(), Error>> {
+fn try_storage(Prospects { record, attempt, context, .. }: &Prospects) -> Task<Result<(), Error>> {
+    let (io, config) = (context.io, context.config);
     if attempt.furthest_phase() == Phase::Loading {
         return Task::start(io, |io| input::Original::of(config, record).check_unchanged(io));
     }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use lockstep_protocol::WorkerInfo;
 
 use super::balance::{self, Candidate};
-use crate::Tick;
 use crate::job::attempt::LiveAttempt;
 use crate::job::staffing::{Exclusions, Prospects};
 
@@ -47,7 +46,6 @@ impl Joiners {
     /// attempt's members followed by some workers, and `cost` is that of a move.
     pub fn examine(
         &mut self,
-        now: Tick,
         prospects: &Prospects,
         candidates: impl Fn(&[WorkerInfo]) -> Vec<Candidate>,
         cost: Duration,
@@ -65,7 +63,7 @@ impl Joiners {
             let quotas = balance::quotas(&candidates, 0.0)?;
             Some((gain(attempt, &candidates, &quotas)?, workers, quotas))
         };
-        let Some((best_gain, ..)) = weigh(&|worker| exclusions.is_served(worker, now)) else {
+        let Some((best_gain, ..)) = weigh(&|worker| exclusions.is_served(worker, context.io)) else {
             self.waiting_since = None;
             return None;
         };
@@ -76,7 +74,7 @@ impl Joiners {
             lost_seconds >= relapse_seconds * (f64::from(self.setbacks(worker, exclusions)).exp2() - 1.0)
         };
         let (gain, workers, quotas) =
-            weigh(&|worker| exclusions.is_served(worker, now) && is_missed_enough(worker))?;
+            weigh(&|worker| exclusions.is_served(worker, context.io) && is_missed_enough(worker))?;
 
         // A job whose length is unknown is expected to run for as long again.
         let supersteps_left = attempt.supersteps_left().unwrap_or(superstep);

@@ -123,13 +123,13 @@ impl Mover {
     /// This is called while the attempt is sound.
     pub fn step(
         &mut self,
-        io: &Io,
         prospects: &Prospects,
         pace: &Pace,
         departure: Option<Departure>,
         snapshot_reason: Option<String>,
     ) -> Step {
         let Prospects { record, attempt, context, .. } = *prospects;
+        let io = context.io;
         if !attempt.all_compute() {
             self.withdraw();
             return self.restart_for_joiners(io, prospects).map_or(Step::Nothing, Step::Restart);
@@ -162,7 +162,7 @@ impl Mover {
             match self.relief.examine(io.now(), prospects, members, cost) {
                 Some(Remedy::Evict(stragglers)) => return Step::Evict(stragglers),
                 Some(Remedy::Rebalance { slownesses, quotas }) => {
-                    self.order_relief(io, prospects, pace, slownesses, &quotas)
+                    self.order_relief(prospects, pace, slownesses, &quotas)
                 }
                 None => {}
             }
@@ -207,7 +207,7 @@ impl Mover {
         let with = |joiners: &[WorkerInfo]| {
             candidates(prospects, joiners, |it| relief.assumed_slowness(it.incarnation))
         };
-        let Some((joiners, quotas)) = self.joiners.examine(io.now(), prospects, with, cost) else {
+        let Some((joiners, quotas)) = self.joiners.examine(prospects, with, cost) else {
             return false;
         };
         let reason = describe_joiners(&joiners);
@@ -216,15 +216,8 @@ impl Mover {
         true
     }
 
-    fn order_relief(
-        &mut self,
-        io: &Io,
-        prospects: &Prospects,
-        pace: &Pace,
-        slownesses: Vec<f64>,
-        quotas: &[u32],
-    ) {
-        let attempt = prospects.attempt;
+    fn order_relief(&mut self, prospects: &Prospects, pace: &Pace, slownesses: Vec<f64>, quotas: &[u32]) {
+        let (io, attempt) = (prospects.context.io, prospects.attempt);
         let held = attempt.partition_counts();
         let change = |rank: &Rank| quotas[rank.index()].abs_diff(held[rank.index()]);
         let rank = attempt.ranks().max_by_key(change).expect("an attempt has members");

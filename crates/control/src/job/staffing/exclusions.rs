@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
 
 use crate::Tick;
+use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
 
 const LONGEST_BAR_TIMEOUTS: u32 = 8;
@@ -82,8 +83,8 @@ impl Exclusions {
     }
 
     /// Whether the worker is not excluded, or its time has expired.
-    pub fn is_served(&self, worker: &WorkerInfo, now: Tick) -> bool {
-        self.on(worker).is_none_or(|exclusion| now >= exclusion.until)
+    pub fn is_served(&self, worker: &WorkerInfo, io: &Io) -> bool {
+        self.on(worker).is_none_or(|exclusion| io.has_reached(exclusion.until))
     }
 
     /// Gives how often the worker has been evicted. An exclusion on its machine counts as once at least.

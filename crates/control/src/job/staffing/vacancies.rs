@@ -44,19 +44,19 @@ impl Vacancies {
         self.paused_since.is_some_and(|since| io.has_reached(since + duration))
     }
 
-    pub fn fill(&mut self, io: &Io, prospects: &Prospects, meter: &Meter, pace: &Pace) -> Staffing {
+    pub fn fill(&mut self, prospects: &Prospects, meter: &Meter, pace: &Pace) -> Staffing {
         let Prospects { record, attempt, exclusions, context, .. } = *prospects;
         self.note_fit(attempt);
-        let (team, ready): (_, fn(Roster) -> Staffing) = match best_team(io, prospects, |_| true) {
+        let (team, ready): (_, fn(Roster) -> Staffing) = match best_team(prospects, |_| true) {
             Ok(team) => (team, Staffing::Ready),
-            Err(shortage) => match self.fall_back(io, prospects, meter) {
+            Err(shortage) => match self.fall_back(prospects, meter) {
                 Some(team) => (team, Staffing::FallBack),
                 None => {
-                    self.paused_since.get_or_insert(io.now());
-                    if let Some(roster) = self.start_afresh(io, prospects, meter, pace) {
+                    self.paused_since.get_or_insert(context.io.now());
+                    if let Some(roster) = self.start_afresh(prospects, meter, pace) {
                         return Staffing::Afresh(roster);
                     }
-                    let is_patient = !self.have_lasted(io, ABSENTEE_PATIENCE);
+                    let is_patient = !self.have_lasted(context.io, ABSENTEE_PATIENCE);
                     return shortage.explain(prospects, is_too_large(prospects, meter), is_patient);
                 }
             },
@@ -90,8 +90,8 @@ impl Vacancies {
     }
 
     /// Whether [`Self::fill`] would find a team.
-    pub fn can_be_filled(&self, io: &Io, prospects: &Prospects, meter: &Meter) -> bool {
-        best_team(io, prospects, |_| true).is_ok() || self.fall_back(io, prospects, meter).is_some()
+    pub fn can_be_filled(&self, prospects: &Prospects, meter: &Meter) -> bool {
+        best_team(prospects, |_| true).is_ok() || self.fall_back(prospects, meter).is_some()
     }
 
     fn note_fit(&mut self, attempt: &LiveAttempt) {
@@ -112,7 +112,7 @@ impl Vacancies {
 
     /// What an attempt needs depends on its members' machines, and on where its partitions come from. So a team that fits
     /// the footprint with which the members last computed is tried once, and those very workers are tried first.
-    fn fall_back<'a>(&self, io: &Io, prospects: &Prospects<'a>, meter: &Meter) -> Option<Team<'a>> {
+    fn fall_back<'a>(&self, prospects: &Prospects<'a>, meter: &Meter) -> Option<Team<'a>> {
         if self.misfits.is_empty() {
             return None;
         }
@@ -122,11 +122,8 @@ impl Vacancies {
         let is_untried = |team: &Team| {
             !self.misfits.contains(&(team.iter().map(|(worker, _)| worker.incarnation).collect(), exchange))
         };
-        let as_before = best_team(io, &prospects, |worker| self.fitted.contains(&worker.name));
-        as_before
-            .ok()
-            .filter(is_untried)
-            .or_else(|| best_team(io, &prospects, |_| true).ok().filter(is_untried))
+        let as_before = best_team(&prospects, |worker| self.fitted.contains(&worker.name));
+        as_before.ok().filter(is_untried).or_else(|| best_team(&prospects, |_| true).ok().filter(is_untried))
     }
 
     /// Gives a roster in which all members start new executors, if a whole team has found no room to build an unsaved graph again.
@@ -134,16 +131,16 @@ impl Vacancies {
     /// An executor that has computed has less memory free than it had in the first load, and a checkpoint obliges it to
     /// number the vertices as that load did. So the job gives up the checkpoint on the workers, but first waits for
     /// larger workers for as long as losing it costs. Each team is tried once.
-    fn start_afresh(&mut self, io: &Io, prospects: &Prospects, meter: &Meter, pace: &Pace) -> Option<Roster> {
+    fn start_afresh(&mut self, prospects: &Prospects, meter: &Meter, pace: &Pace) -> Option<Roster> {
         let record = prospects.record;
         let (workers, next) = (record.started().workers as usize, record.next_attempt());
         if self.fresh_starts.is_empty() || !record.checkpoints.is_empty() {
             return None;
         }
         let prospects = Prospects { footprint: Some(meter.tally().fitted?.0), ..*prospects };
-        let team = best_team(io, &prospects, |_| true).ok().filter(|team| team.len() >= workers)?;
+        let team = best_team(&prospects, |_| true).ok().filter(|team| team.len() >= workers)?;
         let members = team.iter().map(|(worker, _)| worker.incarnation).collect();
-        if !self.have_lasted(io, stake(&prospects, meter, pace, None))
+        if !self.have_lasted(prospects.context.io, stake(&prospects, meter, pace, None))
             || *self.fresh_starts.get_mut(&members)?.get_or_insert(next) != next
         {
             return None;
@@ -157,13 +154,10 @@ impl Vacancies {
 /// Evicted workers are taken only if they have served their time and there is no team without them, or if they lacked room in
 /// a smaller team than they would now be in. If that lack is not certain, there must again be no team without them.
 fn best_team<'a>(
-    io: &Io,
     prospects: &Prospects<'a>,
     is_wanted: impl Fn(&WorkerInfo) -> bool,
 ) -> Result<Team<'a>, Shortage> {
-    let has_served = |worker: &WorkerInfo| {
-        prospects.exclusions.on(worker).is_none_or(|exclusion| io.has_reached(exclusion.until))
-    };
+    let has_served = |worker: &WorkerInfo| prospects.exclusions.is_served(worker, prospects.context.io);
     let without_excluded =
         prospects.team(|worker| is_wanted(worker) && prospects.exclusions.on(worker).is_none());
     let crowded_among = |worker: &WorkerInfo| {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use lockstep_protocol::{JobId, Progress};
 
 use crate::Tick;
-use crate::io::Io;
 use crate::job::attempt::LiveAttempt;
+use crate::job::context::Context;
 
 const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -24,19 +24,12 @@ impl Unsaved {
         self.obstacle.clone()
     }
 
-    pub fn observe(
-        &mut self,
-        io: &Io,
-        job: &JobId,
-        attempt: &LiveAttempt,
-        failure_timeout: Duration,
-        other_obstacle: Option<&String>,
-    ) {
-        let notable_silence = failure_timeout * NOTABLE_SILENCE_TIMEOUTS;
+    pub fn observe(&mut self, job: &JobId, attempt: &LiveAttempt, other: Option<&String>, context: &Context) {
+        let (io, notable_silence) = (context.io, context.config.failure_timeout * NOTABLE_SILENCE_TIMEOUTS);
         let of_member = attempt.reports().find_map(|(rank, work)| {
             Some(format!("worker {}: {}", attempt.name(rank), hindrance(&work.progress, notable_silence)?))
         });
-        self.obstacle = of_member.or_else(|| other_obstacle.cloned());
+        self.obstacle = of_member.or_else(|| other.cloned());
         match &self.obstacle {
             Some(why) if self.warned_at.is_none_or(|at| io.has_reached(at + REMINDER_INTERVAL)) => {
                 tracing::warn!("job {job} is saving no checkpoints, so a failure would cost more: {why}");

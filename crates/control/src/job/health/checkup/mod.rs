@@ -50,8 +50,9 @@ pub(super) struct Checkup {
 }
 
 impl Checkup {
-    pub fn examine(&mut self, io: &Io, prospects: &Prospects, meter: &mut Meter) -> Health {
+    pub fn examine(&mut self, prospects: &Prospects, meter: &mut Meter) -> Health {
         let Prospects { record, attempt, context, .. } = *prospects;
+        let io = context.io;
         self.lost.extend(attempt.ranks().filter(|&rank| attempt.is_lost(rank, context.membership)));
         let is_unfinished = attempt.common_phase() < Phase::Finished;
         let overdue = if is_unfinished { enforce_time_limit(io, record, meter) } else { None };
