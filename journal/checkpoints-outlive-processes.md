@@ -72,9 +72,8 @@ returns or a survivor has every segment. The old test had given one survivor all
 
 [Scheduling](scheduler.md), [blame](blame.md) and [the cost of protection](cheap-protection.md) have pages of their own.
 
-1. The simulator misses the planted `peers-checkpoint-beats-a-newer-in-the-store` in 940 seeds of five kinds; the longer runs have not been tried. `lost-copies-are-not-made-again` has no successor.
-   Nothing checks that a leader never takes an uploaded segment for lost.
-   wants and the workers to their shares. No job needs its workers for its checkpoint any more, which was the obstacle.
+The simulator misses the planted `peers-checkpoint-beats-a-newer-in-the-store` in 940 seeds of five kinds; the longer runs have not been tried. `lost-copies-are-not-made-again` has no successor.
+Nothing checks that a leader never takes an uploaded segment for lost.
 
 ## The main job on one machine
 
@@ -96,7 +95,7 @@ With the losses the job is 10% slower, and half of that is recovery. The cause h
 The outside check of `d2fe08eb`, on fresh seeds and a busy machine, found no wrong answer and two faults.
 
 - With one of four workers replaced every 3 s and a store of 128 KiB/s, the store got no new checkpoint in 60 s, while the job reached superstep 32,763. The same case had held on earlier commits. It has since been [mended](cheap-protection.md#choices).
-- In the audit's round 1799419234, a coordinator that got SIGTERM died of the signal at once.
+- In the audit's round 1799419234, a coordinator that got SIGTERM died of the signal at once. The cause is [below](#what-the-failing-seeds-showed).
 
 The first runs on an idle machine showed two races that a busy one had hidden. The status's superstep fell by one when a member of a new checkpoint was lost, and
 the history lacked supersteps if rank 0 died between a checkpoint and its next report. Rank 0 now reports first, but nothing acknowledges that report, so a narrow race remains.

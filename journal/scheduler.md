@@ -44,7 +44,5 @@ that a small job now uses the network.
 
 - A preempted job gives up all of its workers, even if the urgent one needs few, and then resumes on the rest. A move would keep its graph in memory.
 - An urgent job is refused like any other when the queue is full.
-- `lockstep-sim --crowd` seed 870 failed the check of permits on the way to `087d112b`. An order to upload reached a worker a failure timeout after the leader had dropped it. The check seems to
-  assume that no order takes that long. This has not been traced further.
 - `control` and `recovery` were to shrink below 22,165 lines, and have 23,280 at `6a117006`. The work of this page and of [blame](blame.md) added about 620.
 - No files of `control` import each other any more, but *seat*, *patience*, *post*, *stranded* and *historian* have yet to get the field's words.
