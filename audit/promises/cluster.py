@@ -137,6 +137,8 @@ def retention_is_kept(cluster):
 def held_up_until(job, ended):
     """When a write may last land, for each freeze or cut that held the job's own processes near its end."""
     members = {worker for status in job.of("status") for worker in status["workers"]}
+    # A member that was lost before the first status is only in the history.
+    members |= {worker for event in job.history() or [] for worker in event.get("lost", [])}
     for fault in job.faults_in(ended, ended):
         is_its_own = fault.get("is_wide") or members & set(fault["workers"])
         is_in_its_life = fault["until"] >= job.of("submit")[0]["asked"]
