@@ -92,12 +92,18 @@ pub fn put_group(numbers: &Group, count: usize, out: &mut Vec<u8>) {
         return;
     }
     out.extend_from_slice(&mask.to_le_bytes());
-    let (mut kept, mut rest) = ([0; GROUP], mask);
-    for number in &mut kept[..distinct] {
-        *number = numbers[rest.trailing_zeros() as usize % GROUP];
-        rest &= rest - 1;
+    out[header] = REPEATS | put_numbers(&select(numbers, mask), distinct, width, out);
+}
+
+/// Returns the `numbers` that the `mask` names, followed by zeros.
+#[inline(always)]
+pub fn select(numbers: &Group, mut mask: u32) -> Group {
+    let mut kept = [0; GROUP];
+    for number in &mut kept[..mask.count_ones() as usize] {
+        *number = numbers[mask.trailing_zeros() as usize % GROUP];
+        mask &= mask - 1;
     }
-    out[header] = REPEATS | put_numbers(&kept, distinct, width, out);
+    kept
 }
 
 /// Appends the first `count` of the `numbers`, whose largest has this `width`, and returns their code.

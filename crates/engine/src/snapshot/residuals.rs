@@ -16,8 +16,9 @@
 //! are scaled to whole numbers. Sums of them are off by some units in the last place, so those errors are coded too.
 
 use lockstep_graph::bytes::take_bytes;
+use multiversion::multiversion;
 
-use crate::coding::packing::{GROUP, Group, put_group, take_group};
+use crate::coding::packing::{GROUP, Group, put_group, select, take_group};
 
 const SPARSE: u8 = 0x40;
 const ZEROS: u8 = 0x80;
@@ -76,6 +77,7 @@ impl Prediction {
 }
 
 /// Appends the residuals of `plain`. Returns `None`, as early as it can, unless they take less than `goal_bytes`.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
 pub fn put(plain: &[u8], goal_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
     let (start, mut last, mut last_error) = (out.len(), 0, 0);
     let prediction = Prediction::choose(plain, out);
@@ -98,6 +100,7 @@ pub fn put(plain: &[u8], goal_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
 }
 
 /// Appends the `plain_bytes` whose residuals are all of `input`.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
 pub fn take(mut input: &[u8], plain_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
     let (input, mut last, mut last_error) = (&mut input, 0, 0);
     let prediction = Prediction::take(input)?;
@@ -203,16 +206,13 @@ fn put_residuals(residuals: Group, out: &mut Vec<u8>) {
     if shift == 64 {
         return out.push(ZEROS);
     }
-    let (mut kept, mut count, mut mask) = ([0; GROUP], 0, 0u32);
-    for (nth, residual) in residuals.into_iter().enumerate() {
-        let signed = residual as i64 >> shift;
-        kept[count % GROUP] = (signed << 1 ^ signed >> 63) as u64;
-        count += usize::from(residual != 0);
-        mask |= u32::from(residual != 0) << nth;
-    }
+    let mask = (0..GROUP).fold(0, |mask, nth| mask | u32::from(residuals[nth] != 0) << nth);
+    let mut kept = map(residuals, |residual| (residual << 1 ^ (residual as i64 >> 63) as u64) >> shift);
+    let count = mask.count_ones() as usize;
     if count == GROUP {
         out.push(shift);
     } else {
+        kept = select(&kept, mask);
         out.push(SPARSE | shift);
         out.extend_from_slice(&mask.to_le_bytes());
     }

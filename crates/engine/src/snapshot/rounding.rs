@@ -8,6 +8,7 @@
 use lockstep_net::Mesh;
 use lockstep_program::Program;
 use lockstep_protocol::{Attempt, Compress};
+use multiversion::multiversion;
 
 use crate::Compression;
 use crate::coding::Policy;
@@ -50,6 +51,7 @@ fn dropped_bits(budget: ErrorBudget, attempt: Attempt) -> u32 {
 }
 
 /// Rounds encoded `f64`s. Those for which the bound would not hold keep all their bits.
+#[multiversion(targets("x86_64+avx2"))]
 pub(super) fn round_all(floats: &mut [u8], dropped_bits: u32) {
     for float in floats.as_chunks_mut().0 {
         let bits = u64::from_le_bytes(*float);

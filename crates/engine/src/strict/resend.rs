@@ -9,8 +9,10 @@ use std::ops::Range;
 
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
+use multiversion::multiversion;
 
-use crate::bits::{self, Set};
+use crate::bits::Set;
+use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::plan::shard::{Outlet, Shard};
 use crate::slots::outgoing::Broadcast;
 
@@ -32,8 +34,7 @@ struct Batch {
     vertices: Range<usize>,
     /// Those among them whose messages went anywhere.
     senders: Vec<usize>,
-    /// These are working memory.
-    values: Vec<u8>,
+    /// These are their encoded messages.
     predicted: Vec<u8>,
 }
 
@@ -46,15 +47,21 @@ impl Rule {
         values: &[V],
         broadcast: &Broadcast<M>,
     ) -> Option<Rule> {
-        let (mut batch, mut messages, mut sent) = (Batch::default(), Vec::new(), Vec::new());
+        let (mut batch, mut messages) = (Batch::default(), Vec::new());
         let mut holds_in = |rule: Rule, span: Range<usize>| {
             batch.choose(outlets, &broadcast.senders, span);
-            let message_of = |&vertex: &usize| broadcast.messages[outlets[vertex].place as usize].clone();
+            prefetch_all(&outlets[batch.vertices.clone()], STREAM_AHEAD_BYTES);
+            prefetch_all(&values[batch.vertices.clone()], STREAM_AHEAD_BYTES);
+            let sent = &broadcast.messages[..];
+            let message_of = |&vertex: &usize| {
+                let message = &sent[outlets[vertex].place as usize];
+                prefetch_past(message, 4 * LINE_BYTES);
+                message.clone()
+            };
             messages.clear();
             messages.extend(batch.senders.iter().map(message_of));
-            sent.clear();
-            M::encode_all(&messages, &mut sent);
-            batch.predict::<V, M>(rule, shard, outlets, values).is_some() && batch.predicted == sent
+            batch.predict::<V, M>(rule, shard, outlets, values).is_some()
+                && batch.predicted == *M::encoded(&messages)
         };
         let mut rules = (0..SEARCHED_VALUE_BYTES)
             .flat_map(|offset| [false, true].map(|divides| Rule { offset, divides }));
@@ -99,9 +106,11 @@ impl Rule {
 impl Batch {
     /// `span` is one of those of the `senders`.
     fn choose(&mut self, outlets: &[Outlet], senders: &Set, span: Range<usize>) {
-        let word = senders.word(span.start / 64) & with_edges(outlets, span.start / 64);
-        self.senders.clear();
-        self.senders.extend(bits::ones(word).map(|bit| span.start + bit));
+        let mut word = senders.word(span.start / 64) & with_edges(outlets, span.start / 64);
+        self.senders.resize(word.count_ones() as usize, 0);
+        for sender in &mut self.senders {
+            (*sender, word) = (span.start + word.trailing_zeros() as usize, word & (word - 1));
+        }
         self.vertices = span.start..span.end.min(outlets.len());
     }
 
@@ -114,20 +123,23 @@ impl Batch {
         outlets: &[Outlet],
         values: &[V],
     ) -> Option<()> {
-        self.values.clear();
-        V::encode_all(&values[self.vertices.clone()], &mut self.values);
-        let value_bytes = self.values.len() / self.vertices.len();
-        self.predicted.clear();
-        for &vertex in &self.senders {
-            let value = &self.values[(vertex - self.vertices.start) * value_bytes..][..value_bytes];
-            let field = value.get(rule.offset..)?.get(..size_of::<M>())?;
+        let encoded = V::encoded(&values[self.vertices.clone()]);
+        let (values, first) = (&encoded[..], self.vertices.start);
+        let value_bytes = values.len() / self.vertices.len();
+        if !self.senders.is_empty() && value_bytes.checked_sub(rule.offset)? < size_of::<M>() {
+            return None;
+        }
+        self.predicted.resize(self.senders.len() * size_of::<M>(), 0);
+        for (predicted, &vertex) in self.predicted.chunks_exact_mut(size_of::<M>().max(1)).zip(&self.senders)
+        {
+            let field = &values[(vertex - first) * value_bytes + rule.offset..][..size_of::<M>()];
             if rule.divides {
-                let share =
-                    f64::from_le_bytes(field.try_into().ok()?) / shard.out_degree(outlets[vertex]) as f64;
+                let share = f64::from_le_bytes(field.try_into().ok()?)
+                    / shard.out_degree(outlets[vertex]).cast_signed() as f64;
                 // Only the bits of a NaN could differ on the processor that restores it.
-                (!share.is_nan()).then_some(share)?.encode(&mut self.predicted);
+                predicted.copy_from_slice(&(!share.is_nan()).then_some(share)?.to_le_bytes());
             } else {
-                self.predicted.extend_from_slice(field);
+                predicted.copy_from_slice(field);
             }
         }
         Some(())
@@ -141,7 +153,11 @@ pub(super) fn have_all_sent(outlets: &[Outlet], senders: &Set) -> bool {
 }
 
 /// Returns a bit for each vertex of that `word` that has edges.
+#[multiversion(targets("x86_64+avx2"))]
 fn with_edges(outlets: &[Outlet], word: usize) -> u64 {
-    let outlets = outlets[word * 64..].iter().take(64).enumerate();
-    outlets.fold(0, |bits, (bit, outlet)| bits | u64::from(outlet.degree > 0) << bit)
+    let (outlets, mut bits) = (&outlets[word * 64..outlets.len().min(word * 64 + 64)], 0);
+    for (bit, outlet) in outlets.iter().enumerate() {
+        bits |= u64::from(outlet.degree > 0) << bit;
+    }
+    bits
 }
