@@ -1,3 +1,5 @@
+use std::hint::cold_path;
+
 use lockstep_program::{Master, Messages, Parameters, Precision, Program, Sum, Vertex, fail};
 
 /// Each rank is promised to be within 1e-9. The rest of that is left to arithmetic on floats.
@@ -100,6 +102,28 @@ impl PageRank {
         }
         scale
     }
+
+    /// Only the first two supersteps are `EARLY`. The others are compiled without their special cases.
+    #[inline(always)]
+    fn update<const EARLY: bool>(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let (dangling, change) = *vertex.aggregated();
+        let (d, even_share) = (self.damping, 1.0 / vertex.vertex_count() as f64);
+        let out_degree = vertex.out_degree() as f64;
+        let scale = if EARLY { self.scale(vertex, change, *vertex.value, || 1.0 / out_degree) } else { 1.0 };
+        let rank = match vertex.superstep() {
+            0 if EARLY => self.first_rank(vertex, even_share),
+            _ => (1.0 - d) * even_share + d * (scale * (messages.combined() + dangling * even_share)),
+        };
+        // This is `rank` without out-edges, and 0 with any. A branch would often be mispredicted.
+        let dangling = rank * (1.0 - out_degree.min(1.0));
+        vertex.aggregate((dangling, (rank - scale * *vertex.value).abs()));
+        *vertex.value = rank;
+        if vertex.superstep() < self.iterations {
+            vertex.send_to_neighbours(rank / out_degree);
+        } else {
+            vertex.vote_to_halt();
+        }
+    }
 }
 
 impl Program for PageRank {
@@ -138,23 +162,11 @@ impl Program for PageRank {
 
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let (dangling, change) = *vertex.aggregated();
-        let (d, even_share) = (self.damping, 1.0 / vertex.vertex_count() as f64);
-        let out_degree = vertex.out_degree() as f64;
-        let scale = self.scale(vertex, change, *vertex.value, || 1.0 / out_degree);
-        let rank = match vertex.superstep() {
-            0 => self.first_rank(vertex, even_share),
-            _ => (1.0 - d) * even_share + d * (scale * (messages.combined() + dangling * even_share)),
-        };
-        // This is `rank` without out-edges, and 0 with any. A branch would often be mispredicted.
-        let dangling = rank * (1.0 - out_degree.min(1.0));
-        vertex.aggregate((dangling, (rank - scale * *vertex.value).abs()));
-        *vertex.value = rank;
-        if vertex.superstep() < self.iterations {
-            vertex.send_to_neighbours(rank / out_degree);
-        } else {
-            vertex.vote_to_halt();
+        if vertex.superstep() < 2 {
+            cold_path();
+            return self.update::<true>(vertex, messages);
         }
+        self.update::<false>(vertex, messages);
     }
 
     fn master(&self, master: &mut Master<Self>) {

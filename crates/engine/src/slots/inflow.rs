@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::lane::page_kind;
 use crate::bits::Set;
-use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
+use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 use crate::coding::{Decoder, History, open_body};
 use crate::frames::{self, Lane, Parcel};
 use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
@@ -338,12 +338,24 @@ fn fold_body<P: Program>(
         let mut start = 0;
         for (first, &end) in (0..).step_by(1 << 16).zip(ends) {
             let (places, combined) = (&places[start..end as usize], &mut combined[first..]);
-            for places in places.chunks(32) {
-                prefetch_all(places, STREAM_AHEAD_BYTES);
-                prefetch_all(&input[..input.len().min(32 * size_of::<P::Message>())], STREAM_AHEAD_BYTES);
-                for &place in places {
-                    P::Combiner::combine(&mut combined[usize::from(place)], Datum::decode(&mut input)?);
+            let (groups, rest) = places.as_chunks::<8>();
+            for places in groups {
+                prefetch_past(places, STREAM_AHEAD_BYTES);
+                (0..size_of::<[P::Message; 8]>())
+                    .step_by(LINE_BYTES)
+                    .for_each(|line| prefetch_past(input, STREAM_AHEAD_BYTES + line));
+                let mut messages: [P::Message; 8] = Default::default();
+                Datum::decode_all(&mut input, &mut messages)?;
+                let places: [u64; 2] = bytemuck::cast(*places);
+                for (nth, message) in messages.iter_mut().enumerate() {
+                    P::Combiner::combine(
+                        &mut combined[usize::from((places[nth / 4] >> (nth % 4 * 16)) as u16)],
+                        std::mem::take(message),
+                    );
                 }
+            }
+            for &place in rest {
+                P::Combiner::combine(&mut combined[usize::from(place)], Datum::decode(&mut input)?);
             }
             if let Some(mail) = &mut mail {
                 places.iter().for_each(|&place| mail.insert(first + usize::from(place)));

@@ -143,7 +143,8 @@ impl<'a> RowMap<'a> {
             for (rows, slots) in source.rows(span.rows()).chunks(CHUNK_ROWS).zip(slots.chunks(CHUNK_ROWS)) {
                 prefetch_all(slots, 0);
                 K::totals(program, source, rows, &mut scratch[..slots.len()]);
-                scatter::<_, K::Combiner>(scratch.iter_mut().map(move_out), slots, totals);
+                let rows = &mut scratch[..];
+                scatter::<_, K::Combiner>(move |row| move_out(&mut rows[row]), slots, totals);
             }
         }
     }
@@ -155,10 +156,23 @@ fn move_out<T: Clone + Default>(item: &mut T) -> T {
     if std::mem::needs_drop::<T>() { std::mem::take(item) } else { item.clone() }
 }
 
-/// Folds the total of each of some `rows` into that of its slot.
+/// Folds the total of each `row`, which is asked for by its index, into that of its slot.
+///
+/// Eight slots are loaded before the first total is stored, because a processor may hold a load back behind earlier stores.
 #[inline(never)]
-pub fn scatter<T, C: Combiner<T>>(rows: impl Iterator<Item = T>, slots: &[u16], totals: &mut [T]) {
-    for (&slot, row) in slots.iter().zip(rows) {
-        C::combine(&mut totals[usize::from(slot)], row);
+pub fn scatter<T, C: Combiner<T>>(mut row: impl FnMut(usize) -> T, slots: &[u16], totals: &mut [T]) {
+    let (groups, rest) = slots.as_chunks::<8>();
+    for (group, slots) in groups.iter().enumerate() {
+        let slots: [u64; 2] = bytemuck::cast(*slots);
+        // The check of the highest row's index then covers the others.
+        for nth in (0..8).rev() {
+            C::combine(
+                &mut totals[usize::from((slots[nth / 4] >> (nth % 4 * 16)) as u16)],
+                row(group * 8 + nth),
+            );
+        }
+    }
+    for (nth, &slot) in rest.iter().enumerate() {
+        C::combine(&mut totals[usize::from(slot)], row(groups.len() * 8 + nth));
     }
 }

@@ -188,7 +188,7 @@ impl Wave {
                         for (bins, slots) in chunks(span, slots) {
                             prefetch_next();
                             rows::scatter::<_, K::Combiner>(
-                                bins.iter().cloned(),
+                                move |row| bins[row].clone(),
                                 slots,
                                 &mut totals[span.first_slot()..],
                             );

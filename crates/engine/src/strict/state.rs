@@ -128,12 +128,13 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     mut run: R,
 ) -> Computed<P> {
     let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
-    let outlets = if active.is_empty() { &[] } else { &outbox.outlets[..values.len()] };
+    let vertex_count = if active.is_empty() { 0 } else { values.len() };
+    let (outlets, values) = (&outbox.outlets[..vertex_count], &mut values[..vertex_count]);
     let edges = &EdgeReader::new(&shard.partition.own);
     let in_edges = &outbox.in_edges.as_ref().map(InEdgeOutbox::reader);
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
     for &(word, was_awake, mail) in active {
-        let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
+        let (mut aggregate, mut halted, mut silent) = (P::Aggregator::identity(), 0, 0);
         if (mail | was_awake).count_ones() >= DENSE_WORD_VERTICES {
             let vertices = word * 64..values.len().min((word + 1) * 64);
             prefetch_all(&values[vertices.clone()], STREAM_AHEAD_BYTES);
@@ -145,7 +146,10 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             let outlet = outlets[vertex];
             let (out_degree, block_degree) = match outlet.degree {
                 // The mask changes no degree. It lets a program convert one to a float in a single instruction.
-                HUB => (shard.hub_at(outlet).degree & i64::MAX as u64, 0),
+                HUB => {
+                    std::hint::cold_path();
+                    (shard.hub_at(outlet).degree & i64::MAX as u64, 0)
+                }
                 degree => (degree.into(), degree.into()),
             };
             let value = &mut values[vertex];
@@ -161,17 +165,18 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             let call =
                 Call { superstep, host: outbox, vertex, out_degree, edge, value, aggregate: &mut aggregate };
             let outcome = run(program, call, mail >> bit & 1 == 1);
-            stays_awake |= u64::from(!outcome.halted) << bit;
+            halted |= u64::from(outcome.halted) << bit;
             if let Some(message) = outcome.to_neighbours {
                 // Senders of like degree have consecutive places, so the later ones' lines can be fetched early.
                 prefetch_past(&outgoing[outlet.place as usize], 4 * LINE_BYTES);
                 outgoing[outlet.place as usize] = message;
-                sent |= 1 << bit;
                 to_neighbours += block_degree;
+            } else {
+                silent |= 1 << bit;
             }
         }
-        awake.insert_word(word, stays_awake);
-        senders.insert_word(word, sent);
+        awake.insert_word(word, (mail | was_awake) & !halted);
+        senders.insert_word(word, (mail | was_awake) & !silent);
         calls += u64::from((mail | was_awake).count_ones());
         P::Aggregator::fold(&mut total, aggregate);
     }
