@@ -95,6 +95,7 @@ class Program:
     expand: Function | None
     check: Function | None
     relative_error: float | Function | None
+    teleport: float | Function | None
     lumps_sinks_until: int | Function | None
 
     @property
@@ -177,8 +178,9 @@ def program(
     # the program knows its rules, so give it if there are any. No journal entry covers it; docs/programs.md
     # does.
     check: Callable[..., bool] | None = None,
-    # These two are explained beside `precision` and `lumps_sinks_until` in crates/program/src/lib.rs.
+    # These are explained beside `precision`, `teleport` and `lumps_sinks_until` in crates/program/src/lib.rs.
     relative_error: float | Callable[..., float] | None = None,
+    teleport: float | Callable[..., float] | None = None,
     lumps_sinks_until: int | Callable[..., int] | None = None,
 ) -> Callable[[Function], Program]:
     """Makes a vertex program of `def name(vertex: Vertex[Value, Message], messages, parameter=default)`.
@@ -210,6 +212,9 @@ def program(
             sums of constants and of multiples of earlier messages, as in PageRank. It may be a function of
             those of the parameters that it names, and 0 allows no rounding. Nothing is rounded if a vertex's
             value has more than one field.
+        teleport: Lets the engine round small sums more coarsely, within the same `relative_error`. It
+            declares that a vertex uses the sum of its messages only after adding at least this much divided
+            by the number of vertices. It may be a function of those of the parameters that it names.
         lumps_sinks_until: Lets the engine skip the vertices without out-edges before this superstep, which
             the job must reach. It declares that until then they are interchangeable: they do not halt, they
             compute only from their messages and the aggregators, and it makes no difference to any aggregator
@@ -258,6 +263,7 @@ def program(
                 expand=expand,
                 check=check,
                 relative_error=relative_error,
+                teleport=teleport,
                 lumps_sinks_until=lumps_sinks_until,
             )
         except (TypeError, NameError, OverflowError) as error:

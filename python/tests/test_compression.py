@@ -51,6 +51,15 @@ def test_a_constant_relative_error_is_used_and_kept_to(run):
     assert 1e-7 < worst_error(run(rough, compress="always")[0], run(rough, compress="never")[0]) <= 1e-3
 
 
+def test_a_teleport_term_saves_bytes_within_the_same_error_and_may_not_be_negative(run):
+    teleporting = dataclasses.replace(PAGERANK, teleport=lambda damping: (1 - damping) / damping)
+    ranks, fewer_bytes = run(teleporting, iterations=50, compress="always")
+    assert worst_error(ranks, run(PAGERANK, iterations=50, compress="never")[0]) <= 5e-10
+    assert fewer_bytes < run(PAGERANK, iterations=50, compress="always")[1] * 0.95
+    with pytest.raises(lockstep.UsageError, match="must be at least 0"):
+        run(dataclasses.replace(PAGERANK, teleport=-1.0))
+
+
 class Tally(NamedTuple):
     edges: int
     mass: float

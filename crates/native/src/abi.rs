@@ -71,6 +71,8 @@ pub type Master = unsafe extern "C" fn(
 ) -> Raised;
 /// Writes the relative error that the program allows for these parameters, or 0 if its results must be exact.
 pub type RelativeError = unsafe extern "C" fn(parameters: *const Word, out: *mut f64) -> Raised;
+/// Writes the program's teleport term for these parameters.
+pub type Teleport = unsafe extern "C" fn(parameters: *const Word, out: *mut f64) -> Raised;
 /// Writes the superstep until which the program lumps its sinks with these parameters.
 pub type LumpsSinksUntil = unsafe extern "C" fn(parameters: *const Word, out: *mut i64) -> Raised;
 /// Raises to refuse a job's options.

@@ -34,6 +34,7 @@ pub struct Library {
     pub(crate) master: Option<abi::Master>,
     pub(crate) expand: Option<abi::Expand>,
     relative_error: Option<abi::RelativeError>,
+    teleport: Option<abi::Teleport>,
     lumps_sinks_until: Option<abi::LumpsSinksUntil>,
     check: Option<abi::Check>,
     /// The functions above last as long as this.
@@ -99,6 +100,14 @@ impl Library {
                 ));
             }
         }
+        if let Some(teleport) = self.teleport {
+            // SAFETY: as above.
+            self.call(|| unsafe { teleport(arguments.words.as_ptr(), &mut arguments.teleport) })
+                .into_result()?;
+            if !(0.0..).contains(&arguments.teleport) {
+                return Err(format!("its teleport is {}, but must be at least 0", arguments.teleport));
+            }
+        }
         if let Some(until) = self.lumps_sinks_until {
             // SAFETY: as above.
             self.call(|| unsafe { until(arguments.words.as_ptr(), &mut arguments.lumps_sinks_until) })
@@ -129,6 +138,7 @@ impl Library {
                 expand: symbol(&handle, "expand").ok(),
                 master: symbol(&handle, "master").ok(),
                 relative_error: symbol(&handle, "relative_error").ok(),
+                teleport: symbol(&handle, "teleport").ok(),
                 lumps_sinks_until: symbol(&handle, "lumps_sinks_until").ok(),
                 check: symbol(&handle, "check").ok(),
                 manifests: [manifest, parse("signed_manifest")?],

@@ -35,6 +35,7 @@ pub struct Arguments {
     pub has_initial_values: bool,
     /// What the program allows with these arguments. It is 0 if the results must be exact.
     pub relative_error: f64,
+    pub teleport: f64,
     pub lumps_sinks_until: i64,
     /// The ids that each option names. Some of the words point into these, so they never change.
     vertices: Vec<Vec<VertexId>>,

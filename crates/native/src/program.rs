@@ -217,6 +217,10 @@ impl<S: Shape> Program for Native<S> {
         }
     }
 
+    fn teleport(&self) -> f64 {
+        self.arguments.teleport
+    }
+
     fn lumps_sinks_until(&self) -> u64 {
         self.arguments.lumps_sinks_until.max(0) as u64
     }

@@ -253,8 +253,8 @@ pub trait Program: Sized + Send + Sync + 'static {
     }
 
     /// Lets the engine round small sums more coarsely, within the same [`Self::precision`]. The program promises that a
-    /// vertex uses the sum of its messages only after adding at least this over the number of vertices, which must not change.
-    /// For PageRank with the damping `d`, that is `(1 - d) / d`.
+    /// vertex uses the sum of its messages only after adding at least this much divided by the number of vertices.
+    /// For PageRank with the damping `d`, that is `(1 - d) / d`. It has no effect on a program that changes its graph.
     // This saves a sixth of PageRank's bytes between 16 machines. It is off because the engine cannot check the
     // promise. Declare it if the program keeps that promise. See journal/teleport.md.
     fn teleport(&self) -> f64 {

@@ -49,7 +49,7 @@ class EntryPoints:
             self.export("master", program.master, self.master, WORDS, I64, I64, WORDS, WORDS)
         if program.check:
             self.export("check", program.check, self.check, WORDS)
-        for name, kind in ("relative_error", float), ("lumps_sinks_until", int):
+        for name, kind in ("relative_error", float), ("teleport", float), ("lumps_sinks_until", int):
             if (declared := getattr(program, name)) is not None:
                 self.export(name, declared, partial(self.declared_number, declared, kind), WORDS, WORDS)
         if program.is_superseded:

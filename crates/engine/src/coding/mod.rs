@@ -85,7 +85,8 @@ impl Policy {
         Compression { when, may_round, with_history }: Compression,
     ) -> Policy {
         let sums_floats = TypeId::of::<P::Combiner>() == TypeId::of::<Sum<f64>>();
-        let teleport = Some(program.teleport()).filter(|&teleport| teleport > 0.0);
+        let teleport = Some(program.teleport())
+            .filter(|&teleport| teleport > 0.0 && !program.declarations().changes_graph);
         let budget = match program.precision() {
             Precision::NonNegative { relative_error } if may_round && sums_floats => Some(ErrorBudget {
                 relative_error,
