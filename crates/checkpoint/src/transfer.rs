@@ -24,6 +24,8 @@ use crate::watched_writer::WatchedWriter;
 
 /// A segment is sent to so many targets at once. More would take more of the link from the supersteps.
 const SENDERS: usize = 2;
+/// A wide code gets a sender for this many targets, since its small fragments mostly wait for handshakes and disks.
+const TARGETS_A_SENDER: usize = 12;
 
 /// A segment is fetched and uploaded in pieces of this size.
 const PIECE_BYTES: u64 = 256 << 10;
@@ -82,7 +84,8 @@ impl Transfer {
         };
         thread::scope(|scope| {
             // One sender is enough if no thread can be started.
-            (1..SENDERS).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, send_all)));
+            (1..SENDERS.max(order.targets.len() / TARGETS_A_SENDER))
+                .for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, send_all)));
             send_all();
         });
         match undelivered.into_inner() {
