@@ -8,6 +8,20 @@ pub const LINE_BYTES: usize = 64;
 pub const STREAM_AHEAD_BYTES: usize = 2048;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
+/// Where the system hands out huge pages unasked, every half-filled buffer could hold 2 MiB more than
+/// is budgeted for it.
+pub fn decline_huge_pages() {
+    let _not_supported = rustix::thread::disable_transparent_huge_pages(true);
+}
+
+/// For making arrays that are filled at once, and so can have huge pages at no cost in memory.
+pub fn allowing_huge_pages<T>(make: impl FnOnce() -> T) -> T {
+    let _not_supported = rustix::thread::disable_transparent_huge_pages(false);
+    let made = make();
+    decline_huge_pages();
+    made
+}
+
 /// An array for scattered access, in huge pages if the system has any: a front that crosses thousands
 /// of small ones would wait for an address to be translated at nearly every vertex.
 pub fn scattered<T: Clone>(item: T, len: usize) -> Vec<T> {

@@ -44,6 +44,7 @@ mod weights;
 
 pub use barrier::Spent;
 pub use batching::Frames;
+pub use cache::{allowing_huge_pages, decline_huge_pages};
 pub use calls::{CallId, Caller, Chore, Watched};
 pub use change_log::EdgeLog;
 pub use coding::{Compression, history_bytes};

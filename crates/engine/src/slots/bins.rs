@@ -6,6 +6,7 @@ use std::sync::Arc;
 use lockstep_program::Datum;
 
 use super::wave::Wave;
+use crate::cache::{allowing_huge_pages, scattered};
 use crate::{PageKind, Pager, Reservation, Result};
 
 /// Only one kind of bin is held at a time. It is allocated for the largest wave at its first use, because the allocator might
@@ -40,7 +41,7 @@ impl<M: Datum> Bins<M> {
 
     pub fn plain(&mut self) -> &mut [M] {
         self.counted = Vec::new();
-        self.plain.resize_with(self.count, Default::default);
+        allocate(&mut self.plain, self.count);
         &mut self.plain
     }
 
@@ -52,8 +53,15 @@ impl<M: Datum> Bins<M> {
         }
         if self.for_counts.is_some() {
             self.plain = Vec::new();
-            self.counted.resize_with(self.count, Default::default);
+            allocate(&mut self.counted, self.count);
         }
         Ok(&mut self.counted)
+    }
+}
+
+/// A stripe reads many short runs from all over the bins, so they get huge pages.
+fn allocate<T: Clone + Default>(bins: &mut Vec<T>, count: usize) {
+    if bins.len() < count {
+        *bins = allowing_huge_pages(|| scattered(T::default(), count));
     }
 }

@@ -13,6 +13,8 @@ mod need;
 mod records;
 mod system;
 
+pub use lockstep_engine::{allowing_huge_pages, decline_huge_pages};
+
 pub use self::asker::Asker;
 pub use self::budget::{Budget, lend_to_links, threads};
 pub use self::computing::Room;
@@ -20,6 +22,6 @@ pub use self::decoders::Decoders;
 pub use self::loading::LoadingRoom;
 pub use self::records::PagedRecords;
 pub use self::system::{
-    allowing_huge_pages, decline_huge_pages, free_eagerly, keep_freed_memory, never_keep_freed_memory,
-    private_resident_bytes, resident_and_peak_bytes, return_code_pages,
+    free_eagerly, keep_freed_memory, never_keep_freed_memory, private_resident_bytes,
+    resident_and_peak_bytes, return_code_pages,
 };

@@ -33,20 +33,6 @@ fn status_bytes<const N: usize>(labels: [&str; N]) -> [u64; N] {
     })
 }
 
-/// Where the system hands out huge pages unasked, every half-filled buffer could hold 2 MiB more than
-/// is reckoned here. They made no measurable difference to busy supersteps.
-pub fn decline_huge_pages() {
-    let _not_supported = rustix::thread::disable_transparent_huge_pages(true);
-}
-
-/// For making arrays that are filled at once, and so can have huge pages at no cost in memory.
-pub fn allowing_huge_pages<T>(make: impl FnOnce() -> T) -> T {
-    let _not_supported = rustix::thread::disable_transparent_huge_pages(false);
-    let made = make();
-    decline_huge_pages();
-    made
-}
-
 /// For loading, which frees the raw edges bit by bit: they must leave the process as they go. And after a
 /// superstep that spilled, or each thread's arena would come to keep the most messages that it ever held.
 pub fn free_eagerly() {
