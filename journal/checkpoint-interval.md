@@ -25,3 +25,6 @@ The hurry ends with a checkpoint in an attempt that has lasted four such lives.
 **Observed.** PageRank on a graph of scale 18 with 4 workers, about 1.7 ms a superstep: checkpoints completed about
 every 0.5 s, so the floor decided. Five single faults redid 121 to 156 supersteps each. Nothing here has yet been
 measured on a graph large enough for the other terms to decide, and no other rule was tried.
+
+**A large job goes by its whole length.** In the [Lean rehearsal](lean.md) a checkpoint cost 13 s, and one came every third superstep of 23 s, which is 19% of the time. The job was young, so it expected a failure
+every four minutes, although it knew that it would run for much longer. A job with a large state now adds what remains to its age, up to four times that age.

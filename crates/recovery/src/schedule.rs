@@ -1,8 +1,8 @@
 //! When the members take a checkpoint.
 //!
-//! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
-//! failures is taken to be the job's age over two, or over its failures if it has had more. A young job overrates its
-//! failures by that, so checkpoints also keep to a budget, which grows with each failure.
+//! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The mean time between failures is taken to be the job's length over
+//! two, or over its failures if it has had more. Its age stands for its length, unless its state is large and it knows what
+//! remains. A young job overrates its failures by that, so checkpoints also keep to a budget, which grows with each failure.
 //!
 //! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect and upload
 //! it. Young's interval goes by both. The budget covers only the stop, so that slow links do not leave a job unprotected.
@@ -10,6 +10,9 @@
 use std::time::Duration;
 
 const ASSUMED_FAILURES: u32 = 2;
+
+/// What remains of a job counts for at most this many times its age, so that a very long job is still protected early.
+const MOST_AGES_AHEAD: u32 = 4;
 
 /// The share of the supersteps' time that a job may spend on checkpoints, and what each failure adds to it.
 const BUDGET: f64 = 0.08;
@@ -59,7 +62,8 @@ impl Schedule {
         let stop = self.costs.into_iter().flatten().min().or(self.estimates.map(|[stop, _]| stop));
         let Some((saved_at, stop)) = self.saved_at.zip(stop) else { return true };
         let cost = stop + self.protection_time(protection_time) / PROTECTION_SHARE;
-        let between_failures = now / self.failures.max(ASSUMED_FAILURES);
+        let ahead = self.estimates.and(remaining).unwrap_or_default().min(now * MOST_AGES_AHEAD);
+        let between_failures = (now + ahead) / self.failures.max(ASSUMED_FAILURES);
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
         let interval = young.max(stop.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
@@ -112,6 +116,17 @@ mod tests {
         let interval =
             |protection| (0..).find(|it| schedule.is_due(seconds(100 + it), None, Some(seconds(protection))));
         assert_eq!([0, 3, 15, 600].map(interval), [4, 12, 26, 26].map(Some));
+    }
+
+    #[test]
+    fn a_large_state_is_spaced_by_the_whole_length_of_its_job() {
+        let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
+        schedule.begin_attempt(seconds(200), 0, false, 60_000_000);
+        schedule.count_checkpoint(seconds(300), seconds(3));
+        let interval = |remaining: Option<u64>| {
+            (0..).find(|it| schedule.is_due(seconds(300 + it), remaining.map(seconds), Some(seconds(21))))
+        };
+        assert_eq!([None, Some(1200), Some(1_000_000)].map(interval), [60, 128, 150].map(Some));
     }
 
     #[test]
