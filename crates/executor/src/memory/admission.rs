@@ -92,21 +92,16 @@ impl Budget {
         let spare_bytes = self.limit_bytes - stage.memory_bytes(owned);
         let page_bytes = stage.page_bytes * owned;
         self.return_freed_memory_unless_room_for(stage.memory_bytes(owned) + page_bytes);
-        // Pages make way for all the checkpoints that a job would like, but only as far as that leaves the slack alone.
+        let needed_bytes = page_bytes.saturating_sub(room_bytes).max(LEAST_PINNED_BYTES).min(spare_bytes);
+        let free_bytes =
+            lend_to_links(assignment, (spare_bytes - needed_bytes).saturating_sub(self.slack_bytes()));
+        // Pages make way for all the checkpoints that a job would like, but not at the cost of the slack or of the links.
         let displaced_bytes = (page_bytes + self.kept_file_bytes(estimate.high)).saturating_sub(room_bytes);
-        let displaced_bytes =
-            displaced_bytes.min(page_bytes).min(spare_bytes.saturating_sub(self.slack_bytes()));
-        let pinned_bytes = page_bytes
-            .saturating_sub(room_bytes)
-            .max(displaced_bytes)
-            .max(LEAST_PINNED_BYTES)
-            .min(spare_bytes);
+        let more_bytes = displaced_bytes.min(page_bytes).saturating_sub(needed_bytes).min(free_bytes);
+        let pinned_bytes = needed_bytes + more_bytes;
         Ok(Spare {
             pinned_bytes,
-            free_bytes: lend_to_links(
-                assignment,
-                (spare_bytes - pinned_bytes).saturating_sub(self.slack_bytes()),
-            ),
+            free_bytes: free_bytes - more_bytes,
             wanted_bytes: page_bytes.saturating_sub(pinned_bytes),
         })
     }
