@@ -11,7 +11,7 @@ use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
     Activity, Engine, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Staged, Summary, Trouble,
 };
-use lockstep_recovery::Outcome;
+use lockstep_recovery::{InputCosts, Outcome};
 use lockstep_store::{Store, outputs};
 
 use crate::compute::Running;
@@ -100,6 +100,8 @@ impl Executor {
                 let (_, room) = planned.insert(self.plan(assignment, partitions, only_writes, build)?);
                 self.holdings.allow_memory(room.replicas.copy_bytes);
                 self.holdings.shed();
+                let costs = self.loader.spools().input_costs(&self.loader.survey().cuts);
+                assignment.tell(Event::InputTimed(assignment.mesh.all_reduce(costs, InputCosts::merge)?));
                 Ok(Event::Planned)
             }
             Task::Restore => {

@@ -17,9 +17,28 @@ pub struct GraphCosts {
     pub rebuilding: Duration,
     /// The longest shuffle so far. It moved about as many bytes as a copy of the graph would.
     pub shuffling: Duration,
+    pub input: InputCosts,
     /// The time spent on saving the graph so far, waits for the store's permits and its bandwidth included.
     pub saving: Duration,
     pub has_unsaved: bool,
+}
+
+/// The time that the input takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InputCosts {
+    /// Reading all of it took this long.
+    pub reading: Duration,
+    /// A rebuild would spend this long on it however few partitions are lost, because spools that it needs are gone.
+    pub rereading: Duration,
+}
+
+impl InputCosts {
+    pub fn merge(self, other: InputCosts) -> InputCosts {
+        InputCosts {
+            reading: self.reading.max(other.reading),
+            rereading: self.rereading.max(other.rereading),
+        }
+    }
 }
 
 impl GraphCosts {
@@ -27,6 +46,7 @@ impl GraphCosts {
         GraphCosts {
             rebuilding: self.rebuilding.max(other.rebuilding),
             shuffling: self.shuffling.max(other.shuffling),
+            input: self.input.merge(other.input),
             saving: self.saving.max(other.saving),
             has_unsaved: self.has_unsaved || other.has_unsaved,
         }
@@ -34,7 +54,8 @@ impl GraphCosts {
 
     /// Whether this `share` of the graph is rebuilt sooner than it is read, at the speed at which the store took it.
     pub fn favours_rebuilding(self, share: f64) -> bool {
-        !self.rebuilding.is_zero() && self.saving.mul_f64(share) > self.rebuilding.max(NEGLIGIBLE_READ)
+        let rebuilding = self.rebuilding + self.input.rereading.max(self.input.reading.mul_f64(share));
+        !self.rebuilding.is_zero() && self.saving.mul_f64(share) > rebuilding.max(NEGLIGIBLE_READ)
     }
 
     /// Whether to copy the graph to the holders, which takes about as long as a shuffle.
@@ -49,13 +70,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_rebuild_is_charged_for_the_input_that_it_reads() {
+        let rebuilds_a_quarter = |input_seconds: [u64; 2]| {
+            let [[reading, rereading], [rebuilding, saving]] =
+                [input_seconds, [30, 400]].map(|it| it.map(Duration::from_secs));
+            let input = InputCosts { reading, rereading };
+            GraphCosts { rebuilding, saving, input, ..GraphCosts::default() }.favours_rebuilding(0.25)
+        };
+        assert_eq!([[200, 0], [200, 200], [300, 0]].map(rebuilds_a_quarter), [true, false, false]);
+    }
+
+    #[test]
     fn the_graph_is_copied_only_if_both_a_rebuild_and_the_store_are_much_slower() {
         let seconds = Duration::from_secs;
         let plain = GraphCosts {
             rebuilding: seconds(10),
             shuffling: seconds(9),
-            saving: seconds(0),
             has_unsaved: true,
+            ..GraphCosts::default()
         };
         assert!(!plain.favours_copying(16));
         let renumbered = GraphCosts { rebuilding: seconds(60), ..plain };

@@ -75,6 +75,10 @@ impl<D: Data> Kept<D> {
                 self.partitions.mark_saved(&file.partitions, attempt);
                 self.announce().graph.push(file.clone());
             }
+            Event::InputTimed(costs) => self.partitions.input_costs = *costs,
+            Event::SpoolsDropped => {
+                self.partitions.input_costs.rereading = self.partitions.input_costs.reading
+            }
             _ => {}
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, PartitionId};
 
-use crate::costs::GraphCosts;
+use crate::costs::{GraphCosts, InputCosts};
 use crate::inventory::Numbering;
 use crate::task::Data;
 
@@ -19,6 +19,7 @@ pub struct Partitions<D: Data> {
     /// See [`GraphCosts`].
     rebuilding: Duration,
     shuffling: Duration,
+    pub input_costs: InputCosts,
     saving: Duration,
     /// When the upload of the graph that is under way began.
     saving_since: Option<Duration>,
@@ -39,6 +40,7 @@ impl<D: Data> Partitions<D> {
             held: BTreeMap::new(),
             rebuilding: Duration::ZERO,
             shuffling: Duration::ZERO,
+            input_costs: InputCosts::default(),
             saving: Duration::ZERO,
             saving_since: None,
             released: Vec::new(),
@@ -95,6 +97,7 @@ impl<D: Data> Partitions<D> {
         GraphCosts {
             rebuilding: self.rebuilding,
             shuffling: self.shuffling,
+            input: self.input_costs,
             saving: self.saving,
             has_unsaved,
         }
@@ -121,6 +124,11 @@ impl<D: Data> Partitions<D> {
     pub fn unsaved_bytes(&self) -> u64 {
         let unsaved = self.held.values().filter(|held| held.unsaved_since.is_some());
         unsaved.map(|held| D::bytes_of(&held.partition) as u64).sum()
+    }
+
+    pub fn unsaved_fraction(&self) -> f64 {
+        self.held.values().filter(|held| held.unsaved_since.is_some()).count() as f64
+            / self.held.len().max(1) as f64
     }
 
     /// Returns the partitions of the next file of the saved graph, or none if all are saved.

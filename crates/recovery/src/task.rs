@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{PartitionId, Position, Rank, SavedFile, SegmentName, Staged, Trouble};
 
+use crate::costs::InputCosts;
 use crate::inventory::{Inventory, Numbering};
 use crate::outcome::Outcome;
 use crate::transfers::Item;
@@ -59,7 +60,8 @@ pub enum Task<D: Data> {
     /// Build the partitions that any member lacks, from spools and the input. Collective. It gives
     /// [`Event::Surveyed`], then [`Event::PartitionBuilt`] for each of this member's, and ends with [`Event::Built`].
     Build(Arc<[Inventory]>),
-    /// Agree on how messages reach these partitions, which are all of this member's. Collective; ends with [`Event::Planned`].
+    /// Agree on how messages reach these partitions, which are all of this member's. Collective. It may give
+    /// [`Event::InputTimed`], and ends with [`Event::Planned`].
     Plan {
         partitions: Vec<(PartitionId, D::Partition)>,
         /// Whether the attempt resumes from a checkpoint of the finished computation. All members are told the same. If so, the
@@ -142,6 +144,8 @@ pub enum Event<D: Data> {
         /// The shuffle's part of that.
         shuffling: Duration,
     },
+    /// These are the greatest of any member, once the plan has evicted the spools that it must.
+    InputTimed(InputCosts),
     Planned,
     Restored(Position),
     Stepped {

@@ -9,7 +9,7 @@ use lockstep_protocol::{
     JobSpec, Orders, PartitionId, Position, ProgramSpec, Rank, ResumeFrom, SavedFile, Stop, Trouble,
 };
 use lockstep_recovery::inventory::{self, Numbering};
-use lockstep_recovery::{Data, Event, Item, Member, Next, Outcome, Task, Upload};
+use lockstep_recovery::{Data, Event, InputCosts, Item, Member, Next, Outcome, Task, Upload};
 
 const NUMBERING: Numbering = Numbering(None);
 const REBUILDING: Duration = Duration::from_secs(1);
@@ -491,4 +491,26 @@ fn lost_partitions_are_built_only_if_the_attempt_goes_back_beyond_the_final_chec
     team.begin();
     let Some(Task::Build(all)) = team.run_until(plans_or_loads) else { panic!("the spare has no edges") };
     assert_eq!([&all[0].missing, &all[1].missing], [&own(0), &Vec::new()]);
+}
+
+#[test]
+fn a_large_graph_is_saved_at_once_and_to_the_end_if_a_rebuild_would_read_the_whole_input() {
+    PARTITION_BYTES.set(1 << 30);
+    // The job has so many seconds left before each file, and a file holds one of the four partitions.
+    let saved_files = |rereading_seconds, seconds_left: [u64; 4]| {
+        let (mut team, rereading) = (Team::start(), Duration::from_secs(rereading_seconds));
+        team.tell(0, Event::InputTimed(InputCosts { reading: Duration::from_secs(400), rereading }));
+        let save = |&supersteps: &u64| {
+            let progress = team.members[0].progress_of(team.plan.attempt).unwrap();
+            (progress.own.timing.supersteps, progress.own.timing.superstep_micros) = (1, 1_000_000);
+            progress.last_superstep = Some(supersteps - 1);
+            let Upload { path, partitions } = team.next_upload(0)?;
+            team.tell(0, Event::GraphSaved(SavedFile { path, partitions: vec![partitions[0].0], bytes: 1 }));
+            Some(())
+        };
+        seconds_left.iter().map_while(save).count()
+    };
+    assert_eq!(saved_files(400, [450, 350, 250, 150]), 4);
+    assert_eq!([saved_files(1, [450; 4]), saved_files(400, [350; 4])], [0, 0]);
+    PARTITION_BYTES.set(1);
 }

@@ -21,6 +21,11 @@ impl SourceBounds {
         widen(widen(SourceBounds { least: u64::MAX, most: 0 }, &chunk.sources), &chunk.vertices)
     }
 
+    /// Returns the fraction of all partitions that the chunk's sources may lie in.
+    pub fn spread(self, cuts: &Cuts) -> f64 {
+        (cuts.range_of(self.least)..cuts.range_of(self.most) + 1).len() as f64 / cuts.partitions() as f64
+    }
+
     /// Returns the partition that all of the chunk belongs to, if there is one. Input that is sorted by source, as crawls
     /// are, mostly comes in such chunks.
     pub fn only_partition(self, cuts: &Cuts) -> Option<PartitionId> {

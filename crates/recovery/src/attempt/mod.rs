@@ -284,7 +284,7 @@ impl<D: Data> Course<D> {
                 self.stage = Stage::Finished;
             }
             Event::GaveUp(trouble) => self.give_up(trouble, kept),
-            Event::Surveyed(_) | Event::PartitionBuilt(..) | Event::GraphSaved(_) => {}
+            Event::Surveyed(_) | Event::PartitionBuilt(..) | Event::InputTimed(_) | Event::GraphSaved(_) => {}
         }
     }
 

@@ -3,6 +3,9 @@
 //! The input is durable already, so a saved graph only makes a recovery quicker, and saving it moves about as many bytes as
 //! loading did. A large graph is therefore saved last: only by a job that runs for much longer than it loaded, and the sooner
 //! the more its links are idle. Until then a lost share is built from the input again.
+//!
+//! That is cheap only if the input is sorted or the survivors have their spools. Otherwise any loss would mean reading the whole
+//! input again, so the graph is saved at once.
 
 use std::time::Duration;
 
@@ -20,6 +23,9 @@ const SMALL_GRAPH_BYTES: u64 = 256 << 20;
 
 /// Saving a larger one may delay the supersteps by this share of their time.
 const BUDGET: f64 = 0.05;
+
+/// A graph is saved at once if any rebuild would read the input for longer than this.
+const MOST_REREADING: Duration = Duration::from_secs(5);
 
 /// A member that does not save its partitions yet thinks again after this time.
 const REVIEW_GAP: Duration = Duration::from_secs(1);
@@ -56,9 +62,14 @@ impl<D: Data> Course<D> {
         // A job of unknown length is expected to last as long again.
         let remaining = kept.time_from(self.position().superstep).unwrap_or(now - loading);
         let link_share = (on_links + blocked).div_duration_f64(busy + blocked).min(1.0);
-        !self.position().finished
-            && (now - loading).min(remaining) > loading
-            && loading.mul_f64(link_share) < (now - loading + remaining).mul_f64(BUDGET)
+        // A rebuild has no use for part of the graph, so the time that is left need only suffice for what is unsaved.
+        let has_time_for = |whole: Duration| remaining > whole.mul_f64(kept.partitions.unsaved_fraction());
+        let rereading = kept.partitions.input_costs.rereading;
+        let is_urgent = rereading > MOST_REREADING && has_time_for(rereading);
+        let is_cheap = now - loading > loading
+            && has_time_for(loading)
+            && loading.mul_f64(link_share) < (now - loading + remaining).mul_f64(BUDGET);
+        !self.position().finished && (is_urgent || is_cheap)
     }
 
     /// State and the output go to the store first, since the graph can be built again from the input.

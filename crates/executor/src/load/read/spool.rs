@@ -10,12 +10,14 @@ use std::iter::Sum;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
 use lockstep_formats::ReadAhead;
-use lockstep_graph::{Chunk, Demand, Encoder, Record, Sample, Sampler, SourceBounds};
+use lockstep_graph::{Chunk, Cuts, Demand, Encoder, Record, Sample, Sampler, SourceBounds};
 use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
+use lockstep_recovery::InputCosts;
 use lockstep_store::Store;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,8 @@ pub struct Spools {
     /// Opened when first needed, which a member that finds its partitions saved never does.
     input: Option<Input>,
     by_split: SpoolMap,
+    /// The time that filling them has taken, in all attempts.
+    reading: Duration,
 }
 
 #[derive(Default)]
@@ -152,7 +156,17 @@ impl Spools {
         both_ways: bool,
         budget: Budget,
     ) -> Spools {
-        Spools { job, store, scratch, weights, both_ways, budget, input: None, by_split: Arc::default() }
+        Spools {
+            job,
+            store,
+            scratch,
+            weights,
+            both_ways,
+            budget,
+            input: None,
+            by_split: Arc::default(),
+            reading: Duration::ZERO,
+        }
     }
 
     pub fn splits(&self) -> Vec<usize> {
@@ -187,7 +201,8 @@ impl Spools {
         let readers = if self.input().is_remote() { self.budget.bucket_readers() } else { 1 };
         let runs = self.input().runs(&unread, readers);
         let (stretch, sampled) = (Stretch::new(assignment, READING, unread.len()), AtomicUsize::new(0));
-        overlap::on_threads(readers.min(runs.len()), || {
+        let begun = Instant::now();
+        let read = overlap::on_threads(readers.min(runs.len()), || {
             parallel_map(runs, |spooler: &mut Spooler, run| {
                 self.input().begin_run(run, &mut spooler.ahead);
                 run.iter().try_for_each(|&split| {
@@ -197,8 +212,23 @@ impl Spools {
                     Ok(())
                 })
             })
-        })?;
-        Ok(splits)
+        });
+        self.reading += begun.elapsed();
+        read.map(|_| splits)
+    }
+
+    /// A rebuild reads a split again if its spool is not whole and its rows are spread over the lost partitions.
+    pub fn input_costs(&self, cuts: &Cuts) -> InputCosts {
+        let spools = Vec::from_iter(self.by_split.lock().values().cloned());
+        let spread_of_evicted = |spool: &Arc<Spool>| {
+            let evicted = &spool.bounds[spool.extents.lock().len()..];
+            evicted.iter().map(|bounds| bounds.spread(cuts)).fold(0.0, f64::max)
+        };
+        let fraction = match spools.len() {
+            0 => 1.0,
+            count => spools.iter().map(spread_of_evicted).sum::<f64>() / count as f64,
+        };
+        InputCosts { reading: self.reading, rereading: self.reading.mul_f64(fraction) }
     }
 
     /// Notes that the shuffle has sent a split's edges, so that its spool is among the first to be evicted.
