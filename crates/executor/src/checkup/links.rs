@@ -30,8 +30,7 @@ const USUAL: Quota = Quota { least: 3, most: 200, time: Duration::from_secs(2) }
 /// Makes every link, and sends a frame over each in every direction that the routes use.
 pub fn try_each(assignment: &Assignment, watchdog: &Watchdog) -> Result<()> {
     let (mesh, frame) = (&assignment.mesh, noise(TEST_FRAME_BYTES));
-    mesh.wait_until_linked()
-        .inspect_err(|_| note(assignment, |it| it.unlinked = mesh.unlinked().collect()))?;
+    assignment.link().inspect_err(|_| note(assignment, |it| it.unlinked = mesh.unlinked().collect()))?;
     let (own, routes) = (mesh.rank(), mesh.routes());
     let senders = routes.neighbours(own).filter(|&from| routes.next_hop(from, own) == own);
     note(assignment, |findings| findings.unheard = senders.collect());

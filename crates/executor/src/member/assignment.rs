@@ -4,11 +4,12 @@
 //! coordinator, and all its waits end in [`Error::Interrupted`].
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
-use lockstep_protocol::{Activity, Attempt, AttemptPlan, Footprint, PartitionId, Progress};
+use lockstep_protocol::{Activity, Attempt, AttemptPlan, Footprint, PartitionId, Progress, Rank};
 use lockstep_recovery::{Need, Next};
 use lockstep_store::Pace;
 
@@ -19,11 +20,13 @@ pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
     pub mesh: Mesh,
     line: Arc<Line>,
+    /// Whether the computing thread has freed what the last attempt left.
+    has_torn_down: AtomicBool,
 }
 
 impl Assignment {
     pub fn new(plan: Arc<AttemptPlan>, mesh: Mesh, line: Arc<Line>) -> Assignment {
-        Assignment { plan, mesh, line }
+        Assignment { plan, mesh, line, has_torn_down: false.into() }
     }
 
     /// This member's, ascending.
@@ -32,12 +35,20 @@ impl Assignment {
         owned.map(|(partition, _)| PartitionId(partition))
     }
 
-    /// Waits until all of this member's links are up.
+    /// Waits until all of this member's links are up. The caller must have freed the last attempt's memory.
     pub fn link(&self) -> Result<()> {
+        self.has_torn_down.store(true, Relaxed);
         self.mesh.wait_until_linked()?;
         let links = self.mesh.routes().neighbours(self.mesh.rank()).count() as u32;
         self.report(|progress| progress.own.links = links);
         Ok(())
+    }
+
+    /// Returning gigabytes to the system holds locks of the allocator and the kernel, which can stall every thread for seconds.
+    /// So until it [links](Self::link), a member reports that it cannot judge its peers. The leader then goes by its worker's
+    /// heartbeats, and does not take such a stall for a freeze.
+    pub(super) fn silent_peers(&self) -> Option<Vec<Rank>> {
+        self.mesh.silent_peers().filter(|_| self.has_torn_down.load(Relaxed))
     }
 
     pub fn check(&self) -> Result<()> {
@@ -180,5 +191,23 @@ impl Assignment {
         };
         line.drive(|member, _| member.end_retry(attempt, retry));
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_protocol::Exchange;
+
+    use super::*;
+    use crate::member::fixture;
+
+    #[test]
+    fn a_member_judges_no_peer_until_it_has_freed_the_last_attempt() {
+        let mesh = Mesh::on_loopback(1, Exchange::Direct, Duration::from_secs(60)).unwrap().remove(0);
+        let (line, plan) = fixture::job_on([Rank(0); 2]);
+        let assignment = Assignment::new(plan, mesh, line);
+        assert_eq!(assignment.silent_peers(), None);
+        assignment.link().unwrap();
+        assert_eq!(assignment.silent_peers(), Some(Vec::new()));
     }
 }

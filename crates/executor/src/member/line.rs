@@ -297,7 +297,7 @@ impl Line {
             drop(state);
             if let Some(current) = current {
                 (progress.wait, progress.links) = (current.mesh.wait(), current.mesh.measurements());
-                progress.silent_peers = current.mesh.silent_peers();
+                progress.silent_peers = current.silent_peers();
             }
             progress.unanswered = folders.look(Instant::now()).map(|url| format!("{url} does not answer"));
             let unfit = |folder| Trouble::Unfit(format!("its scratch folder {folder} does not answer"));
