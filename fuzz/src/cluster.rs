@@ -59,8 +59,8 @@ pub fn graph() -> Chunk {
     Chunk { sources, targets, weights, vertices: vec![300] }
 }
 
-fn paged(partition: Partition) -> Arc<PagedPartition> {
-    Arc::new(PagedPartition::new(partition, &Pager::new(Default::default())).unwrap())
+fn paged(partition: Partition, cuts: &Cuts) -> Arc<PagedPartition> {
+    Arc::new(PagedPartition::new(partition, cuts, &Pager::new(Default::default())).unwrap())
 }
 
 impl Job {
@@ -76,7 +76,7 @@ impl Job {
             graph.add_reversed();
         }
         let cuts = Alone::cut(&graph, 1, PARTITIONS, traits.edges != Edges::Own);
-        let partitions = Alone::build(&graph, &cuts).into_iter().map(paged).collect();
+        let partitions = Alone::build(&graph, &cuts).into_iter().map(|it| paged(it, &cuts)).collect();
         Job {
             program,
             combine: traits.has_combiner,
@@ -89,7 +89,7 @@ impl Job {
 
     /// With the first partition replaced.
     pub fn with_partition(&self, partition: Partition) -> Job {
-        let partitions = [&[paged(partition)], &self.partitions[1..]].concat();
+        let partitions = [&[paged(partition, &self.cuts)], &self.partitions[1..]].concat();
         Job { program: self.program.clone(), cuts: self.cuts.clone(), partitions, ..*self }
     }
 

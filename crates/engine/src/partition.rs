@@ -5,18 +5,23 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{
-    BLOCK_SENDERS, Block, BlockView, EdgeOrder, Names, OutEdges, Packed, Partition, Renumbering, Sender,
-    SenderIndex, Strings, words,
+    BLOCK_SENDERS, Block, BlockView, Cuts, EdgeOrder, Names, OutEdges, Packed, Partition, Renumbering,
+    Sender, SenderIndex, Strings, words,
 };
+use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
+use crate::slots::rows::by_partition;
 use crate::weights::WeightShape;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
 pub struct PagedPartition {
     /// This holds a [`VertexTable`].
     table: Page,
+    /// This holds the [`Outgoing`] counts, as variable-length integers.
+    outgoing: Page,
     pub(crate) sender_count: usize,
     pub(crate) listed_count: usize,
     pub(crate) weights: WeightShape,
@@ -34,6 +39,13 @@ pub(crate) struct VertexTable<'a> {
     pub senders: Packed<&'a [u8]>,
     pub degrees: &'a [u32],
     pub listed: Packed<&'a [u8]>,
+}
+
+/// How many rows and edges lead from a partition's own senders into the `target` partition.
+pub(crate) struct Outgoing {
+    pub target: PartitionId,
+    pub rows: u64,
+    pub edges: u64,
 }
 
 /// Block `b` has the edges of the senders from `b * BLOCK_SENDERS` on.
@@ -78,7 +90,7 @@ impl BlockPage {
 }
 
 impl PagedPartition {
-    pub fn new(partition: Partition, pager: &Arc<Pager>) -> Result<PagedPartition> {
+    pub fn new(partition: Partition, cuts: &Cuts, pager: &Arc<Pager>) -> Result<PagedPartition> {
         let Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, names, strings } =
             partition;
         let mut table = Vec::new();
@@ -87,6 +99,7 @@ impl PagedPartition {
         listed.put_words(std::iter::once(0..listed.len()), &mut table);
         Ok(PagedPartition {
             table: pager.keep(PageKind::Partition, table)?,
+            outgoing: pager.keep(PageKind::Partition, count_outgoing(&blocks, cuts))?,
             sender_count: senders.len(),
             listed_count: listed.len(),
             weights: blocks
@@ -183,10 +196,45 @@ impl PagedPartition {
         })
     }
 
+    /// Hands `take` the counts for each partition that this one has edges to. It reads no block.
+    pub(crate) fn visit_outgoing(
+        &self,
+        buffer: &mut PageBuffer,
+        mut take: impl FnMut(Outgoing),
+    ) -> Result<()> {
+        let mut input = self.outgoing.read(buffer)?;
+        while !input.is_empty() {
+            let [target, rows, edges] =
+                [(); 3].map(|()| take_count(&mut input).expect("they were written here"));
+            take(Outgoing { target: PartitionId(target as u32), rows, edges });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn read_table_ahead(&self) {
+        self.table.read_ahead();
+    }
+
     fn pages(&self) -> impl Iterator<Item = &Page> {
         let blocks = self.own.pages.iter().chain(&self.from_hubs.pages);
-        std::iter::once(&self.table).chain(blocks.map(BlockPage::page))
+        [&self.table, &self.outgoing].into_iter().chain(blocks.map(BlockPage::page))
     }
+}
+
+/// The blocks are counted while they are in memory, which saves every plan a pass over them.
+fn count_outgoing(blocks: &[Block], cuts: &Cuts) -> Vec<u8> {
+    let (mut counts, mut bytes) = (vec![[0; 2]; cuts.partitions()], Vec::new());
+    for block in blocks.iter().map(Block::view) {
+        for (target, run) in by_partition(block, cuts) {
+            let [rows, edges] = &mut counts[target.index()];
+            *rows += run.range().len() as u64;
+            *edges += block.edges(run).len() as u64;
+        }
+    }
+    for (target, [rows, edges]) in (0..).zip(counts).filter(|(_, [rows, _])| *rows > 0) {
+        [target, rows, edges].into_iter().for_each(|count| put_count(&mut bytes, count));
+    }
+    bytes
 }
 
 impl Blocks {

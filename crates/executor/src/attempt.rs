@@ -190,7 +190,7 @@ impl Executor {
         // Either engine can hold the results, and the strict one takes less to set up.
         let settles = !only_writes
             && self.traits.may_settle(&self.job.spec)
-            && settling_pays(&assignment.mesh, &survey.cuts, &partitions)?;
+            && settling_pays(&assignment.mesh, &partitions)?;
         self.budget.settles = settles;
         let has_settled = match only_writes {
             true => assignment.mesh.all_reduce(self.engine == Engine::Settling, |a, b| a || b)?,

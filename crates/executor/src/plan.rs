@@ -42,7 +42,7 @@ pub fn agree(
             plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| plan)
         }
         Purpose::Writing(segments, from) => {
-            let lists = segments.read_vertex_lists(assignment, budget, from, &partitions)?;
+            let lists = segments.read_vertex_lists(assignment, budget, from, &cuts, &partitions)?;
             Plan::agree_on_vertex_lists(mesh, cuts, owners, lists, budget.pager)
         }
         Purpose::Contracting => {
@@ -73,7 +73,7 @@ mod tests {
             Chunk { sources: (0..100).collect(), targets: (1..100).chain([0]).collect(), ..Chunk::default() };
         let cuts = Arc::new(Alone::cut(&ring, 1, 2, false));
         let pager = lockstep_engine::Pager::new(Default::default());
-        let paged = |partition| Arc::new(PagedPartition::new(partition, &pager).unwrap());
+        let paged = |partition| Arc::new(PagedPartition::new(partition, &cuts, &pager).unwrap());
         let partitions = Vec::from_iter(Alone::build(&ring, &cuts).into_iter().map(paged));
         let meshes = Mesh::on_loopback(2, Exchange::Direct, Duration::from_secs(60)).unwrap();
         let resources = Resources {

@@ -54,7 +54,7 @@ impl Fates {
         })?;
         let paired = parallel_map(plan.shards.iter().enumerate(), |memory, (nth, shard)| {
             let partition = Partition::without_edges(links.vertices(nth, memory)?);
-            Ok((shard.id, Arc::new(PagedPartition::new(partition, &plan.pager)?)))
+            Ok((shard.id, Arc::new(PagedPartition::new(partition, &plan.cuts, &plan.pager)?)))
         })?;
         let paired = Arc::new(Plan::agree_on_listed(
             mesh,

@@ -64,7 +64,8 @@ impl Restored {
                     counts = Some(postcard::from_bytes(piece).map_err(|_| misfit())?);
                 } else if partition.is_none() {
                     let taken = Partition::take(&mut piece).ok_or_else(misfit)?;
-                    partition = Some(Arc::new(PagedPartition::new(taken, &input.pager)?));
+                    partition =
+                        Some(Arc::new(PagedPartition::new(taken, &restored.graph.cuts, &input.pager)?));
                 } else {
                     pages.push(input.pager.keep(PageKind::Partition, piece.to_vec())?);
                 }

@@ -112,6 +112,14 @@ impl Plan {
             .map(|(_, partition, lists)| named_ids(partition, lists) + inner_rows(partition));
         let threads = threads_for(room.working_bytes, named_ids);
         let finding = Finding { cuts: &cuts, hub_degrees, pager: &room.pager, by_slot };
+        let mut rest = partitions.into_iter();
+        let partitions = std::iter::from_fn(move || {
+            for (_, partition, lists) in rest.as_slice().iter().take(2) {
+                partition.read_table_ahead();
+                lists.read_ahead();
+            }
+            rest.next()
+        });
         let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
             mesh.interrupt().check()?;
             Shard::new(id, partition, lists, &finding, memory)

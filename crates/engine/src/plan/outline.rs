@@ -6,12 +6,11 @@ use std::sync::Arc;
 use lockstep_graph::{BlockView, Cuts, Rows};
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
-use parking_lot::Mutex;
 
 use crate::frames::Lane;
 use crate::slots::rows::by_partition;
 use crate::slots::stripe::{Outflow, STRIPE_SLOTS};
-use crate::{PagedPartition, ReadAhead, Result, parallel_map_on};
+use crate::{PageBuffer, PagedPartition, ReadAhead, Result, parallel_map_on};
 
 /// There are at least this many, so that threads end at about the same time.
 const STRIPES_A_THREAD: u64 = 4;
@@ -136,17 +135,17 @@ impl<'a> Placement<'a> {
     }
 
     /// Returns the stripes in the order in which they are best done, and the edges that lead to each partition.
-    pub fn outline(&self, working_bytes: u64) -> Result<(Vec<Outline<'a>>, Vec<u64>)> {
-        let counts = Mutex::new((vec![0; self.cuts.partitions()], vec![0; self.cuts.partitions()]));
-        self.map_blocks(working_bytes, |_, block, runs| {
-            let (rows, edges) = &mut *counts.lock();
-            for &(target, run) in runs {
-                rows[target.index()] += run.range().len() as u64;
-                edges[target.index()] += block.edges(run).len() as u64;
-            }
-            Ok(())
-        })?;
-        let ((rows, edges), targets) = (counts.into_inner(), self.cuts.in_id_order());
+    pub fn outline(&self) -> Result<(Vec<Outline<'a>>, Vec<u64>)> {
+        let (targets, mut buffer) = (self.cuts.in_id_order(), PageBuffer::default());
+        let (mut rows, mut edges) = (vec![0; targets.len()], vec![0; targets.len()]);
+        for (id, partition) in self.own {
+            partition.visit_outgoing(&mut buffer, |outgoing| {
+                if (self.wants)(*id, outgoing.target) {
+                    rows[outgoing.target.index()] += outgoing.rows;
+                    edges[outgoing.target.index()] += outgoing.edges;
+                }
+            })?;
+        }
         let load = |(target, turn): (&PartitionId, Turn)| Load {
             turn,
             rows: rows[target.index()],

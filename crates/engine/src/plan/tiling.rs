@@ -55,7 +55,7 @@ type Announce<'a> = &'a (dyn Fn(&[Outflow], &[u64]) -> Result<()> + Sync);
 impl Tiling<'_> {
     /// A wave has no more than `wave_rows`, unless a single stripe does.
     pub fn write(&self, wave_rows: u64, announce: Announce) -> Result<Vec<Wave>> {
-        let (outlines, edges) = self.placement.outline(self.working_bytes)?;
+        let (outlines, edges) = self.placement.outline()?;
         let (mut waves, mut rows) = (Vec::<Range<usize>>::new(), 0);
         let mut stripe_of = vec![0; self.placement.cuts.partitions()];
         let may_be_paged = edges.iter().sum::<u64>() * TAPE_BYTES_AN_EDGE > self.pager.allowance_bytes();
@@ -94,8 +94,13 @@ impl Tiling<'_> {
         })?;
         let mut by_wave = Vec::from_iter(waves.iter().map(|_| Vec::new()));
         by_block.into_iter().flatten().for_each(|(wave, cell)| by_wave[wave].push(cell));
-        let write = |(stripes, cells)| self.wave(stripes, &outlines, &edges, cells, announce);
-        waves.into_iter().zip(by_wave).map(write).collect()
+        let mut by_wave = by_wave.into_iter();
+        let write = |stripes| {
+            let cells = by_wave.next().expect("each wave has a list of cells");
+            let next_cells = by_wave.as_slice().first().map_or(&[][..], Vec::as_slice);
+            self.wave(stripes, &outlines, &edges, (cells, next_cells), announce)
+        };
+        waves.into_iter().map(write).collect()
     }
 
     /// The `rows` of the block, which has this `place` among the shards' blocks, are in the order of their stripes.
@@ -150,7 +155,7 @@ impl Tiling<'_> {
         stripes: Range<usize>,
         outlines: &[Outline],
         edges: &[u64],
-        cells: Vec<Cell>,
+        (cells, next_cells): (Vec<Cell>, &[Cell]),
         announce: Announce,
     ) -> Result<Wave> {
         let ahead = ReadAhead::new(cells.iter().map(|cell| &cell.targets));
@@ -162,6 +167,8 @@ impl Tiling<'_> {
             lists.push((words::take::<Run>(input), Packed::view(input), sparse.len()));
             sparse.extend(cell.sparse.clone());
         }
+        // The disk reads the next wave's targets while this one's are numbered.
+        next_cells.iter().for_each(|cell| _ = cell.targets.read_ahead());
         let threads = threads_for(self.working_bytes, outlines[stripes.clone()].iter().map(|it| it.rows));
         let stripes =
             parallel_map_on(threads, stripes, |(ids, numbering): &mut (Vec<u64>, Numbering), stripe| {

@@ -28,6 +28,7 @@ impl VertexList {
         id: PartitionId,
         mut bytes: &[u8],
         holds: Option<Arc<PagedPartition>>,
+        cuts: &Cuts,
         pager: &Arc<Pager>,
     ) -> Result<VertexList> {
         let take = |input: &mut &[u8]| {
@@ -45,7 +46,7 @@ impl VertexList {
             take(&mut bytes).ok_or_else(|| Error::misfit(format!("the vertex list of partition {id}")))?;
         let partition = match holds.filter(|held| held.renumbering() == without_edges.renumbering()) {
             Some(held) => held,
-            None => Arc::new(PagedPartition::new(without_edges, pager)?),
+            None => Arc::new(PagedPartition::new(without_edges, cuts, pager)?),
         };
         Ok(VertexList {
             shard: Shard::of_vertices(id, partition, Arc::new(ids), edges, pager)?,

@@ -207,17 +207,10 @@ impl<P: Program> Settling<P> {
 /// Whether a quarter of all edges stay within their partitions. If not, nearly every step of a path waits
 /// for a barrier anyway, and strict supersteps pass over the edges more quickly. All members call this
 /// together, and the answer does not depend on who they are, so it holds for a whole job.
-pub fn settling_pays(
-    mesh: &Mesh,
-    cuts: &Cuts,
-    partitions: &[(PartitionId, Arc<PagedPartition>)],
-) -> Result<bool> {
+pub fn settling_pays(mesh: &Mesh, partitions: &[(PartitionId, Arc<PagedPartition>)]) -> Result<bool> {
     let surpluses = parallel_map(partitions, |buffer, (id, partition)| {
         let mut inner = 0;
-        partition.own.visit(buffer, |_, block| {
-            let rows = by_partition(block, cuts).filter(|(target, _)| target == id);
-            inner += rows.map(|(_, rows)| block.edges(rows).len()).sum::<usize>();
-        })?;
+        partition.visit_outgoing(buffer, |it| inner += if it.target == *id { it.edges } else { 0 })?;
         Ok(4 * inner as i64 - partition.edges() as i64)
     })?;
     Ok(mesh.all_reduce(surpluses.into_iter().sum(), i64::wrapping_add)? >= 0)

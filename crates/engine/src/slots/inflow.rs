@@ -115,9 +115,13 @@ impl SlotLists {
         self.0.iter().map(|list| list.len).sum()
     }
 
+    pub fn read_ahead(&self) {
+        self.0.iter().for_each(|list| _ = list.ids.read_ahead());
+    }
+
     /// Appends all lists to `ids`, in the order of their turns.
     pub fn append_to(&self, ids: &mut Vec<u64>, buffer: &mut PageBuffer) -> Result<()> {
-        self.0.iter().for_each(|list| _ = list.ids.read_ahead());
+        self.read_ahead();
         for list in &self.0 {
             Ascending::borrow(&mut list.ids.read(buffer)?)
                 .expect("it was checked when it came")

@@ -111,7 +111,7 @@ impl Cluster<'_> {
         let member = |mesh: &Mesh| {
             let pager = Pager::new(scratch.path().into());
             pager.allow(self.page_bytes)?;
-            let own = paged(std::mem::take(&mut *by_rank[mesh.rank().index()].lock()), &pager);
+            let own = paged(std::mem::take(&mut *by_rank[mesh.rank().index()].lock()), &cuts, &pager);
             let room = PlanRoom { pager, working_bytes: 1 << 30, wave_rows: self.wave_rows };
             let (cuts, owners) = (cuts.clone(), owners.clone());
             let (contracts, mut links) = (program.traits().contracts, Links::default());
@@ -122,7 +122,13 @@ impl Cluster<'_> {
                         crate::Exchange { mesh, cuts: &cuts, owners: &owners, pager: &room.pager },
                         edges,
                     )?;
-                    Plan::agree_on_listed(mesh, cuts, owners, paged(listed, &room.pager), &room.pager)?
+                    Plan::agree_on_listed(
+                        mesh,
+                        cuts.clone(),
+                        owners,
+                        paged(listed, &cuts, &room.pager),
+                        &room.pager,
+                    )?
                 }
                 None => Plan::agree(mesh, cuts, owners, own, combine && !settle, &room)?,
                 Some(lists) => {
@@ -131,6 +137,7 @@ impl Cluster<'_> {
                             id,
                             &lists[&id],
                             id.0.is_multiple_of(2).then_some(partition),
+                            &cuts,
                             &room.pager,
                         )
                     };
@@ -278,11 +285,12 @@ pub fn bits(column: Column) -> Vec<u64> {
 
 pub fn paged(
     partitions: Vec<(PartitionId, Partition)>,
+    cuts: &Cuts,
     pager: &Arc<Pager>,
 ) -> Vec<(PartitionId, Arc<PagedPartition>)> {
     partitions
         .into_iter()
-        .map(|(id, partition)| (id, Arc::new(PagedPartition::new(partition, pager).unwrap())))
+        .map(|(id, partition)| (id, Arc::new(PagedPartition::new(partition, cuts, pager).unwrap())))
         .collect()
 }
 

@@ -38,7 +38,7 @@ impl GraphLoader for PlainLoader {
                 if let Some(merge) = self.traits.parallel_edges.merger() {
                     partition = Builder::default().merge_parallel_edges(&cuts, partition, merge).unwrap();
                 }
-                partitions.push((id, Arc::new(PagedPartition::new(partition, &self.room.pager)?)));
+                partitions.push((id, Arc::new(PagedPartition::new(partition, &cuts, &self.room.pager)?)));
             }
         }
         Ok(ChangedGraph { cuts, partitions })

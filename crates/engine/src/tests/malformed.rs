@@ -24,7 +24,7 @@ fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
     partitions.retain(|_| mesh.rank() == Rank(0));
     let room =
         PlanRoom { pager: Pager::new(Default::default()), working_bytes: 1 << 30, wave_rows: u64::MAX };
-    Plan::agree(mesh, cuts, owners, paged(partitions, &room.pager), true, &room).map(Arc::new)
+    Plan::agree(mesh, cuts.clone(), owners, paged(partitions, &cuts, &room.pager), true, &room).map(Arc::new)
 }
 
 fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {

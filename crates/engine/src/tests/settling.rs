@@ -231,7 +231,7 @@ fn settling_pays_on_a_grid_unless_its_ids_are_scrambled() {
         let edges =
             grid(70, true, |_| 1.0).into_iter().map(|(from, to, weight)| (name(from), name(to), weight));
         let (cuts, partitions) = partition::<ShortestPaths>(&edges.collect::<Vec<_>>(), |_| None);
-        settling_pays(mesh, &cuts, &super::cluster::paged(partitions, &crate::Pager::new(Default::default())))
+        settling_pays(mesh, &super::cluster::paged(partitions, &cuts, &crate::Pager::new(Default::default())))
             .unwrap()
     };
     assert_eq!([pays(|id| id), pays(scramble)], [true, false]);

@@ -109,7 +109,7 @@ impl GraphLoader for ChangedGraphLoader {
                         }
                         None => built,
                     };
-                    let paged = Arc::new(PagedPartition::new(merged, budget.pager)?);
+                    let paged = Arc::new(PagedPartition::new(merged, &cuts, budget.pager)?);
                     partitions.lock().push((id, paged));
                     assignment.check()
                 },

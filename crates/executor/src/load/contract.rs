@@ -50,7 +50,8 @@ pub fn run(
     let stretch = Stretch::new(assignment, BUILDING, missing.len());
     parallel_map_on(room.numberers, missing, |memory, (nth, id, strings)| {
         let partition = Partition { strings, ..Partition::without_edges(links.vertices(nth, memory)?) };
-        assignment.tell(Event::PartitionBuilt(id, Arc::new(PagedPartition::new(partition, pager)?)));
+        assignment
+            .tell(Event::PartitionBuilt(id, Arc::new(PagedPartition::new(partition, &survey.cuts, pager)?)));
         stretch.step();
         Ok(())
     })?;

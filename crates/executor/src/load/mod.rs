@@ -148,10 +148,11 @@ impl Loader {
                     Survey::from_bytes(&bytes).map(|it| _ = self.survey.get_or_insert(Arc::new(it)))
                 }
                 Item::Graph(id) => {
-                    let renumbering = self.survey.as_ref()?.renumbering;
+                    let Survey { renumbering, ref cuts, .. } = **self.survey.as_ref()?;
                     Partition::take(&mut &bytes[..]).filter(|it| it.renumbering() == renumbering).map(|it| {
-                        partitions
-                            .push(PagedPartition::new(it, self.budget.pager).map(|it| (id, Arc::new(it))))
+                        partitions.push(
+                            PagedPartition::new(it, cuts, self.budget.pager).map(|it| (id, Arc::new(it))),
+                        )
                     })
                 }
             });
@@ -261,7 +262,7 @@ impl Loader {
             |_, id, partition| {
                 assignment.tell(Event::PartitionBuilt(
                     id,
-                    Arc::new(PagedPartition::new(partition, self.budget.pager)?),
+                    Arc::new(PagedPartition::new(partition, &survey.cuts, self.budget.pager)?),
                 ));
                 Ok(())
             },

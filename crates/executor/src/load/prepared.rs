@@ -94,7 +94,7 @@ impl Loader {
             let partition = persist(assignment, || reader.read(id, with_weights, buffer))?;
             assignment.count_input(reader.bytes(id, with_weights));
             stretch.step();
-            Ok((id, PagedPartition::new(partition, self.budget.pager)?))
+            Ok((id, PagedPartition::new(partition, &survey.cuts, self.budget.pager)?))
         };
         let readers = if reader.is_remote() { self.budget.bucket_readers() } else { 1 };
         overlap::on_threads(readers, || parallel_map(missing, read))

@@ -52,7 +52,9 @@ pub fn read_graph(
             assignment.check()?;
             let copies = opened.iter().filter(|it| it.file.partitions.contains(&id));
             let partition = first_sound(copies.map(|it| it.decode(id.0.into(), take)))?;
-            partition.map(|partition| Ok((id, PagedPartition::new(partition, budget.pager)?))).transpose()
+            partition
+                .map(|partition| Ok((id, PagedPartition::new(partition, &survey.cuts, budget.pager)?)))
+                .transpose()
         })?;
         Ok(found.into_iter().flatten().collect())
     })

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use lockstep_checkpoint::Client;
 use lockstep_engine::{Computation, Error, Plan, Result, VertexList, parallel_map};
+use lockstep_graph::Cuts;
 use lockstep_protocol::{
     JobKey, JobSetup, PartitionId, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble,
 };
@@ -135,6 +136,7 @@ impl Segments {
         assignment: &Assignment,
         budget: &Budget,
         from: &ResumeFrom,
+        cuts: &Cuts,
         held: &Partitions,
     ) -> Result<Vec<VertexList>> {
         self.read(assignment, budget, from, &from.segments, |segments| {
@@ -145,7 +147,7 @@ impl Segments {
                 segment.close_if_done();
                 let partition =
                     held.binary_search_by_key(&id, |&(id, _)| id).ok().map(|nth| held[nth].1.clone());
-                VertexList::decode(id, &bytes, partition, budget.pager)
+                VertexList::decode(id, &bytes, partition, cuts, budget.pager)
             })
         })
     }
