@@ -44,7 +44,8 @@ pub enum Task<D: Data> {
     Link,
     /// Verify and decode these copies, which are for this member's own use. Ends with [`Event::Adopted`].
     Adopt(Vec<(Item, D::Copy)>),
-    /// Send these to their owners, and keep all that arrives. Collective; ends with [`Event::Received`].
+    /// Send these to their owners, and keep all that arrives. Collective. It may give [`Event::Adopted`] for a partition as soon
+    /// as that is whole, and ends with [`Event::Received`].
     Transfer(Vec<Outgoing<D>>),
     /// Send these to their holders, and keep what arrives if there is room. Collective; ends with [`Event::Received`].
     Copy(Vec<Outgoing<D>>),

@@ -43,7 +43,7 @@ use self::shuffle::Outgoing;
 use self::survey::Surveyor;
 pub use self::survey::{Grouping, Survey};
 use crate::member::{Assignment, Event, Task};
-use crate::memory::Budget;
+use crate::memory::{self, Budget};
 use crate::replicas::{self, Replica};
 use crate::save;
 use crate::scratch::SpoolEvictor;
@@ -113,7 +113,11 @@ impl Loader {
             Task::Adopt(copies) => return self.adopt(copies),
             Task::Transfer(outgoing) => {
                 let survey = self.survey.as_deref();
-                return replicas::transfer(&assignment.mesh, &self.budget, survey, outgoing);
+                memory::lend_to_links(assignment, self.budget.free_bytes());
+                return replicas::transfer(&assignment.mesh, &self.budget, survey, outgoing, |item, copy| {
+                    assignment.tell(self.adopted(Vec::from_iter(self.decode_partition(item, copy)?)));
+                    Ok(())
+                });
             }
             Task::ReadGraph { missing, files } => {
                 save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?
@@ -143,25 +147,34 @@ impl Loader {
     fn adopt(&mut self, copies: Vec<(Item, Arc<Replica>)>) -> Result<Event> {
         let mut partitions = Vec::new();
         for (item, copy) in copies {
-            let adopted = copy.read().and_then(|bytes| match item {
+            match item {
                 Item::Survey => {
-                    Survey::from_bytes(&bytes).map(|it| _ = self.survey.get_or_insert(Arc::new(it)))
+                    let survey = replicas::decode(item, &copy, Survey::from_bytes);
+                    self.survey = self.survey.take().or(survey.map(Arc::new));
                 }
-                Item::Graph(id) => {
-                    let Survey { renumbering, ref cuts, .. } = **self.survey.as_ref()?;
-                    Partition::take(&mut &bytes[..]).filter(|it| it.renumbering() == renumbering).map(|it| {
-                        partitions.push(
-                            PagedPartition::new(it, cuts, self.budget.pager).map(|it| (id, Arc::new(it))),
-                        )
-                    })
-                }
-            });
-            if adopted.is_none() {
-                replicas::warn_of_damage(item);
+                Item::Graph(_) => partitions.extend(self.decode_partition(item, &copy)?),
             }
         }
-        let partitions = partitions.into_iter().collect::<Result<_>>()?;
-        Ok(Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions })
+        Ok(self.adopted(partitions))
+    }
+
+    /// Returns `None` unless the copy is sound, and is of a partition that fits this member's survey.
+    fn decode_partition(
+        &self,
+        item: Item,
+        copy: &Replica,
+    ) -> Result<Option<(PartitionId, Arc<PagedPartition>)>> {
+        let (Item::Graph(id), Some(survey)) = (item, &self.survey) else { return Ok(None) };
+        let take = |mut bytes: &[u8]| {
+            Partition::take(&mut bytes).filter(|it| it.renumbering() == survey.renumbering)
+        };
+        let page =
+            |partition| Ok((id, Arc::new(PagedPartition::new(partition, &survey.cuts, self.budget.pager)?)));
+        replicas::decode(item, copy, take).map(page).transpose()
+    }
+
+    fn adopted(&self, partitions: Partitions) -> Event {
+        Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions }
     }
 
     pub fn survey(&self) -> &Arc<Survey> {

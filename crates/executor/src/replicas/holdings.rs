@@ -182,6 +182,11 @@ impl Arrivals {
         Arrivals { destination, whole: Vec::new(), partial: BTreeMap::new() }
     }
 
+    /// Removes the partitions that have arrived whole.
+    pub fn take_partitions(&mut self) -> Vec<(Item, Arc<Replica>)> {
+        self.whole.extract_if(.., |(item, _)| *item != Item::Survey).collect()
+    }
+
     /// Takes the next frame of an item. A holder gives up an item that finds no room.
     pub fn receive(&mut self, Label { item, is_last }: Label, frame: Vec<u8>) -> Result<()> {
         let so_far = self.partial.remove(&item).unwrap_or_else(|| Some(Replica::default()));

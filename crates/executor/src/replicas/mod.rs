@@ -19,21 +19,25 @@ use crate::memory::Budget;
 
 /// Performs [`lockstep_recovery::Task::Copy`].
 pub fn copy(mesh: &Mesh, budget: &Budget, holdings: &mut Holdings, outgoing: Vec<Outgoing>) -> Result<Event> {
-    let received = exchange(mesh, budget, None, outgoing, holdings.arrivals())?;
+    let received = exchange(mesh, budget, None, outgoing, holdings.arrivals(), &|_| Ok(()))?;
     if let Event::Received { copies, .. } = &received {
         copies.iter().for_each(|(_, copy)| holdings.count(copy));
     }
     Ok(received)
 }
 
-/// Performs [`lockstep_recovery::Task::Transfer`].
+/// Performs [`lockstep_recovery::Task::Transfer`]. Each partition goes to `adopt` as soon as it is whole, so that its frames need
+/// not wait on scratch, and so that it is kept if the attempt ends.
 pub fn transfer(
     mesh: &Mesh,
     budget: &Budget,
     survey: Option<&Survey>,
     outgoing: Vec<Outgoing>,
+    adopt: impl Fn(Item, &Replica) -> Result<()> + Sync,
 ) -> Result<Event> {
-    exchange(mesh, budget, survey, outgoing, Arrivals::for_owner(budget.pager.clone()))
+    exchange(mesh, budget, survey, outgoing, Arrivals::for_owner(budget.pager.clone()), &|arrivals| {
+        arrivals.take_partitions().into_iter().try_for_each(|(item, copy)| adopt(item, &copy))
+    })
 }
 
 /// Hands `send` the frames of an item, or gives the item back if its source is damaged.
@@ -68,11 +72,14 @@ fn exchange(
     survey: Option<&Survey>,
     outgoing: Vec<Outgoing>,
     arrivals: Arrivals,
+    after_frame: &(dyn Fn(&mut Arrivals) -> Result<()> + Sync),
 ) -> Result<Event> {
     let arrivals = Mutex::new(arrivals);
     let receive = |_, _, frame: Vec<u8>| {
         let (_, label) = frames::split(&frame).ok_or_else(Error::malformed_frame)?;
-        arrivals.lock().receive(label, frame)
+        let mut arrivals = arrivals.lock();
+        arrivals.receive(label, frame)?;
+        after_frame(&mut arrivals)
     };
     let partition_bytes = outgoing.iter().filter_map(|outgoing| match &outgoing.source {
         Source::Partition(partition) => Some(2 * partition.bytes()),
@@ -89,6 +96,15 @@ fn exchange(
     Ok(Event::Received { copies, has_kept_all, damaged: damaged.into_iter().flatten().collect() })
 }
 
-pub fn warn_of_damage(item: Item) {
+/// Returns `None`, with a warning, if the copy is damaged or `take` refuses its bytes.
+pub fn decode<T>(item: Item, copy: &Replica, take: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
+    let decoded = copy.read().and_then(|bytes| take(&bytes));
+    if decoded.is_none() {
+        warn_of_damage(item);
+    }
+    decoded
+}
+
+fn warn_of_damage(item: Item) {
     tracing::warn!("a copy that this worker holds is damaged, and will not be used: {item:?}");
 }

@@ -11,8 +11,8 @@ use crate::kept::Kept;
 use crate::task::Data;
 use crate::transfers::{Arrangement, Item, arrange};
 
-/// Each transfer after the first is for a copy that turned out damaged, so this many have some other cause.
-const MOST_TRANSFERS: u32 = 4;
+/// Each transfer after the first two is for a copy that turned out damaged, so this many have some other cause.
+const MOST_TRANSFERS: u32 = 5;
 
 /// A build of the partitions that the members lack, and what they can do instead if it fails.
 pub(super) struct Rebuild {
@@ -63,7 +63,11 @@ impl<D: Data> Course<D> {
         if !has_read {
             self.only_writes = inventory::only_writing_is_left(&all);
             let mut arrangement = arrange(&self.plan, &all);
-            arrangement.transfers.retain(|transfer| !self.only_writes || transfer.item == Item::Survey);
+            // Surveys have a round of their own, so that each partition can be adopted as it arrives.
+            if self.only_writes || arrangement.transfers.iter().any(|transfer| transfer.item == Item::Survey)
+            {
+                arrangement.transfers.retain(|transfer| transfer.item == Item::Survey);
+            }
             if !arrangement.transfers.is_empty() {
                 return self.transfer(&arrangement, kept);
             }

@@ -212,7 +212,9 @@ impl<D: Data> Course<D> {
                     |id: &PartitionId| kept.progress.uses_prepared_partitions || self.is_saved(*id);
                 let saved = Vec::from_iter(partitions.iter().map(|&(id, _)| id).filter(is_durable));
                 kept.partitions.mark_saved(&saved, self.plan.attempt);
-                self.stage = Stage::Exchange;
+                if let Stage::Adopt = self.stage {
+                    self.stage = Stage::Exchange;
+                }
             }
             Event::GraphRead { .. } => self.stage = Stage::Exchange,
             Event::Inventories(all) => self.stage = self.take_stock(all, kept),
