@@ -167,9 +167,12 @@ impl Tiling<'_> {
             lists.push((words::take::<Run>(input), Packed::view(input), sparse.len()));
             sparse.extend(cell.sparse.clone());
         }
-        // The disk reads the next wave's targets while this one's are numbered.
-        next_cells.iter().for_each(|cell| _ = cell.targets.read_ahead());
+        // The disk reads the next wave's targets while this one's are numbered, some with each stripe.
+        let mut next_cells = next_cells.chunks(next_cells.len().div_ceil(stripes.len()).max(1));
         let threads = threads_for(self.working_bytes, outlines[stripes.clone()].iter().map(|it| it.rows));
+        let stripes = stripes.inspect(move |_| {
+            next_cells.next().into_iter().flatten().for_each(|cell| _ = cell.targets.read_ahead())
+        });
         let stripes =
             parallel_map_on(threads, stripes, |(ids, numbering): &mut (Vec<u64>, Numbering), stripe| {
                 let (stripe, mut pieces, mut tiles) = (stripe as u32, Vec::new(), Vec::new());

@@ -16,7 +16,6 @@ mod queue;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lockstep_graph::Cuts;
 use lockstep_net::Mesh;
 use lockstep_program::{Datum, Fold, Program};
 use lockstep_protocol::{PartitionId, Rank};
@@ -27,7 +26,6 @@ use self::district::{District, Outcome, Scene};
 use self::limit::{Front, Limit};
 use self::queue::Key;
 use crate::barrier::{Note, Tally};
-use crate::slots::rows::by_partition;
 use crate::snapshot::Snapshotter;
 use crate::supersteps::Engine;
 use crate::{
