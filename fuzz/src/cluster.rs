@@ -133,7 +133,10 @@ impl Job {
         let links = Links::from_input(exchange, &[true; PARTITIONS as usize], 0, &|take| take(&share))?;
         let own = (0..PARTITIONS).map(PartitionId).filter(|id| owners[id.index()] == mesh.rank());
         let listed = |(nth, id)| {
-            Ok((id, paged(Partition::without_edges(links.vertices(nth, &mut Default::default())?))))
+            Ok((
+                id,
+                paged(Partition::without_edges(links.vertices(nth, &mut Default::default())?), &self.cuts),
+            ))
         };
         let partitions = own.enumerate().map(listed).collect::<Result<_>>()?;
         Ok((Plan::agree_on_listed(mesh, self.cuts.clone(), owners, partitions, pager)?, links))

@@ -2,6 +2,7 @@
 //! that the state machine of `lockstep-recovery` gives.
 
 use std::sync::Arc;
+use std::thread;
 
 use lockstep_engine::{
     AnyProgram, Compression, Computation, Counts, Error, InitialValues, Links, Plan, Result, Settings, Spill,
@@ -23,10 +24,11 @@ use crate::memory::{self, Budget, Room};
 use crate::output;
 use crate::plan::{self, Purpose};
 use crate::replicas::{self, Holdings};
-use crate::save;
+use crate::save::{self, Segments};
 use crate::scratch::Warden;
 use crate::storage::{failure, open_store};
 use crate::strings::{self, Spellings};
+use crate::threads::unstarted;
 
 pub type BuildProgram<'a> = &'a dyn Fn(&ProgramSpec) -> Result<Watched<Arc<dyn AnyProgram>>>;
 
@@ -92,12 +94,15 @@ impl Executor {
     pub fn run(&mut self, assignment: &Arc<Assignment>, build: BuildProgram) -> Result<()> {
         const IN_ORDER: &str = "the state machine gives the tasks in order";
         let (mut planned, mut running, mut computes) = (None, None, true);
+        let mut prefetched = None;
         assignment.perform_tasks(|task| match task {
             Task::Link => self.link(assignment),
             Task::Plan { partitions, only_writes } => {
                 computes = !only_writes;
                 self.holdings.shed();
-                let (_, room) = planned.insert(self.plan(assignment, partitions, only_writes, build)?);
+                let (plan, segments) = self.plan_and_prefetch(assignment, partitions, only_writes, build)?;
+                prefetched = Some(segments);
+                let (_, room) = planned.insert(plan);
                 self.holdings.allow_memory(room.replicas.copy_bytes);
                 self.holdings.shed();
                 let costs = self.loader.spools().input_costs(&self.loader.survey().cuts);
@@ -110,7 +115,8 @@ impl Executor {
                 let spills_as_a_rule = !self.combine || self.traits.sends_by_id;
                 let warden = Warden::start(assignment, folder, spools, spills_as_a_rule)?;
                 self.spill.when_full(Arc::new(warden.clone()));
-                let computation = self.restore(assignment, plan, room, computes)?;
+                let computation =
+                    self.restore(assignment, plan, room, prefetched.take().expect(IN_ORDER), computes)?;
                 if self.traits.changes_graph {
                     // The computation frees the rest of the plan at its first change.
                     *plan = Arc::new(plan.only_vertices()?);
@@ -178,14 +184,41 @@ impl Executor {
         Ok(self.loader.linked(assignment))
     }
 
-    fn plan(
+    /// The state of the lost members is fetched while the plan is made, unless the plan is made from it.
+    fn plan_and_prefetch(
         &mut self,
         assignment: &Assignment,
         partitions: Partitions,
         only_writes: bool,
         build: BuildProgram,
-    ) -> Result<(Arc<Plan>, Room)> {
+    ) -> Result<((Arc<Plan>, Room), Segments)> {
         assignment.begin(Activity::Plan);
+        let (segments, budget) = (self.loader.segments.clone(), self.budget);
+        let fetch = || segments.with_lost_state(assignment, &budget);
+        if only_writes || !assignment.resumes_midway() {
+            let segments = fetch();
+            return Ok((
+                self.plan(assignment, partitions, only_writes.then_some(&segments), build)?,
+                segments,
+            ));
+        }
+        thread::scope(|scope| {
+            let fetcher =
+                thread::Builder::new().name("fetch".into()).spawn_scoped(scope, fetch).map_err(unstarted)?;
+            let planned = self.plan(assignment, partitions, None, build)?;
+            Ok((planned, fetcher.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))))
+        })
+    }
+
+    /// An attempt that only writes is given the segments of the `final_checkpoint`.
+    fn plan(
+        &mut self,
+        assignment: &Assignment,
+        partitions: Partitions,
+        final_checkpoint: Option<&Segments>,
+        build: BuildProgram,
+    ) -> Result<(Arc<Plan>, Room)> {
+        let only_writes = final_checkpoint.is_some();
         let survey = self.loader.survey();
         // Either engine can hold the results, and the strict one takes less to set up.
         let settles = !only_writes
@@ -197,8 +230,8 @@ impl Executor {
             false => settles,
         };
         self.engine = if has_settled { Engine::Settling } else { Engine::Strict };
-        let purpose = match &assignment.plan.resume_from {
-            Some(from) if only_writes => Purpose::Writing(&self.loader.segments, from),
+        let purpose = match final_checkpoint.zip(assignment.plan.resume_from.as_ref()) {
+            Some((segments, from)) => Purpose::Writing(segments, from),
             _ if self.traits.contracts => Purpose::Contracting,
             _ => {
                 // Whether sinks are lumped depends on the memory at hand, and changes the order of sums.
@@ -302,6 +335,7 @@ impl Executor {
         assignment: &Arc<Assignment>,
         plan: &Arc<Plan>,
         room: &Room,
+        segments: Segments,
         computes: bool,
     ) -> Result<Box<dyn Computation>> {
         assignment.begin(Activity::Restore);
@@ -332,7 +366,7 @@ impl Executor {
         let mut computation =
             memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings))?;
         if let Some(from) = &assignment.plan.resume_from {
-            self.loader.segments.restore(assignment, &self.budget, from, &mut *computation)?;
+            segments.restore(assignment, &self.budget, from, &mut *computation)?;
         }
         // Nobody is running until everybody is.
         assignment.mesh.barrier()?;

@@ -182,6 +182,11 @@ impl Budget {
         counts.vertices.saturating_sub(counts.senders) * self.message_bytes * u64::from(has_inboxes)
     }
 
+    /// The plan sets no memory aside for decoding fragments. Under a large limit, what it holds back for holes covers that.
+    pub fn can_decode_while_planning(&self) -> bool {
+        self.limit_bytes >= 32 * DECODING_BYTES
+    }
+
     /// Returns the scratch space that checkpoints should have. A job can run without it, but then has fewer of them.
     pub(super) fn kept_file_bytes(&self, counts: Counts) -> u64 {
         KEPT_SNAPSHOTS * self.snapshot_bytes(counts)

@@ -2,12 +2,15 @@
 //!
 //! Both are streamed, so no whole snapshot is ever in memory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lockstep_checkpoint::Client;
-use lockstep_engine::{Computation, Error, Plan, Result, VertexList, parallel_map};
+use lockstep_engine::{
+    Computation, Error, Page, PageBuffer, PageKind, Plan, Result, VertexList, parallel_map,
+};
 use lockstep_graph::Cuts;
 use lockstep_protocol::{
     JobKey, JobSetup, PartitionId, Resources, ResumeFrom, SegmentName, SegmentToRead, Trouble,
@@ -34,7 +37,11 @@ pub struct Segments {
     worker_name: String,
     worker_address: String,
     timeout: Duration,
+    prefetched: BTreeMap<SegmentName, Result<Pieces>>,
 }
+
+/// Some pieces of a segment, by their keys.
+type Pieces = BTreeMap<u64, Vec<Page>>;
 
 impl Segments {
     pub fn new(job: &JobSetup, resources: &Resources, store: Store) -> Segments {
@@ -45,6 +52,7 @@ impl Segments {
             worker_name,
             worker_address,
             timeout: job.failure_timeout.max(LEAST_TIMEOUT),
+            prefetched: BTreeMap::new(),
         }
     }
 
@@ -108,6 +116,32 @@ impl Segments {
         Ok(())
     }
 
+    /// Returns a copy that already holds this member's part of the segments that survive only as fragments. Decoding those waits
+    /// for many peers, and can be done beside the plan.
+    pub fn with_lost_state(&self, assignment: &Assignment, budget: &Budget) -> Segments {
+        let Some(from) = assignment.plan.resume_from.as_ref().filter(|_| budget.can_decode_while_planning())
+        else {
+            return self.clone();
+        };
+        let fetch = |wanted: &SegmentToRead| {
+            let failed = AtomicBool::new(false);
+            let segment = self.segment(assignment, from, wanted, &failed);
+            let pages_of = |key| {
+                let mut pages = Vec::new();
+                let keep = |piece: &[u8]| budget.pager.keep(PageKind::Temporary, piece.to_vec());
+                segment.visit(key, |piece| keep(piece).map(|page| pages.push(page)))?;
+                Ok((key, pages))
+            };
+            let (values, lists) = (
+                wanted.partitions.iter().map(|id| id.0.into()),
+                wanted.partitions.iter().copied().map(vertex_list_key),
+            );
+            (segment.name, [HEADER_KEY].into_iter().chain(lists).chain(values).map(pages_of).collect())
+        };
+        let is_lost = |it: &&SegmentToRead| it.sources.holders.is_empty() && !it.sources.fragments.is_empty();
+        Segments { prefetched: from.segments.iter().filter(is_lost).map(fetch).collect(), ..self.clone() }
+    }
+
     /// Brings a fresh computation to the checkpoint.
     pub fn restore(
         &self,
@@ -120,10 +154,7 @@ impl Segments {
             let header = segments.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?;
             computation.restore(&header, &|partition, take| {
                 let segment = segment_with(segments, partition)?;
-                for piece in segment.open()?.pieces(partition.0.into()) {
-                    assignment.check()?;
-                    take(&piece.map_err(|error| segment.failure(error))?)?;
-                }
+                segment.visit(partition.0.into(), take)?;
                 segment.close_if_done();
                 Ok(())
             })
@@ -168,6 +199,26 @@ impl Segments {
         Ok(None)
     }
 
+    /// Returns a segment that is read from the workers.
+    fn segment<'a>(
+        &'a self,
+        assignment: &'a Assignment,
+        from: &ResumeFrom,
+        wanted: &'a SegmentToRead,
+        workers_failed: &'a AtomicBool,
+    ) -> Segment<'a> {
+        Segment {
+            segments: self,
+            assignment,
+            name: from.checkpoint.segment(wanted.rank),
+            wanted,
+            stored: None,
+            workers_failed,
+            bundle: Mutex::new(None),
+            unread_partitions: AtomicUsize::new(wanted.partitions.len()),
+        }
+    }
+
     /// Calls `read`, and again each time that the workers fail to give a segment which the store has. A permit is
     /// held only while the store is needed.
     fn read<T: Send>(
@@ -183,14 +234,8 @@ impl Segments {
         loop {
             let mut read_at = |pace: Option<&Pace>| {
                 let segments = wanted.iter().enumerate().map(|(nth, wanted)| Segment {
-                    segments: self,
-                    assignment,
-                    name: from.checkpoint.segment(wanted.rank),
-                    wanted,
                     stored: wanted.sources.stored.as_deref().zip(pace.cloned()).filter(|_| from_store[nth]),
-                    workers_failed: &workers_failed[nth],
-                    bundle: Mutex::new(None),
-                    unread_partitions: AtomicUsize::new(wanted.partitions.len()),
+                    ..self.segment(assignment, from, wanted, &workers_failed[nth])
                 });
                 read(&Vec::from_iter(segments))
             };
@@ -259,10 +304,32 @@ impl Segment<'_> {
         }
     }
 
+    /// Hands each piece of a key to `take`. The workers are not asked again for a segment that they failed to prefetch.
+    fn visit(&self, key: u64, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        match self.segments.prefetched.get(&self.name).filter(|_| self.stored.is_none()) {
+            Some(Ok(pieces)) => {
+                pieces[&key].iter().try_for_each(|page| take(page.read(&mut PageBuffer::default())?))
+            }
+            Some(Err(error)) => {
+                self.workers_failed.store(true, Relaxed);
+                Err(error.clone())
+            }
+            None => self.open()?.pieces(key).try_for_each(|piece| {
+                self.assignment.check()?;
+                take(&piece.map_err(|error| self.failure(error))?)
+            }),
+        }
+    }
+
     fn only_piece(&self, key: u64) -> Result<Vec<u8>> {
-        let mut piece = Vec::new();
-        self.open()?.read_piece(key, &mut piece).map_err(|error| self.failure(error))?;
-        Ok(piece)
+        let mut found = None;
+        self.visit(key, |piece| {
+            found = Some(piece.to_vec());
+            Ok(())
+        })?;
+        found.ok_or_else(|| {
+            self.failure(lockstep_store::Error::Corrupt(format!("segment {} has no piece {key}", self.name)))
+        })
     }
 
     fn failure(&self, error: lockstep_store::Error) -> Error {
