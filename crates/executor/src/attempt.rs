@@ -152,10 +152,9 @@ impl Executor {
                 Ok(Event::Concluded(outcome))
             }
             Task::Build(_) => {
-                // Loading plans with all the memory that there is, and counts on freed edges leaving the process.
+                // Loading plans with all the memory that there is.
                 self.holdings.allow_memory(0);
                 self.holdings.shed();
-                memory::free_eagerly();
                 self.loader.perform(assignment, task)
             }
             Task::DropSpools => {

@@ -5,7 +5,7 @@ use lockstep_protocol::ResumeFrom;
 
 use crate::load::{Partitions, Survey};
 use crate::member::Assignment;
-use crate::memory::Budget;
+use crate::memory::{self, Budget};
 use crate::save::Segments;
 
 /// What a plan is for.
@@ -37,6 +37,8 @@ pub fn agree(
     };
     let mut plan = budget.returning_holes(|| match purpose {
         Purpose::Supersteps { by_slot, lumps_sinks_for } => {
+            // The admission undoes this unless the limit has room for it.
+            memory::keep_freed_memory();
             let room = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
             let mut plan = of_input(Plan::agree(mesh, cuts, owners, partitions, by_slot, &room)?);
             plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| plan)

@@ -33,7 +33,7 @@ fn status_bytes<const N: usize>(labels: [&str; N]) -> [u64; N] {
     })
 }
 
-/// For loading, which frees the raw edges bit by bit: they must leave the process as they go. And after a
+/// For the first load, which frees the raw edges bit by bit: they must leave the process as they go. And after a
 /// superstep that spilled, or each thread's arena would come to keep the most messages that it ever held.
 pub fn free_eagerly() {
     KEEPS_FREED_MEMORY.store(false, Ordering::Relaxed);
@@ -41,7 +41,7 @@ pub fn free_eagerly() {
     tune_allocator(512 << 10, if is_near_limit { LEAST_ARENA_SLACK_BYTES } else { ARENA_SLACK_BYTES } as i32);
 }
 
-/// For supersteps and the steps of renumbering, which each allocate much the same again: fresh pages would cost a fault apiece.
+/// For plans, supersteps and the steps of renumbering, which each allocate much the same again: fresh pages would cost a fault apiece.
 /// What was freed under the other policy is returned first.
 pub fn keep_freed_memory() {
     if !IS_NEAR_LIMIT.load(Ordering::Relaxed) && !KEEPS_FREED_MEMORY.swap(true, Ordering::Relaxed) {
