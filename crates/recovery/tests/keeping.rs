@@ -514,3 +514,14 @@ fn a_large_graph_is_saved_at_once_and_to_the_end_if_a_rebuild_would_read_the_who
     assert_eq!([saved_files(1, [450; 4]), saved_files(400, [350; 4])], [0, 0]);
     PARTITION_BYTES.set(1);
 }
+
+#[test]
+fn a_partition_that_has_arrived_is_kept_although_the_transfer_is_interrupted() {
+    let mut team = Team::start();
+    Arc::make_mut(&mut team.plan).owners = [0, 0, 0, 0, 0, 0, 1, 1].map(Rank).into();
+    team.begin();
+    assert!(team.run_until(|task| matches!(task, Task::Transfer(_))).is_some());
+    team.tell(0, Event::Adopted { numbering: Some(NUMBERING), partitions: vec![(PartitionId(4), ())] });
+    assert!(matches!(team.run_until(|_| true), Some(Task::Transfer(_))));
+    assert_eq!(team.next_inventory().missing, [PartitionId(5)]);
+}

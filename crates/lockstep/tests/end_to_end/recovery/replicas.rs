@@ -308,3 +308,17 @@ fn the_store_gets_a_checkpoint_even_if_no_attempt_lasts_long_enough_to_upload_on
     let last = job.until(|next| next.attempt > stored.attempt).checkpoint_superstep;
     assert_eq!(finish(&mut job).1.last().copied(), last);
 }
+
+#[test]
+fn a_second_worker_may_be_lost_while_the_first_ones_state_is_decoded_beside_the_plan() {
+    let mut rig = NetworkRig::start(Bucket, 4);
+    block_saving(&rig);
+    let mut job = rig.submit("job", CHECKSUM, [2, 4], "--checkpoint-every 10");
+    let copied = advance_past_copy(&job, 20);
+    let before = job.statuses.latest().unwrap();
+    rig.lose_with_disks(&["w1"]);
+    job.creep_until(|_| 256, |it| it.attempt > before.attempt && it.phases.plan > before.phases.plan);
+    rig.lose_with_disks(&["w2"]);
+    let (_, resumed) = finish(&mut job);
+    assert!(resumed.len() >= 2 && oldest(&resumed) >= copied, "resumed from {resumed:?}, not from {copied}");
+}
