@@ -194,6 +194,8 @@ impl Pager {
 
     /// Sets how much memory the pages and reservations may take together, and evicts the pages that exceed it.
     pub fn allow(&self, bytes: u64) -> Result<()> {
+        // A stage has ended, and the next may count on all the scratch space that it freed.
+        Scratch::punch_dead_ranges();
         self.allowance_bytes.store(bytes, Relaxed);
         self.divide_allowance(0)
     }

@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use lockstep_store::calls::Calls;
+use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,6 +20,12 @@ use crate::{Caller, SCRATCH_USAGE};
 /// The calls to scratch files that this process has under way.
 pub static SCRATCH_CALLS: Calls = Calls::new();
 
+/// The files that have *dead* ranges, which are freed but not yet punched out, and the size of all those ranges.
+static FILES_WITH_DEAD_RANGES: Mutex<Vec<Weak<OpenFile>>> = Mutex::new(Vec::new());
+static DEAD_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Dead ranges may take one part in this many of the scratch space that is used, and of that which is free.
+const DEAD_SHARE: u64 = 4;
 const FREED_AT_ONCE_BYTES: u64 = 256 << 20;
 /// The page cache and the file system free only whole blocks of this size, and direct I/O reads only such.
 const BLOCK_BYTES: u64 = 4096;
@@ -51,6 +58,7 @@ struct OpenFile {
     is_spoilt: AtomicBool,
     /// What it counts for in [`SCRATCH_USAGE`].
     charged_bytes: AtomicU64,
+    dead_ranges: Mutex<Vec<Range<u64>>>,
 }
 
 /// Memory that direct I/O can read into.
@@ -88,7 +96,14 @@ pub(super) fn whole_blocks(bytes: usize) -> usize {
 
 impl OpenFile {
     fn new(folder: Arc<str>, file: File) -> OpenFile {
-        OpenFile { folder, file: Some(file), direct: None, is_spoilt: false.into(), charged_bytes: 0.into() }
+        OpenFile {
+            folder,
+            file: Some(file),
+            direct: None,
+            is_spoilt: false.into(),
+            charged_bytes: 0.into(),
+            dead_ranges: Mutex::default(),
+        }
     }
 
     fn call<T>(&self, call: impl FnOnce(&File) -> T) -> T {
@@ -108,6 +123,20 @@ impl OpenFile {
         }
     }
 
+    fn take_dead_ranges(&self) -> Vec<Range<u64>> {
+        let ranges = std::mem::take(&mut *self.dead_ranges.lock());
+        DEAD_BYTES.fetch_sub(ranges.iter().map(|range| range.end - range.start).sum(), Relaxed);
+        ranges
+    }
+
+    fn punch_dead_ranges(&self) {
+        let mut ranges = self.take_dead_ranges();
+        ranges.sort_unstable_by_key(|range| range.start);
+        for run in ranges.chunk_by(|a, b| a.end == b.start) {
+            self.punch_hole(run[0].start, run[run.len() - 1].end - run[0].start);
+        }
+    }
+
     /// Advice changes no content, so it does not matter if the file system ignores it.
     fn advise(&self, offset: u64, bytes: u64, advice: Advice) {
         if let Some(bytes) = NonZeroU64::new(bytes) {
@@ -120,6 +149,7 @@ impl Drop for OpenFile {
     /// Closing a file that has no name frees its blocks, which waits for the disk as a write does. A large file is cut down
     /// in steps first, or a sound disk would seem to hang.
     fn drop(&mut self) {
+        self.take_dead_ranges();
         Caller::waiting(|| {
             let mut bytes = self.call(File::metadata).map_or(0, |it| it.len());
             while bytes > FREED_AT_ONCE_BYTES {
@@ -139,6 +169,14 @@ impl Scratch {
         let _call = SCRATCH_CALLS.begin(&folder.to_string_lossy().into());
         let disk = rustix::fs::statvfs(folder)?;
         Ok(SCRATCH_USAGE.within_limit((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize)))
+    }
+
+    /// Returns the space of all freed extents to the disk.
+    pub(super) fn punch_dead_ranges() {
+        // The lock is held throughout, so that no caller returns before the space is free.
+        for file in FILES_WITH_DEAD_RANGES.lock().drain(..).filter_map(|file| file.upgrade()) {
+            file.punch_dead_ranges();
+        }
     }
 
     pub fn create(folder: &Path) -> io::Result<Scratch> {
@@ -166,11 +204,17 @@ impl Scratch {
     /// The extent takes `disk_bytes` of the file, of which the rest is padding.
     fn append_within(&mut self, bytes: &[u8], disk_bytes: u64) -> io::Result<Extent> {
         let offset = self.bytes;
-        SCRATCH_USAGE.charge(disk_bytes)?;
-        self.file.charged_bytes.fetch_add(disk_bytes, Relaxed);
-        self.file
-            .call(|file| file.write_all_at(bytes, offset))
-            .inspect_err(|_| self.file.refund(disk_bytes))?;
+        let write = || {
+            SCRATCH_USAGE.charge(disk_bytes)?;
+            self.file.charged_bytes.fetch_add(disk_bytes, Relaxed);
+            self.file
+                .call(|file| file.write_all_at(bytes, offset))
+                .inspect_err(|_| self.file.refund(disk_bytes))
+        };
+        write().or_else(|_| {
+            Scratch::punch_dead_ranges();
+            write()
+        })?;
         self.bytes += disk_bytes;
         Ok(Extent { file: self.file.clone(), offset, bytes: bytes.len(), checksum: xxh3_64(bytes) })
     }
@@ -251,9 +295,22 @@ impl Extent {
         }
     }
 
-    /// Frees the blocks of an extent from [`Scratch::append_uncached`]. If that fails, they go with their file.
+    /// Frees the blocks of an extent from [`Scratch::append_uncached`]. Punching a hole takes about a millisecond, and a large
+    /// plan frees tens of thousands of pages. So that waits while the disk has room, until neighbours can go together or the
+    /// whole file has gone.
     pub(super) fn free(self) {
-        self.file.punch_hole(self.offset, self.disk_bytes());
+        let dead_bytes = DEAD_BYTES.fetch_add(self.disk_bytes(), Relaxed) + self.disk_bytes();
+        let mut ranges = self.file.dead_ranges.lock();
+        ranges.push(self.offset..self.offset + self.disk_bytes());
+        let is_first = ranges.len() == 1;
+        drop(ranges);
+        if is_first {
+            FILES_WITH_DEAD_RANGES.lock().push(Arc::downgrade(&self.file));
+        }
+        let free_bytes = Scratch::disk_bytes(Path::new(&*self.file.folder)).map_or(0, |(free, _)| free);
+        if dead_bytes > free_bytes.min(SCRATCH_USAGE.bytes()) / DEAD_SHARE {
+            Scratch::punch_dead_ranges();
+        }
     }
 
     /// Frees the blocks of extents from [`Scratch::append`] at once, and not only when their files go.
@@ -333,6 +390,19 @@ mod tests {
         Extent::free_all(vec![one, two, three]);
         assert_eq!(scratch.file.charged_bytes.load(Relaxed), 20_002);
         assert!(before.read(&mut Vec::new()).is_ok() && between.read(&mut Vec::new()).is_ok());
+    }
+
+    #[test]
+    fn dead_ranges_are_punched_out_in_any_order_and_leave_their_neighbours_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut scratch = Scratch::create(folder.path()).unwrap();
+        let large = scratch.append_uncached(&[9; 100 * BLOCK_BYTES as usize]).unwrap();
+        let [one, two, between, three] =
+            [1u8, 2, 3, 4].map(|it| scratch.append_uncached(&[it; 100]).unwrap());
+        [three, two, one].into_iter().for_each(Extent::free);
+        Scratch::punch_dead_ranges();
+        assert_eq!(scratch.file.charged_bytes.load(Relaxed), 101 * BLOCK_BYTES);
+        assert!(large.read(&mut Vec::new()).is_ok() && between.read(&mut Vec::new()).is_ok());
     }
 
     /// A socket that lingers over bytes which nobody reads stands in for a file on a frozen disk.
