@@ -52,8 +52,7 @@ Each of the other changes was undone by itself, in one run without faults. Only 
 ## What is left
 
 1. On 16 machines each checkpoint still stops the job for 0.5 s. Profile that: `Rule::find` checks every message, and the segment crosses a socket to the worker.
-2. **A loss while writing still rebuilds edges.** The last checkpoint needs each shard's ids, and its names or strings. `Course::take_stock` can then go straight to a plan of
-   `Shard::of_vertices` on partitions without edges. Any member that knows `final_checkpoint` must tell the others in its inventory.
+2. A loss while writing [no longer rebuilds edges](recovery-in-proportion.md).
 3. A recovery plans anew (3 s on 16 machines) and links anew, although most pairs of members are unchanged.
 4. A worker that keeps no file notes no superstep, so a restart of everything before the first checkpoint counts only what the history has.
 5. The memory budget still sets a partition aside twice for each thread, which only a restore needs now.
