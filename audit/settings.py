@@ -83,7 +83,10 @@ GRAPH_FILES = {
     "hubs": "power-law --scale 18 --files 4 --format parquet",
     "hashed": "web --scale 16 --ids random --copies 32 --files 8 --format parquet",
     "roads": "road --side 600 --files 3 --format csv",
+    "chain": "chain --length 200000 --format parquet",
 }
+# A seed may leave a search's source without any edge. This makes it a vertex all the same.
+SOURCES = "--vertices chain --vertex-column 1 --source"
 # These take seconds to load and to write. A round of `phases` draws among all, and one of `scratch` has one.
 LARGE_JOBS = [
     "pagerank --iterations 80 --damping 0.99 --input sorted",
@@ -93,9 +96,9 @@ LARGE_JOBS = [
     "checksum --iterations 80 --input sorted",
     "checksum --iterations 60 --input shuffled",
     "checksum --iterations 8 --no-combiner --input sorted",
-    "sssp --source 0,1,2,3 --predecessors --input roads",
-    "sssp --source 0,1,2,3 --undirected --nearest --input sorted",
-    "bfs --source 0,180300 --each-source --max-distance 400 --input roads",
+    f"sssp {SOURCES} 0,1,2,3 --predecessors --input roads",
+    f"sssp {SOURCES} 0,1,2,3 --undirected --nearest --input sorted",
+    f"bfs {SOURCES} 0,180300 --each-source --max-distance 400 --input roads",
     "wcc --sizes --input shuffled",
     "louvain --input shuffled",
     "louvain --input roads",

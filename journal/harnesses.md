@@ -44,6 +44,6 @@ A first try also failed those tests if a process had exited. That was wrong, sin
 
 - A job that is resumed in a copy of the store, while the original publishes, never gave a mixture of parts. But the one that fails removes
   the token that both share. The other then pauses until the token is made again, as its status advises.
-- In a rolling upgrade that is taken back, the files on workers of the other build do not count. A job with a low `--min-workers` may therefore go
-  back to the store's checkpoint as soon as one worker has its build again. The manual warns that a job may start again, so the suite allows it.
+- In a rolling upgrade that was taken back, the files on workers of the other build did not count, so a job could start over as soon as one worker
+  had its build again. They count now. The suite still lets a job start again, as the manual does.
 - A migration puts started jobs back into the queue, which can then exceed `--max-queued-jobs`. Such a job's attempts count from 1 again.
