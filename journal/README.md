@@ -45,6 +45,7 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [regions](regions.md): Ids without locality are renumbered by regions while loading, so partitions remain ranges.
 - [larger-than-memory](larger-than-memory.md): Loading needs memory for one partition at a time, and a job is admitted by memory and scratch space together.
 - [lean](lean.md): The main job and components on one-core machines whose shares lie on disk.
+- [slow-disks](slow-disks.md): A paged superstep reads far ahead, skips sinks, and folds batches as they come in a fixed order.
 - [tape](tape.md): Supersteps read tiles of edges from pages, which lie in memory or on scratch, so there is one edge loop.
 - [communities](communities.md): A crawl whose ids hide its sites is renumbered by label propagation, for long jobs and in `prepare`.
 - [components](components.md): `wcc` contracts the graph as it reads it. The earlier vertex program is why programs have requests.

@@ -9,8 +9,11 @@ Spools, copies, messages and pages all write to scratch, and each already had a 
 for pages alone was written first (d9b6ee5d), but it would have left the others unbounded. Now every scratch file is charged to one counter.
 A write beyond the limit fails as one on a full disk does, and the free space that callers see is no more than the limit leaves.
 
-The coordinator knows each worker's limit, or its disk's size, and deals partitions by memory and scratch together. What is free on a disk
-changes with its other users, so only the executor checks that, before each stage.
+The coordinator assigns partitions by memory and scratch together. At first it knew only each worker's limit or its disk's size, so a disk that was merely too full
+evicted its worker where a limit would have paused the job. Since 22fec895, workers measure their disks every second, and those on one disk count on equal shares of what is free. That only
+restricts a share that is to grow, so a passing dip never stops a job that fitted. A figure from the worker's start would have been simpler, but would never notice that room was made.
+
+The worker's checkpoints count against the same limit, and leave the executor what its last plan took. Each process hears of the other's use within 100 ms, so the limit can be passed by what is written in that time.
 
 ## Loading
 
@@ -107,11 +110,41 @@ So ids and names can stay in memory. With 24 GB of scratch, 56 workers are at th
 therefore begin at once. If the machines come while they still load, the attempt is restarted (08882494), which costs no more than having waited. The rule compares the joiners' share of the remaining
 work with the loading that is thrown away. It has been tested only on the state machines.
 
+## A checkpoint passed the limit
+
+`web24` on one worker of 470 MiB peaked at 508. The last checkpoint opened every inbox, which gave each vertex a total although no message waited. The slack hid those 8 bytes a vertex in small shares.
+An empty inbox now stays closed, and the totals of a full one take the place of the messages that were sent.
+
+## No job needs more memory than before
+
+This is the least `--memory` in MiB on two workers, by bisection. Jobs that are not tiny have since been asked for up to 6 MiB more, because two of these passed their limit by 1 and 3 MiB. The cause is the
+binary's pages, of which the worker and its executor map 40 MiB together, and which come back at once if they are returned. A larger base would have refused tiny jobs that `8565f6d` ran.
+
+| Job | `8565f6d` | 43401aa0 |
+|---|--:|--:|
+| `pagerank` on `web12`, `web17`, `web20`, `road21` | 50, 60, 128, 154 | 50, 56, 86, 106 |
+| `sssp` on `road20`, `kron19` | 136, 126 | 86, 80 |
+| `wcc` on `web20`, and on hashed duplicates of scale 21 | 228, over 286 | 72, 98 |
+| `checksum --no-combiner` on `web18` | 72 | 64 |
+| Peaks with ample memory on four workers: `web24`, `kron24`, `sssp` on `road24` | 745, 562, 515 | 720, 548, 439 |
+
+**Without any scratch space this is missed.** `web20` then needs between 190 and 210 MiB, although it peaks at 131. Its edges are held twice, and the plan gives pages only the memory that its low estimate asks for.
+
+## graphframes-rs
+
+It has no package, so only the figures are kept. Both ran 10 iterations on `web24` from the same Parquet files, on four threads with 1,280 MiB in all, in turn on a busy machine. These answers were not verified.
+
+| | Seconds | Processor seconds | Peak, MiB |
+|---|---|---|---|
+| d9b31d0d | 14, 11, 17 | 26, 25, 24 | 4 times 286 |
+| graphframes-rs 18c5483 | 197, 242, 203 | 314, 318, 350 | 2,391 to 2,828 |
+
+That is 12 to 22 times as long, where the aim was ten. Its files could stay in the page cache, and ours were read directly.
+
 ## Not done
 
 - **Refusal at submission** was decided against. The coordinator knows nothing of the vertices, so it could not name a memory that is enough. Its count of edges comes from the files' sizes, and is
-  many times too high for long string ids, so it would refuse jobs that fit. A job is refused after reading, unless its graph is prepared.
-- **The base of 32 MiB** is less than the 40 MiB of the binary that a worker and its executor have resident. Stages that are admitted leave slack for that, but those that ask as they go do not.
-- **A worker's checkpoints do not count** against what its executor may write, so together they can pass `--scratch-limit` while a recovery plans.
-- **Free disk space** is checked only by the executor, so a disk that is merely full evicts its worker where a `--scratch-limit` would pause the job.
-- **Pages never return to memory** within an attempt, and the guard of a user's program does not evict them before it asks for more memory.
+  many times too high for long string ids, so it would refuse jobs that fit. A job is refused after reading, unless its graph is prepared. One that lacks only scratch space may get as far as its plan.
+- **A page that scratch refuses could stay in memory** while the process has room. Today the job is refused then.
+- **Copies of peers' partitions** do not give way to pages. They take a quarter of what is free at most, and are made only where a rebuild is slow.
+- **Pages never return to memory** within an attempt.

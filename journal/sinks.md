@@ -39,6 +39,6 @@ Dividing the plan took up to 1.1 s more of loading there, at 67 million edges a 
 ## What is left
 
 - A recovery could keep the lanes of the pairs of workers whose partitions have not changed.
-- A tape that is partly on scratch is not divided, because its old pages keep their space until their files go. Such a job would gain most, as it would read a quarter less.
+- A tape on scratch was at first not divided. [It now is](slow-disks.md).
 - Weighted PageRank needs each sender's weight to sinks in place of its count. With seeds, the sinks that are seeds would have to stay in the main lane.
 - `--initial` could lump from its second update on.

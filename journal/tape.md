@@ -90,6 +90,8 @@ With room the queue is as before, since on a graph with a wide frontier the scan
 
 ## Next steps
 
+[Another page](slow-disks.md) has what was done of these for the Lean runs.
+
 1. **Time direct reads and compressed ids apart,** on one core with a disk of 250 MiB/s.
 2. **Hold the edges once.** The tape repeats the partitions' senders. With ample memory `web24` thus peaks at 696 to 722 MiB, against 683 for `8565f6d`, and `kron24` at about 990.
    `8565f6d` ran `kron24` in 612 MiB, where it is now refused unless it has more than 400 MiB of scratch. A block could be put together again from its tiles.
