@@ -47,6 +47,18 @@ class Networkit(Library):
     package, script = "networkit", "networkit_structure.py"
 
 
+class NetworkitLouvain(Networkit):
+    """Many answers are right. Lockstep's fails if it is 2% worse whichever way repeated edges are counted."""
+
+    def check(self, output: Path, lockstep_output: Path) -> Figures:
+        theirs, ours = json.loads(
+            call(PYTHON, ENGINES / "modularity.py", self.options.input, output, lockstep_output)
+        )
+        if all(own < 0.98 * other for own, other in zip(ours, theirs, strict=True)):
+            sys.exit(f"Lockstep's modularities are {ours}, and NetworKit's are {theirs}")
+        return {"modularity": theirs, "lockstep_modularity": ours}
+
+
 class Graphframes(ExactPeer):
     def __init__(self, options: Namespace, folder: Path) -> None:
         super().__init__(options, folder)

@@ -1,6 +1,6 @@
-"""NetworKit's counterparts of five programs, from tab-separated edges to Parquet. Prints its times.
+"""NetworKit's counterparts of six programs, from tab-separated edges to Parquet. Prints its times.
 
-usage: networkit_structure.py wcc|scc|kcore|lcc|triangles INPUT OUTPUT
+usage: networkit_structure.py wcc|scc|kcore|lcc|triangles|louvain INPUT OUTPUT
 
 Building its graph from SciPy's matrix takes a fraction of the time that `Graph.addEdges` does.
 """
@@ -30,6 +30,8 @@ def compute(program: str, graph: networkit.Graph) -> numpy.ndarray | polars.Seri
             components.StronglyConnectedComponents if program == "scc" else components.ConnectedComponents
         )
         return polars.Series(search(graph).run().getPartition().getVector())
+    if program == "louvain":
+        return polars.Series(networkit.community.PLM(graph).run().getPartition().getVector())
     if program == "kcore":
         return scores(networkit.centrality.CoreDecomposition(graph))
     coefficients = scores(networkit.centrality.LocalClusteringCoefficient(graph, turbo=True))

@@ -1,10 +1,10 @@
 //! Faults before, during and after a change of the graph. The changed graph is in the checkpoints, and nowhere else.
 
-use lockstep_protocol::{JobState, JobStatus};
+use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::moves::{NEVER_SAVED, assert_only_moved, give_notice};
 use super::replicas::oldest;
-use crate::support::Storage::Folder;
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{Job, NetworkRig, Target};
 use crate::support::{eventually, graphs, side_by_side};
 
@@ -107,4 +107,19 @@ fn a_changed_graph_moves_off_a_worker_that_gets_sigterm() {
     rig.network().set_gate_open(true);
     assert_only_moved(&job.finish_with_the_same_rows());
     rig.await_exit("w1").succeeded();
+}
+
+#[test]
+fn a_loss_while_the_results_of_a_changed_graph_are_written_repeats_no_superstep() {
+    let mut rig = NetworkRig::start(Bucket, 3);
+    rig.hold_writes("w1", "/staging-");
+    let mut job = rig.submit("job", LOUVAIN, [2, 3], "--checkpoint-every 1000000");
+    rig.network().set_gate_open(true);
+    job.until(|status| {
+        status.state == JobState::Writing && status.checkpoint_superstep >= Some(status.superstep)
+    });
+    rig.await_write("w1", "/staging-");
+    rig.kill("w1", Target::Both);
+    let report = job.finish_with_the_same_rows();
+    assert_eq!((report.attempt, report.supersteps_redone), (Attempt(2), 0));
 }
