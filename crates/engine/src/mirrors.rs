@@ -38,7 +38,7 @@ impl Mirrors {
         mesh: &Mesh,
         plan: &Plan,
         list: impl Fn(usize, &mut Vec<u64>) -> Result<()> + Sync,
-        keep: impl Fn(usize, &Numbering) -> Result<U> + Sync,
+        keep: impl Fn(usize, &mut Numbering) -> Result<U> + Sync,
         unknown: impl Fn(u64) -> Error + Sync,
     ) -> Result<(Mirrors, Vec<U>)> {
         let (exchange, mut kept) = (Exchange::on(mesh, plan), Vec::new());

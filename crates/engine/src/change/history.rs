@@ -40,7 +40,7 @@ pub(super) fn expand<P: Program>(
             })
         };
         let keep =
-            |_, numbering: &Numbering| input.pager.keep(PageKind::Temporary, numbering.numbers.clone());
+            |_, numbering: &mut Numbering| input.pager.keep(PageKind::Temporary, numbering.numbers.clone());
         let unknown = |_| Error::misfit("a contracted vertex");
         let (mirrors, numbers) = Mirrors::subscribe(mesh, input, list_groups, keep, unknown)?;
         let (published, _) = mirrors.publish(mesh, input, |shard, vertices, out| {

@@ -98,7 +98,7 @@ pub(super) fn rewrite(
             Ok(())
         })
     };
-    let keep = |_, numbering: &Numbering| plan.pager.keep(PageKind::Temporary, numbering.numbers.clone());
+    let keep = |_, numbering: &mut Numbering| plan.pager.keep(PageKind::Temporary, numbering.numbers.clone());
     let (mirrors, numbers) = Mirrors::subscribe(mesh, plan, list_targets, keep, unknown)?;
     let (published, _) = mirrors.publish(mesh, plan, |shard, vertices, out| {
         let heirs = vertices.iter().map(|&vertex| fates[shard].heir(vertex as usize));

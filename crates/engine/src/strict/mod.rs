@@ -51,14 +51,13 @@ use self::outbox::{Outbox, Sent};
 use self::resend::Rule;
 use self::sinks::Schedule;
 use self::state::State;
-use self::views::Views;
+use self::views::{ShardViews, Views};
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
 use crate::change_log::ChangeLog;
 use crate::coding::{Encoder, Policy};
 use crate::frames::TO_MIRRORS;
 use crate::in_edges::{InEdgeIndex, InEdgeOutbox, MirrorFrames, MirrorMessages};
-use crate::mirrors::Published;
 use crate::plan::shard::{HUB, Outlet};
 use crate::slots::bins::Bins;
 use crate::slots::outgoing::Broadcast;
@@ -96,7 +95,7 @@ pub(crate) struct Strict<P: Program> {
     /// The first step that needs views makes this.
     views: Option<Views>,
     /// This has the views for each shard, from the start of such a step until the shard computes.
-    published: Vec<Published>,
+    published: Vec<ShardViews<P::Message>>,
     trays: Trays<P::Message>,
     bins: Bins<P::Message>,
     coding: Policy,
@@ -266,7 +265,8 @@ impl<P: Program> Strict<P> {
         {
             return Ok(Default::default());
         }
-        let views = self.views.take().map_or_else(|| Views::agree(mesh, &self.plan), Ok)?;
+        let view_bytes = size_of::<P::Message>() + Chore::Building.run(|| self.program.heap_bytes().1);
+        let views = self.views.take().map_or_else(|| Views::agree(mesh, &self.plan, view_bytes), Ok)?;
         let cost;
         (self.published, cost) =
             self.views.insert(views).publish(mesh, &self.plan, &*self.program, &self.states)?;

@@ -1,6 +1,11 @@
 //! Shows vertices their neighbours' views, without a message for each edge.
 //!
 //! Views are a function of the values at the start of a superstep. So they are no state, and no snapshot has them.
+//!
+//! All of a member's shards share their mirrors if the pager has room for that, so that a view comes only once. Otherwise each
+//! shard has its own, which wait in pages. The choice has no effect on a result.
+
+use std::sync::Arc;
 
 use bytemuck::Pod;
 use lockstep_graph::{BLOCK_SENDERS, Numbering};
@@ -10,21 +15,70 @@ use lockstep_program::{Datum, Program};
 
 use super::state::State;
 use crate::mirrors::{Mirrors, Published};
-use crate::{Error, Page, PageBuffer, PageKind, Plan, Result, Shard};
+use crate::{Chore, Error, Page, PageBuffer, PageKind, Plan, Reservation, Result, Shard, parallel_map};
+
+/// While the shards' mirrors are merged, each has its id and its new number.
+const MERGING_BYTES: usize = 12;
 
 pub(super) struct Views {
     mirrors: Mirrors,
-    /// Each shard has a page for each array of its [`Neighbourhoods`] but the views.
-    edges: Vec<[Page; 4]>,
+    by_shard: Vec<PagedEdges>,
+    /// These are the ids of the shared mirrors, to which the first shard has subscribed.
+    shared: Option<(Arc<Vec<u64>>, Reservation)>,
+}
+
+/// The arrays of one shard's [`Neighbourhoods`].
+struct PagedEdges {
+    bounds: Page,
+    mirrors: Page,
+    weights: Page,
+    ids: Page,
+}
+
+/// The views that one shard reads in a superstep.
+pub(super) enum ShardViews<M> {
+    Own(Published),
+    Shared(Arc<Vec<u64>>, Arc<Vec<M>>),
 }
 
 impl Views {
-    /// All members call this together. The plan must have no hubs.
-    pub fn agree(mesh: &Mesh, plan: &Plan) -> Result<Views> {
-        let list = |shard: usize, ids: &mut Vec<u64>| plan.shards[shard].partition.own.append_targets(ids);
-        let keep = |shard: usize, numbering: &Numbering| transpose(plan, &plan.shards[shard], numbering);
-        let (mirrors, edges) = Mirrors::subscribe(mesh, plan, list, keep, |_| Error::malformed_frame())?;
-        Ok(Views { mirrors, edges })
+    /// A view takes `view_bytes` of memory. The plan must have no hubs. All members call this together.
+    pub fn agree(mesh: &Mesh, plan: &Plan, view_bytes: usize) -> Result<Views> {
+        let mut by_shard =
+            parallel_map(&plan.shards, |(ids, numbering): &mut (Vec<u64>, Numbering), shard| {
+                mesh.interrupt().check()?;
+                ids.clear();
+                shard.partition.own.append_targets(ids)?;
+                numbering.number(ids);
+                transpose(plan, shard, numbering)
+            })?;
+        let counts = Vec::from_iter(by_shard.iter().map(|edges| edges.ids.len() / size_of::<u64>()));
+        let apart: usize = counts.iter().sum();
+        let bytes =
+            apart * MERGING_BYTES + apart.min(plan.vertices as usize) * (size_of::<u64>() + view_bytes);
+        // The lowest kind evicts nothing.
+        let room = plan.pager.reserve(PageKind::Partition, bytes as u64)?;
+
+        let list = |shard: usize, ids: &mut Vec<u64>| match (&room, shard) {
+            (None, _) => append(&by_shard[shard].ids, ids),
+            (Some(_), 0) => by_shard.iter().try_for_each(|edges| append(&edges.ids, ids)),
+            (Some(_), _) => Ok(()),
+        };
+        let keep = |_, it: &mut Numbering| Ok(room.as_ref().map(|_| std::mem::take(it)));
+        let (mirrors, kept) = Mirrors::subscribe(mesh, plan, list, keep, |_| Error::malformed_frame())?;
+        let Some((merged, room)) = kept.into_iter().next().flatten().zip(room) else {
+            return Ok(Views { mirrors, by_shard, shared: None });
+        };
+        let mut rest = &merged.numbers[..];
+        let numbers =
+            counts.into_iter().map(move |count| rest.split_off(..count).expect("each id has a number"));
+        parallel_map(by_shard.iter_mut().zip(numbers), |buffer, (edges, numbers)| {
+            let shared = edges.mirrors.read_as::<u32>(buffer)?.iter().map(|&own| numbers[own as usize]);
+            edges.mirrors = plan.pager.keep(PageKind::Tape, shared.collect())?;
+            edges.ids = plan.pager.keep(PageKind::Tape, Vec::<u64>::new())?;
+            Ok(())
+        })?;
+        Ok(Views { mirrors, by_shard, shared: Some((Arc::new(merged.distinct), room)) })
     }
 
     /// All members call this together.
@@ -34,31 +88,48 @@ impl Views {
         plan: &Plan,
         program: &P,
         states: &[State<P>],
-    ) -> Result<(Vec<Published>, Cost)> {
-        self.mirrors.publish(mesh, plan, |shard, vertices, out| {
+    ) -> Result<(Vec<ShardViews<P::Message>>, Cost)> {
+        let (mut published, cost) = self.mirrors.publish(mesh, plan, |shard, vertices, out| {
             let values = &states[shard].values;
             vertices.iter().for_each(|&vertex| program.view(&values[vertex as usize]).encode(out));
-        })
+        })?;
+        let Some((ids, _)) = &self.shared else {
+            return Ok((published.into_iter().map(ShardViews::Own).collect(), cost));
+        };
+        let mut views = Arc::default();
+        Chore::Data.run(|| published.swap_remove(0).read(Arc::make_mut(&mut views)))?;
+        Ok((states.iter().map(|_| ShardViews::Shared(ids.clone(), views.clone())).collect(), cost))
     }
 
     /// Replaces what is in `out`, and reuses its memory.
     pub fn read<M: Datum>(
         &self,
         shard: usize,
-        published: Published,
+        views: ShardViews<M>,
         out: &mut Neighbourhoods<M>,
     ) -> Result<()> {
-        fn copy<T: Pod>(page: &Page, into: &mut Vec<T>) -> Result<()> {
-            page.read_as(&mut PageBuffer::default()).map(|items: &[T]| items.clone_into(into))
+        let PagedEdges { bounds, mirrors, weights, ids } = &self.by_shard[shard];
+        [ids, bounds, mirrors, weights].iter().for_each(|page| _ = page.read_ahead());
+        match views {
+            ShardViews::Shared(ids, views) => (out.ids, out.views) = (ids, views),
+            ShardViews::Own(published) => {
+                published.read(Arc::make_mut(&mut out.views))?;
+                copy(ids, Arc::make_mut(&mut out.ids))?;
+            }
         }
-        let [bounds, mirrors, weights, ids] = &self.edges[shard];
-        self.edges[shard].iter().for_each(|page| _ = page.read_ahead());
-        published.read(&mut out.views)?;
         copy(bounds, &mut out.bounds)?;
         copy(mirrors, &mut out.mirrors)?;
-        copy(weights, &mut out.weights)?;
-        copy(ids, &mut out.ids)
+        copy(weights, &mut out.weights)
     }
+}
+
+fn append<T: Pod>(page: &Page, to: &mut Vec<T>) -> Result<()> {
+    page.read_as(&mut PageBuffer::default()).map(|items| to.extend_from_slice(items))
+}
+
+fn copy<T: Pod>(page: &Page, into: &mut Vec<T>) -> Result<()> {
+    into.clear();
+    append(page, into)
 }
 
 /// Lists the shard's edges by source, and then by target. The `numbering` is that of its rows' targets.
@@ -90,11 +161,10 @@ fn transpose(plan: &Plan, shard: &Shard, numbering: &Numbering) -> Result<[Page;
         }
     })?;
     let (pager, kind) = (&plan.pager, PageKind::Tape);
-    let ids = numbering.distinct.clone();
-    Ok([
-        pager.keep(kind, bounds)?,
-        pager.keep(kind, mirrors)?,
-        pager.keep(kind, weights)?,
-        pager.keep(kind, ids)?,
-    ])
+    Ok(PagedEdges {
+        bounds: pager.keep(kind, bounds)?,
+        mirrors: pager.keep(kind, mirrors)?,
+        weights: pager.keep(kind, weights)?,
+        ids: pager.keep(kind, numbering.distinct.clone())?,
+    })
 }

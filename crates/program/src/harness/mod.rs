@@ -298,8 +298,8 @@ impl<P: Program> Harness<P> {
                         bounds: vec![0, edges.len() as u32],
                         mirrors: (0..edges.len() as u32).collect(),
                         weights: edges.iter().map(|edge| edge.weight).collect(),
-                        ids: edges.iter().map(|edge| edge.target).collect(),
-                        views: edges.iter().map(|edge| views[&edge.target].clone()).collect(),
+                        ids: Vec::from_iter(edges.iter().map(|edge| edge.target)).into(),
+                        views: Vec::from_iter(edges.iter().map(|edge| views[&edge.target].clone())).into(),
                     })
                 }),
                 edges,

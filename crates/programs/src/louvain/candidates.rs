@@ -7,6 +7,9 @@ use lockstep_program::VertexId;
 /// A table starts with no more places than this, and grows only if it must. Most of a hub's edges lead to few communities.
 const MOST_FIRST_PLACES: u64 = 1 << 12;
 
+/// Edges are fetched so many at a time before they are added, so that their cache misses overlap.
+const BATCH_EDGES: usize = 64;
+
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub community: VertexId,
@@ -19,19 +22,28 @@ struct Table {
     /// Each is 0, or one more than an index into the `candidates`. Collisions are resolved by linear probing.
     places: Vec<u32>,
     candidates: Vec<Candidate>,
+    batch: Vec<Candidate>,
 }
 
 thread_local! {
     static TABLE: RefCell<Table> = RefCell::default();
 }
 
-/// Hands each distinct community of about `degree` `edges` to `visit`, with the sum of their weights.
+/// Hands each distinct community of at most `degree` `edges` to `visit`, with the sum of their weights.
 #[inline]
-pub fn with_candidates(degree: u64, edges: impl Iterator<Item = Candidate>, visit: impl FnMut(&Candidate)) {
+pub fn with_candidates(
+    degree: u64,
+    mut edges: impl Iterator<Item = Candidate>,
+    visit: impl FnMut(&Candidate),
+) {
     TABLE.with_borrow_mut(|table| {
         table.candidates.clear();
         table.resize((4 * degree).clamp(4, MOST_FIRST_PLACES).next_power_of_two() as usize);
-        edges.for_each(|edge| table.add(edge));
+        for _ in (0..degree).step_by(BATCH_EDGES) {
+            table.batch.clear();
+            table.batch.extend(edges.by_ref().take(BATCH_EDGES));
+            (0..table.batch.len()).for_each(|nth| table.add(table.batch[nth]));
+        }
         table.candidates.iter().for_each(visit);
         if table.places.len() as u64 > 64 * MOST_FIRST_PLACES {
             *table = Table::default();

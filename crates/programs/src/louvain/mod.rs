@@ -12,15 +12,15 @@ mod candidates;
 
 use lockstep_program::{
     Aggregate, Broadcast, Column, Declarations, Edges, Master, Messages, NamedColumn, Output, ParallelEdges,
-    Parameters, Program, Random, Sum, Vertex, VertexId, Weights, fail, record, split_mix,
+    Parameters, Program, Sum, Vertex, VertexId, Weights, fail, record, split_mix,
 };
 
 use self::candidates::{Candidate, with_candidates};
 
-const ROUNDS_A_SWEEP: u64 = 4;
-const MOST_SWEEPS_A_LEVEL: u64 = 12;
-/// A level ends after a sweep whose moves promise no more modularity than this.
-const LEAST_SWEEP_GAIN: f64 = 3e-4;
+/// This has the rounds of each sweep that a level may have. Fewer vertices want to move in the later ones.
+const ROUNDS: [u8; 12] = [4, 4, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3];
+/// A level ends after a sweep whose moves promise no more than this share of the modularity.
+const LEAST_SWEEP_GAIN: f64 = 3e-3;
 /// A vertex stays unless a move gains this share of its degree, so rounding moves none.
 const LEAST_MOVE_GAIN: f64 = 1e-12;
 
@@ -59,10 +59,13 @@ record! {
     pub struct Schedule {
         phase: u8,
         /// This counts within the level.
-        round: u64,
+        sweep: u8,
+        /// This counts within the sweep.
+        round: u8,
         /// This decides in which round of the present sweep each vertex moves.
-        sweep_began: u64,
+        salt: u64,
         sweep_gain: f64,
+        level_gain: f64,
         total: f64,
         /// This is the modularity of the communities that have left the graph.
         removed_modularity: f64,
@@ -100,25 +103,29 @@ impl Program for Louvain {
 
     #[inline]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let (id, community) = (vertex.id(), vertex.value.community);
+        let community = vertex.value.community;
         match vertex.aggregated().1.phase {
             START => {
                 let degree = Louvain::count_as_community(vertex);
-                *vertex.value = Member { community: id, degree, volume: degree, namesake_volume: degree };
+                *vertex.value =
+                    Member { community: vertex.id(), degree, volume: degree, namesake_volume: degree };
             }
-            MOVE => self.try_to_move(vertex),
+            MOVE if vertex.aggregated().1.is_turn_of(vertex.id()) => self.try_to_move(vertex),
+            MOVE => {}
+
             ADD_UP => {
                 vertex.value.namesake_volume += messages.combined().1;
-                if community != id {
+                if community != vertex.id() {
                     vertex.request(community);
                 }
             }
             LEARN => vertex.value.volume = vertex.response().unwrap_or(vertex.value).namesake_volume,
-            _ if vertex.neighbours().all(|(edge, _)| edge.target == id) => {
+            _ if vertex.neighbours().all(|(edge, _)| edge.target == vertex.id()) => {
                 Louvain::count_as_community(vertex);
                 vertex.remove();
             }
             _ => {
+                let id = vertex.id();
                 for (edge, _) in
                     vertex.neighbours().filter(|(edge, view)| edge.target < id && view.0 == community)
                 {
@@ -142,7 +149,7 @@ impl Program for Louvain {
         schedule.sweep_gain += 2.0 * gain / schedule.total;
         schedule.phase = match schedule.phase {
             START => {
-                (master.aggregated.0, schedule.round) = (modularity, 0);
+                (master.aggregated.0, schedule.sweep, schedule.level_gain) = (modularity, 0, 0.0);
                 MOVE
             }
             MOVE if master.has_messages() => ADD_UP,
@@ -153,6 +160,9 @@ impl Program for Louvain {
                 START
             }
         };
+        if (schedule.phase, schedule.round) == (MOVE, 0) {
+            schedule.salt = split_mix(split_mix(self.seed) ^ master.superstep());
+        }
         master.aggregated.1 = schedule;
     }
 
@@ -190,12 +200,9 @@ impl Louvain {
         degree
     }
 
+    #[inline(never)]
     fn try_to_move(&self, vertex: &mut Vertex<Self>) {
         let (id, schedule) = (vertex.id(), vertex.aggregated().1);
-        let mut random = Random::new(self.seed, id, schedule.sweep_began);
-        if random.below(ROUNDS_A_SWEEP) != schedule.round % ROUNDS_A_SWEEP {
-            return;
-        }
         let Member { community: own, degree, volume, .. } = *vertex.value;
         let expected_share = self.resolution * degree / schedule.total;
         let others = vertex.neighbours().filter(|(edge, _)| edge.target != id);
@@ -220,18 +227,25 @@ impl Louvain {
 }
 
 impl Schedule {
+    #[inline]
+    fn is_turn_of(&self, id: VertexId) -> bool {
+        ((split_mix(id ^ self.salt) >> 32) * u64::from(ROUNDS[usize::from(self.sweep)])) >> 32
+            == u64::from(self.round)
+    }
+
     /// Returns the next phase.
     fn end_round(&mut self, master: &mut Master<Louvain>) -> u8 {
         self.round += 1;
-        if !self.round.is_multiple_of(ROUNDS_A_SWEEP) {
+        if self.round < ROUNDS[usize::from(self.sweep)] {
             return MOVE;
         }
-        let (sweeps, gain) = (self.round / ROUNDS_A_SWEEP, std::mem::take(&mut self.sweep_gain));
-        self.sweep_began = master.superstep();
-        if sweeps == 1 && gain == 0.0 {
+        let gain = std::mem::take(&mut self.sweep_gain);
+        (self.sweep, self.round, self.level_gain) = (self.sweep + 1, 0, self.level_gain + gain);
+        if self.level_gain == 0.0 {
             master.end_job();
         }
-        if gain > LEAST_SWEEP_GAIN && sweeps < MOST_SWEEPS_A_LEVEL { MOVE } else { CONTRACT }
+        let is_worth_more = gain > LEAST_SWEEP_GAIN * (master.aggregated.0.max(0.0) + self.level_gain);
+        if is_worth_more && usize::from(self.sweep) < ROUNDS.len() { MOVE } else { CONTRACT }
     }
 }
 
