@@ -1,36 +1,44 @@
 # Changing the graph at a barrier
 
-This is a design. **Nothing of it is built.** Louvain, Borůvka and coarsening need it. On the unchanged graph, every sweep of Louvain's later levels would still send two addressed messages for each original edge.
+**Problem.** Louvain, Borůvka and coarsening need a graph that shrinks. On the unchanged graph, every later level would still pass over all of the input's edges.
+[The manual](../docs/programs.md#changing-the-graph) has the model, and `engine/change` the mechanism.
 
-## What a program sees
+Only the options in bold were built. The others were rejected by reasoning.
 
-- A vertex calls `contract_into(id)`, or `remove()`, or `add_edge(target, weight)`.
-- The program may define `keeps_edge(source_value, target_value, weight)`, and a fold for the weights of parallel edges.
-- The master step calls `derive()`. The next superstep runs on the new graph, with all its vertices awake and with their values. No message may be in flight.
-- The master step's `unwind()` returns to the graph before, where each vertex finds its representative's value as its `response`. The job's end unwinds all levels.
+## Where the changed graph lives
 
-Harness and uncompiled run do the same on maps. Changes take effect only at `derive`, since a plan costs 2 s at full size.
+| Option | Verdict |
+|---|---|
+| Levels that the coordinator knows. A lost partition is derived again from the level before, and from a checkpoint that is kept for each level | This was the first design. It changes positions, the catalogue of files, retention, the executor's state machine and the simulator. A recovery would replay every change |
+| A mask over the old edges | It cannot add or contract, and the work does not shrink |
+| **The changed graph is state.** It has new cuts but the same partitions and owners, and goes into the ordinary checkpoint | The coordinator and the state machines did not change, and moves, fragments and the store work as they are |
 
-## Deriving
+The price is that every checkpoint writes the whole changed graph again. Young's formula spaces them out accordingly. That suits a graph that shrinks, and is poor for one that loses a few edges.
+A recovery also still loads and plans the input's lost partitions, although it needs only their vertices.
 
-1. Each vertex sends its representative, and its value if there is a `keeps_edge`, to its mirrors ([in-edges](in-edges.md)).
-2. Each worker passes over its own blocks, maps both ends, filters, and folds parallel edges within a block. With the added edges, the result goes to spools.
-3. Those spools take the place of the input in the survey, the shuffle and the build. New cuts are needed: least ids as representatives would put most edges in the first partition, and contraction makes new hubs.
-   The builder folds the parallel edges that are left.
-4. Representatives' values go to their new owners. The old level's ids, values and representatives are written as a checkpoint segment, and its plan and state are dropped.
-   Its partitions are pages that nothing reads, so they go to scratch first.
+## The model
 
-## Recovery
+| Question | Choice | Why |
+|---|---|---|
+| When do changes apply? | **At the barrier of their superstep,** as in Pregel, and not when the master step asks | No pending change is ever in a checkpoint |
+| What of messages in flight? | **They follow their targets** into the new graph | Forbidding them was simpler. But a message to oneself is how a group adds up its members, so no second kind of merge is needed |
+| `contract_into(label)`, or pairs? | **Pairs,** whose components are found by [the code of `wcc`](components.md#contraction) | Labels leave chains and cycles to the user. With pairs, a round of Borůvka is one superstep, and Louvain's communities are connected by construction |
+| A stack of graphs to return to? | **No.** `expand` maps results back once, at the end | No earlier graph is kept. So multilevel refinement cannot be written |
 
-A position becomes a level and a superstep, and partitions and surveys are named by level. `derive` takes a checkpoint first, which is kept for as long as any later level lives.
-A level is a function of the level before and that checkpoint, so a lost partition is derived again, just as one of level 0 is built again from the input. Once the level is saved like any graph, that is no longer needed.
-Folds of weights must have a fixed order for this, or else the whole level is derived again.
+## What was seen to hold
 
-Keeping the derived edges inside the ordinary checkpoint was considered, since it needs no change to the coordinator. It would write all of them at every checkpoint, and keep the old cuts.
+| Claim | Evidence |
+|---|---|
+| Edges are dropped and added, vertices contracted and removed, and results mapped back | `every_kind_of_change_matches_the_harness`, with split hubs, relays, no combiner, and all pages on scratch |
+| Python, compiled and not, with negative and string ids | `python/tests/test_changes.py`, which also holds Borůvka to NetworkX |
+| The usual recovery | `other_members_resume_after_every_superstep`, and `recovery/changes.rs`: a loss before, during and after a change and while writing, every process restarted with and without disks, and a move |
+| Work follows what is left | Louvain's graph on `web20` went from 33 million edges to 1.8 million in its first change. A test holds the last superstep's work to a tenth of the first's |
+| Memory follows what is left | The old plan, state and indexes are freed, and each graph is admitted anew. The input's ids and strings stay in memory, and its edges stay in pages that give way first. The fall was not measured |
 
-## Order of work
+## Next steps
 
-1. Levels in the executor's state machine, the catalogue of kept files and the simulator, with a `derive` that changes nothing.
-2. Contraction and unwinding in Rust, with admission of memory for each level. A level that does not fit pauses the job, as a load does.
-3. Dropping and adding edges, and Python.
-4. `louvain`.
+1. Let an attempt that resumes in a changed graph plan from vertex lists, as one that only writes does. The input's edges could then be dropped at the first change.
+2. Count the changed graph in the scratch space that checkpoints are given. A worker whose disk is too small now goes on without the checkpoint.
+3. A change's time counts in the job's, but in no superstep's on the job page, and its bytes are not in `network_bytes`.
+4. The targets of one partition's added and removed edges are in memory while it is rewritten, at about 24 bytes each, and admission does not count them.
+5. Add the frames of `mirrors.rs` and the pieces of `change/saved.rs` to the fuzz targets.

@@ -8,8 +8,8 @@
 | Option | Verdict |
 |---|---|
 | A message along each edge, as in `cdlp` | Not built, for the reason above |
-| A mirror for each worker's distinct targets, as in-edges have | Not built. It sends less, but all mirrors must be in memory, and without locality that is most of the graph |
-| **A mirror for each partition's distinct targets, in pages** | Only one partition's are in memory on each thread. Changing the graph and mapping results back need the same exchange |
+| **A mirror for each worker's distinct targets, where memory allows** | It sends less, but all mirrors must be in memory, and without locality that is most of the graph |
+| **A mirror for each partition's distinct targets, in pages, otherwise** | Only one partition's are in memory on each thread. Changing the graph and mapping results back need the same exchange |
 
 A view is a function of the value at the start of a superstep, so checkpoints need nothing new.
 
@@ -28,5 +28,30 @@ These are modularities from a serial simulation, for three or four seeds, on sim
 | 4, 16, 3e-4 | 0.142 to 0.144 (40 to 48) | | | |
 | NetworKit's PLM, 7 runs on the first graph and one on the others | 0.143 to 0.146 | 0.676 | 0.913 | 0.988 |
 
-Two rounds are too few on the power-law graph, and eight gain nothing. We chose 4, 12 and 3e-4, since no run of the last row took more than 12 sweeps.
+Two rounds are too few on the power-law graph, and eight gain nothing. The first version had 4, 12 and 3e-4.
 Keeping each vertex's round for a whole level gave the same modularity in up to 70% more rounds, since the same pairs keep swapping.
+
+A level now ends once a sweep promises under 0.3% of the modularity. With that rule:
+
+| Rounds | Power law | Web |
+|---|---|---|
+| 4 in every sweep | 0.139 to 0.144 (36 to 44) | 0.671 to 0.678 (24 to 28) |
+| **4 in the first two sweeps, then 3** | 0.141 to 0.145 (29 to 35) | 0.672 to 0.677 (20 to 29) |
+| 4 in the first two, then 2 | 0.126 to 0.146 (26 to 28) | 0.672 to 0.679 (18 to 20) |
+| 4, with the first sweep in order of rising or of falling degree | 0.133 to 0.138 | 0.675 to 0.680 |
+
+## Unlucky seeds
+
+`verify` first allowed a shortfall of 5%, and refused a run without faults on `generate web --scale 16 --seed 995423106`: 0.589 against 0.641.
+That graph has two outcomes, and three runs of igraph's serial Louvain gave 0.590, 0.638 and 0.641. So the check would refuse igraph too, and it now allows 20%.
+These changes were simulated in search of a cure. Each cell has the worst and the median modularity, of 24 or 48 seeds on that graph and of 8 or 16 on the other.
+
+| Change to the first level | That graph | Power law, scale 17 (igraph: 0.135 to 0.137) |
+|---|---|---|
+| **None** | 0.588, 0.640 | 0.118, 0.135 |
+| Hubs stay put for one sweep | 0.587, 0.640 | 0.125, 0.134 |
+| 1.15 times the resolution in the first sweep | 0.588, 0.640 | 0.123, 0.131 |
+| 1.3 times | 0.625, 0.640 | 0.118, 0.132 |
+| Twice the resolution, falling by a fifth in each sweep | 0.638, 0.640 | 0.119, 0.125 |
+
+Whatever cures the first graph costs the typical run on the second 2% or more, so none was built.

@@ -13,8 +13,9 @@ use crate::program::Program;
 use crate::{Error, Verified};
 
 const ROUNDING: f64 = 1e-9;
-/// The modularity may fall short by this share. The order of moves matters more in a small graph, so `1/√edges` is allowed too.
-const MOST_SHORTFALL: f64 = 0.05;
+/// The modularity may fall short by this share, since an unlucky order of moves can cost any Louvain run over a tenth
+/// (journal/louvain.md). The order matters more in a small graph, so `1/√edges` is allowed too.
+const MOST_SHORTFALL: f64 = 0.2;
 
 /// Hands each edge of a vertex to the function, with its other end and its weight. A self-loop comes twice.
 type Edges<'a> = &'a dyn Fn(usize, &mut dyn FnMut(usize, f64));
@@ -62,7 +63,9 @@ pub(crate) fn check(
     if serial - found > MOST_SHORTFALL * serial.abs() + (graph.edges as f64).sqrt().recip() {
         return wrong(format!("its modularity is {found}, where a serial run reaches {serial}"));
     }
-    Ok(Verified { vertices: labels.len() as u64, edges: graph.edges, worst_relative_error: 0.0 })
+    let shortfall =
+        if serial - found > ROUNDING { (serial - found) / serial.abs().max(found.abs()) } else { 0.0 };
+    Ok(Verified { vertices: labels.len() as u64, edges: graph.edges, worst_relative_error: shortfall })
 }
 
 /// Returns the index of each vertex's label.

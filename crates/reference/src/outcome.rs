@@ -5,7 +5,7 @@ pub struct Verified {
     pub vertices: u64,
     /// With `undirected`, twice those in the input.
     pub edges: u64,
-    /// 0 for the programs that must match exactly.
+    /// It is 0 for the programs that must match exactly. For `louvain` it is how far the modularity is below a serial run's.
     pub worst_relative_error: f64,
 }
 

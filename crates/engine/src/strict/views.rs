@@ -133,7 +133,7 @@ fn copy<T: Pod>(page: &Page, into: &mut Vec<T>) -> Result<()> {
 }
 
 /// Lists the shard's edges by source, and then by target. The `numbering` is that of its rows' targets.
-fn transpose(plan: &Plan, shard: &Shard, numbering: &Numbering) -> Result<[Page; 4]> {
+fn transpose(plan: &Plan, shard: &Shard, numbering: &Numbering) -> Result<PagedEdges> {
     let buffer = &mut PageBuffer::default();
     let (mut bounds, mut cursors, mut edges) = (vec![0u32], vec![0; shard.outlet_places()], 0);
     for outlet in shard.read_outlets(buffer)? {

@@ -46,6 +46,8 @@ record! {
     pub struct Member {
         community: VertexId,
         degree: f64,
+        /// This is the part of its degree that is in self-loops.
+        loops: f64,
         /// This is the volume of its own community.
         volume: f64,
         /// This is the volume of the community that has its id, which it may have left.
@@ -106,9 +108,9 @@ impl Program for Louvain {
         let community = vertex.value.community;
         match vertex.aggregated().1.phase {
             START => {
-                let degree = Louvain::count_as_community(vertex);
+                let (degree, loops) = Louvain::count_as_community(vertex);
                 *vertex.value =
-                    Member { community: vertex.id(), degree, volume: degree, namesake_volume: degree };
+                    Member { community: vertex.id(), degree, loops, volume: degree, namesake_volume: degree };
             }
             MOVE if vertex.aggregated().1.is_turn_of(vertex.id()) => self.try_to_move(vertex),
             MOVE => {}
@@ -189,26 +191,29 @@ impl Program for Louvain {
 }
 
 impl Louvain {
-    /// Aggregates the terms of the modularity that the vertex has by itself, and returns its degree.
-    fn count_as_community(vertex: &mut Vertex<Self>) -> f64 {
+    /// Aggregates the terms of the modularity that the vertex has by itself, and returns its degree and its self-loops.
+    fn count_as_community(vertex: &mut Vertex<Self>) -> (f64, f64) {
         let (id, mut degree, mut loops) = (vertex.id(), 0.0, 0.0);
         for (edge, _) in vertex.neighbours() {
             degree += edge.weight;
             loops += if edge.target == id { edge.weight } else { 0.0 };
         }
         vertex.aggregate((0.0, Schedule::default(), (0.0, degree, loops, degree * degree)));
-        degree
+        (degree, loops)
     }
 
     #[inline(never)]
     fn try_to_move(&self, vertex: &mut Vertex<Self>) {
-        let (id, schedule) = (vertex.id(), vertex.aggregated().1);
-        let Member { community: own, degree, volume, .. } = *vertex.value;
+        let schedule = vertex.aggregated().1;
+        let Member { community: own, degree, loops, volume, .. } = *vertex.value;
         let expected_share = self.resolution * degree / schedule.total;
-        let others = vertex.neighbours().filter(|(edge, _)| edge.target != id);
-        let edges =
-            others.map(|(edge, (community, volume))| Candidate { community, volume, weight: edge.weight });
-        let (mut staying, mut best) = (-expected_share * (volume - degree), (f64::NEG_INFINITY, own));
+        // Self-loops are subtracted afterwards, since reading each target would be a second cache miss.
+        let edges = vertex.neighbours().map(|(edge, (community, volume))| Candidate {
+            community,
+            volume,
+            weight: edge.weight,
+        });
+        let (mut staying, mut best) = (-loops - expected_share * (volume - degree), (f64::NEG_INFINITY, own));
         with_candidates(vertex.out_degree(), edges, |&Candidate { community, volume, weight }| {
             let gain = weight - expected_share * volume;
             if community == own {

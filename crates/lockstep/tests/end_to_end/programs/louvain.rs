@@ -2,6 +2,13 @@
 
 use crate::support::{Cluster, Limits, Site, graphs};
 
+/// `verify` must allow for unlucky seeds, but those of the tests are fixed.
+#[track_caller]
+pub fn assert_modularity_is_near_serial(site: &Site, question: &str, output: &str) {
+    let verified: serde_json::Value = site.lockstep(&format!("verify {question} --output {output}")).json();
+    assert!(verified["worst_relative_error"].as_f64().unwrap() <= 0.05, "{question}: {verified}");
+}
+
 #[test]
 fn louvain_finds_good_connected_communities_in_graphs_of_every_shape() {
     let site = Site::new();
@@ -20,7 +27,9 @@ fn louvain_finds_good_connected_communities_in_graphs_of_every_shape() {
     ];
     for (number, (edges, options)) in cases.into_iter().enumerate() {
         site.write(&format!("{number}.txt"), edges);
-        cluster.check(&format!("louvain {options} --input {number}.txt"), "");
+        let (question, output) = (format!("louvain {options} --input {number}.txt"), format!("out-{number}"));
+        cluster.check_into(&output, &question, "");
+        assert_modularity_is_near_serial(&site, &question, &output);
     }
     cluster.lockstep("prepare --for louvain --input 0.txt --output prepared").succeeded();
     cluster.check("louvain --input prepared", "--no-combiner");
@@ -33,5 +42,6 @@ fn louvain_finds_good_connected_communities_in_graphs_of_every_shape() {
 fn louvain_keeps_to_the_memory_that_a_refusal_advises() {
     let (site, question) = (Site::new(), "louvain --input generated:web?scale=18");
     let limits = Limits::TINY.advice_for(&site, question, 2);
-    limits.assert_kept(&limits.start(&site, "store", 2).check(question, "--checkpoint-every 20"));
+    limits.assert_kept(&limits.start(&site, "store", 2).check_into("out", question, "--checkpoint-every 20"));
+    assert_modularity_is_near_serial(&site, question, "out");
 }

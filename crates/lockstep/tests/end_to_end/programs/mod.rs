@@ -9,7 +9,7 @@ mod convergence;
 mod corners;
 mod faults;
 mod graphalytics;
-mod louvain;
+pub mod louvain;
 mod networkx;
 mod paths;
 mod searches;

@@ -4,6 +4,7 @@ use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::moves::{NEVER_SAVED, assert_only_moved, give_notice};
 use super::replicas::oldest;
+use crate::programs::louvain::assert_modularity_is_near_serial;
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{Job, NetworkRig, Target};
 use crate::support::{eventually, graphs, side_by_side};
@@ -80,6 +81,9 @@ fn a_job_resumes_in_its_changed_graph_when_a_worker_is_lost_with_its_disk() {
     let report = job.finish_with_the_same_rows();
     assert!(Some(oldest(&job.resumed_supersteps())) >= before.checkpoint_superstep);
     assert_eq!((report.vertices, report.edges), (900, 1740));
+    // The other tests on this graph have the same rows.
+    let question = format!("louvain --input {}", rig.place.url("edges"));
+    assert_modularity_is_near_serial(&rig.place.site, &question, &rig.place.url("out"));
 }
 
 #[test]
