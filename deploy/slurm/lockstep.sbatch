@@ -52,9 +52,18 @@ keep_running() {
     shift
     while true; do
         srun --job-name="$name" --nodes=1 --ntasks=1 --whole --overlap --export=ALL \
-            --mpi=none --input=none --quiet "$@"
+            --mpi=none --input=none --quiet "$@" &
+        [[ $name != watcher ]] || let_step_outlive $!
+        wait $!
         sleep $pause_seconds
         pause_seconds=$((pause_seconds < 32 ? 2 * pause_seconds : 60))
+    done
+}
+
+# srun forks a child that kills the step if srun is killed. A watcher must survive that, as this node may be dying.
+let_step_outlive() {
+    while pkill -KILL --parent "$1" --exact srun; (($? == 1)) && kill -0 "$1" 2>/dev/null; do
+        sleep 0.2
     done
 }
 

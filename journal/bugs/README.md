@@ -289,6 +289,7 @@ None.
 - [A worker that got SIGTERM left although nobody had kept what it handed over](sigterm-without-room-for-copies-started-over.md)
 - [A user's filter for `squeue` made the next batch job cancel a job whose batch job only waited](slurm-filter-hides-a-waiting-batch-job.md)
 - [A shutdown of a Slurm job's first node cancelled the job and deleted its checkpoints](slurm-first-node-shut-down.md)
+- [A first node that died slowly took its watchers along, and the batch job hung](slurm-dying-node-kills-its-watchers.md)
 - [One worker's breakdowns failed a job whose only spare was too small and on another machine](small-spare-lets-one-worker-fail-the-job.md)
 - [Beside a spare that was too small, one worker still failed the job if its neighbour had broken down once, or by filling its disk](small-spare-still-let-one-worker-fail-the-job.md)
 - [One loss made a job start over if its string ids had only just fitted](sort-of-string-ids-leaves-no-margin.md)

@@ -200,6 +200,32 @@ def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(own_sl
         slurm("scontrol", "update", "NodeName=n1", "State=RESUME")
 
 
+def test_the_watchers_outlive_a_first_node_whose_processes_are_killed_one_by_one(own_slurm, tmp_path):
+    slurm = own_slurm
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=("--nodes=3", "--mem=1000"))
+    batch.await_checkpoint()
+
+    def those_that_begin(*words):
+        return [pid for pid, (command, _) in batch.processes().items() if command[:2] == [*words]]
+
+    eventually("both watchers run", lambda: len(those_that_begin("sleep", "5")) == 2)
+    launcher = ("srun", "--job-name=watcher")
+    eventually("each has one process on the first node", lambda: len(those_that_begin(*launcher)) == 2)
+    on_node = [pid for pid, (_, settings) in batch.processes().items() if "SLURMD_NODENAME=n1" in settings]
+    daemons, groups = step_daemons_of(on_node), groups_of(on_node)
+    send(signal.SIGSTOP, daemons)
+    try:
+        launchers = those_that_begin(*launcher)
+        send(signal.SIGSTOP, [pid for pid in on_node if pid not in launchers])
+        send(signal.SIGKILL, launchers)
+        eventually("they are dead", lambda: not those_that_begin(*launcher))
+        send(signal.SIGKILL, [-group for group in groups])
+        slurm("scontrol", "update", "NodeName=n1", "State=DOWN", "Reason=test")
+        eventually("it is requeued", lambda: "Restarts=1" in slurm("scontrol", "show", "job", batch.id))
+    finally:
+        send(signal.SIGKILL, daemons)
+
+
 @pytest.mark.parametrize("nodes", ["n1,n2", "n1,n2,n4"])
 def test_the_loss_of_the_first_two_nodes_together_requeues_the_batch_job(own_slurm, tmp_path, nodes):
     slurm, lost = own_slurm, {f"SLURMD_NODENAME={node}" for node in nodes.split(",")}
