@@ -4,6 +4,7 @@ use std::fs;
 
 use lockstep_protocol::{Attempt, ClusterStatus, JobState};
 
+use crate::recovery::writing::{finish_without_loading, hold_while_writing};
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{NetworkRig, Target};
 use crate::support::own_programs::{compile, compile_example, with_package};
@@ -327,14 +328,27 @@ def tolled(vertex: Vertex[int, int], messages):
     vertex.send_to_in_neighbours(sum(edge.source for edge in vertex.in_edges) + vertex.value)
 ";
 
-#[test]
-fn properties_and_in_edges_are_the_same_after_a_worker_is_killed() {
-    let mut rig = NetworkRig::start(Bucket, 3);
+fn rig_with_tolls(workers: usize) -> NetworkRig {
+    let rig = NetworkRig::start(Bucket, workers);
     let row = |((source, target), toll): ((u64, u64), u64)| format!("{source}\t{target}\t1\t{toll}\n");
     let rows: String = graphs::random(1000, 3000).0.into_iter().zip(1..).map(row).collect();
     rig.put_edges(format!("source\ttarget\tweight\ttoll\n{rows}"));
     rig.place.site.write("tolled.py", TOLLED);
     compile(&rig.place.site, &rig.place.site.path("tolled.py"), "tolled");
+    rig
+}
+
+#[test]
+fn a_loss_while_writing_reads_no_properties() {
+    let mut rig = rig_with_tolls(4);
+    let (job, before) = hold_while_writing(&rig, ("tolled.so", ""), "--output-format tsv");
+    rig.lose_with_disks(&["w0"]);
+    finish_without_loading(&rig, job, &before);
+}
+
+#[test]
+fn properties_and_in_edges_are_the_same_after_a_worker_is_killed() {
+    let mut rig = rig_with_tolls(3);
     let mut job = rig.submit("job", ("tolled.so", ""), [2, 3], "--checkpoint-every 10 --output-format tsv");
     let before = job.advance_past_checkpoint(10);
     rig.kill("w1", Target::Both);

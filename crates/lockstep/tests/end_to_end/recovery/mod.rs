@@ -25,5 +25,5 @@ mod shared_memory;
 mod silence;
 mod sleepers;
 mod slow_links;
-mod writing;
+pub mod writing;
 mod yielding;

@@ -14,7 +14,7 @@ fn workers(rig: &NetworkRig) -> impl Iterator<Item = String> {
 }
 
 /// Runs a job on four workers until its only checkpoint, the final one, is protected. Nothing reaches the store or the output.
-fn hold_while_writing(rig: &NetworkRig, program: (&str, &str), how: &str) -> (Job, JobStatus) {
+pub fn hold_while_writing(rig: &NetworkRig, program: (&str, &str), how: &str) -> (Job, JobStatus) {
     let is_held =
         |line: &str| line.starts_with('P') && ["/jobs/job/", "/staging-"].iter().any(|it| line.contains(it));
     workers(rig).for_each(|name| rig.store_proxy(&name).hold_requests(is_held));
@@ -25,7 +25,7 @@ fn hold_while_writing(rig: &NetworkRig, program: (&str, &str), how: &str) -> (Jo
 }
 
 #[track_caller]
-fn finish_without_loading(rig: &NetworkRig, mut job: Job, before: &JobStatus) {
+pub fn finish_without_loading(rig: &NetworkRig, mut job: Job, before: &JobStatus) {
     workers(rig).for_each(|name| rig.store_proxy(&name).heal());
     let report = job.finish_with_the_same_rows();
     let loading =
