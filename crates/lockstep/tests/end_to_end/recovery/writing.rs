@@ -3,7 +3,7 @@
 use lockstep_protocol::{JobState, JobStatus};
 
 use crate::support::Storage::Bucket;
-use crate::support::graphs::long_road;
+use crate::support::graphs::{grid, scramble};
 use crate::support::network_rig::{Job, NetworkRig, WCC};
 use crate::support::side_by_side;
 
@@ -50,7 +50,7 @@ fn survivors_and_spares_take_ids_names_and_strings_from_the_final_checkpoint() {
     side_by_side(cases, |(program, how, workers)| {
         let mut rig = NetworkRig::start(Bucket, workers);
         if program == renumbered {
-            rig.put_edges(long_road().tsv());
+            rig.put_edges(grid(150, 150).renamed(scramble).tsv());
         }
         let (job, before) = hold_while_writing(&rig, program, how);
         assert_eq!(before.phases.regions > 0.0, program == renumbered);
