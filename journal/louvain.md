@@ -48,10 +48,11 @@ These changes were simulated in search of a cure. Each cell has the worst and th
 
 | Change to the first level | That graph | Power law, scale 17 (igraph: 0.135 to 0.137) |
 |---|---|---|
-| **None** | 0.588, 0.640 | 0.118, 0.135 |
+| None | 0.588, 0.640 | 0.118, 0.135 |
 | Hubs stay put for one sweep | 0.587, 0.640 | 0.125, 0.134 |
 | 1.15 times the resolution in the first sweep | 0.588, 0.640 | 0.123, 0.131 |
-| 1.3 times | 0.625, 0.640 | 0.118, 0.132 |
+| **1.3 times** | 0.625, 0.640 | 0.118, 0.132 |
 | Twice the resolution, falling by a fifth in each sweep | 0.638, 0.640 | 0.119, 0.125 |
 
-Whatever cures the first graph costs the typical run on the second 2% or more, so none was built.
+Whatever cures the first graph costs the typical run on the second 2% or more, so at first none was built. That was a wrong guess: on large crawls the poor outcome is the usual one.
+`web24` came to 0.614, where the serial run of `verify` reaches 0.649. On `web22`, one run of NetworKit gave 0.683, and three simulated seeds gave 0.659 to 0.662 with no change, 0.695 to 0.697 with 1.3 times the resolution, and the same with twice.

@@ -21,6 +21,8 @@ use self::candidates::{Candidate, with_candidates};
 const ROUNDS: [u8; 12] = [4, 4, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3];
 /// A level ends after a sweep whose moves promise no more than this share of the modularity.
 const LEAST_SWEEP_GAIN: f64 = 3e-3;
+/// The job's first sweep has this many times the resolution. That gains 5% on large crawls (journal/louvain.md).
+const FIRST_RESOLUTION_FACTOR: f64 = 1.3;
 /// A vertex stays unless a move gains this share of its degree, so rounding moves none.
 const LEAST_MOVE_GAIN: f64 = 1e-12;
 
@@ -66,6 +68,8 @@ record! {
         round: u8,
         /// This decides in which round of the present sweep each vertex moves.
         salt: u64,
+        /// Whether the first sweep of the job is over.
+        has_swept: bool,
         sweep_gain: f64,
         level_gain: f64,
         total: f64,
@@ -206,7 +210,8 @@ impl Louvain {
     fn try_to_move(&self, vertex: &mut Vertex<Self>) {
         let schedule = vertex.aggregated().1;
         let Member { community: own, degree, loops, volume, .. } = *vertex.value;
-        let expected_share = self.resolution * degree / schedule.total;
+        let factor = if schedule.has_swept { 1.0 } else { FIRST_RESOLUTION_FACTOR };
+        let expected_share = factor * self.resolution * degree / schedule.total;
         // Self-loops are subtracted afterwards, since reading each target would be a second cache miss.
         let edges = vertex.neighbours().map(|(edge, (community, volume))| Candidate {
             community,
@@ -246,6 +251,9 @@ impl Schedule {
         }
         let gain = std::mem::take(&mut self.sweep_gain);
         (self.sweep, self.round, self.level_gain) = (self.sweep + 1, 0, self.level_gain + gain);
+        if !std::mem::replace(&mut self.has_swept, true) {
+            return MOVE;
+        }
         if self.level_gain == 0.0 {
             master.end_job();
         }
