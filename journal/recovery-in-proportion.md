@@ -51,6 +51,17 @@ which is the likely cause of the 40 s that `8565f6d` once read for an eighth of 
 **A sound worker was given up** while its executor freed 3.3 GB on one core, because it was silent for 2.4 s. Until an executor has freed the last attempt, the leader now goes by its worker's heartbeats.
 The stall was not reproduced. If the whole machine stalled on its disk's discards, this does not help.
 
+## All together, on one machine
+
+This is `bench/main-job --faults` on `web24` as text. The builds took turns on a host with a load of about 200, and every answer was verified.
+
+| Seconds | `8565f6d` | `880f9b78` | With these changes, and others of the same day |
+|---|--:|--:|--:|
+| Recovery from three losses | 1.95, 1.91, 1.96 | 4.25, 4.22, 4.10 | 2.92, 2.59, 3.52 |
+| The whole job | 14.3, 12.8, 13.3 | 13.8, 13.7, 14.2 | 11.8, 11.4, 14.6 |
+
+So recovery on one machine is **still slower than at `8565f6d`**. The likely reasons are that that release read a saved graph where this one parses text, and that it set no sinks apart.
+
 ## Not built
 
 - **Keeping links** would save the 11 ms. On 800 workers linking took 1.2 s, which should be traced again.
@@ -65,3 +76,4 @@ The stall was not reproduced. If the whole machine stalled on its disk's discard
 2. A rebuild knows its survey, so it could shuffle while it reads, and beside the transfers. With spares and large shares that would save about 60 of the 230 s.
 3. Dividing a tape for its sinks reads and writes all of it again. Survivors could remember a bit for each row, and write both lanes at once.
 4. If no member has seen the job finish, as after a restart of everything, the graph is still loaded before the output is written. The final checkpoint would need the survey.
+5. If a machine's workers leave in two attempts while spares are idle, the first attempt levels the shares onto a spare. The second then transfers that share before it builds the lost one, which was the 50 s above.
