@@ -45,4 +45,5 @@ that a small job now uses the network.
 - A preempted job gives up all of its workers, even if the urgent one needs few, and then resumes on the rest. A move would keep its graph in memory.
 - An urgent job is refused like any other when the queue is full.
 - `control` and `recovery` were to shrink below 22,165 lines, and have 23,280 at `6a117006`. The work of this page and of [blame](blame.md) added about 620.
+  A later aim of 22,924 was missed too: they have 23,163 at `2131f496`, after about 400 lines that were dead or written twice had gone.
 - No files of `control` import each other any more, but *seat*, *patience*, *post*, *stranded* and *historian* have yet to get the field's words.
