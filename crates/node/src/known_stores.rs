@@ -34,7 +34,9 @@ impl Location {
         let is_on_the_way =
             |point: &PathBuf| point.parent().is_some() && reach.tops().any(|path| path.starts_with(point));
         let mounts = mounts::mounted().into_iter().filter(is_on_the_way).collect();
-        Ok(Location { real_url: real_url(url)?, mounts, inode })
+        // A loop of links is an outage, as it is for every other use of the store.
+        let real_url = real_url(url).map_err(|error| Error::Unavailable(error.to_string()))?;
+        Ok(Location { real_url, mounts, inode })
     }
 
     /// Says what is missing on the way to this earlier location, if the URL `now` leads elsewhere for that reason.

@@ -240,6 +240,17 @@ fn a_job_is_done_although_its_coordinator_alone_has_an_old_copy_of_the_input() {
 }
 
 #[test]
+fn processes_that_start_while_their_store_is_behind_a_loop_of_links_wait_for_it() {
+    let site = Site::new();
+    symlink("mount", site.path("mount")).unwrap();
+    let cluster = Cluster::new(&site, "mount/store");
+    let processes = ["coordinator", "worker --threads 1"].map(|command| cluster.spawn(command));
+    processes.iter().for_each(|process| process.await_log("waiting for the store"));
+    mount(&site, "disk");
+    cluster.check("wcc --input generated:web?scale=8", "--workers 1");
+}
+
+#[test]
 fn a_coordinator_that_starts_while_its_stores_unlisted_disk_is_away_acknowledges_nothing() {
     let site = Site::new();
     let cluster = Cluster::new(&site, "mount/store");
