@@ -12,6 +12,9 @@ use crate::scratch;
 /// Pages get this much before anything else does, so that a small graph needs no scratch space.
 pub(super) const LEAST_PINNED_BYTES: u64 = 4 << 20;
 
+/// Pages may take more than their estimate by one part in this many.
+const ERROR_SHARE: u64 = 3;
+
 /// The memory that a stage leaves over. Pages get whatever is not taken for something else.
 #[derive(Clone, Copy)]
 pub(super) struct Spare {
@@ -81,9 +84,11 @@ impl Budget {
         };
         assignment.report(|progress| progress.own.footprint = largest.map(with_most_pages));
 
-        // The estimate may be too low, which shows when the pages reach the limit.
-        let fitting_bytes = (self.limit_bytes - stage.memory_bytes(owned)).saturating_add(self.scratch_bytes);
-        let beyond_limit = Footprint { page_bytes: (fitting_bytes / owned).saturating_add(1), ..stage };
+        // The estimate may be too low, which shows when the pages reach the limit. The coordinator merges that need with the
+        // footprint above, so it is put in the same terms, and then lowers the capacity by no more than a partition.
+        let basis = largest.unwrap_or(stage);
+        let fitting_bytes = (self.limit_bytes - basis.memory_bytes(owned)).saturating_add(self.scratch_bytes);
+        let beyond_limit = Footprint { page_bytes: (fitting_bytes / owned).saturating_add(1), ..basis };
         *self.need_at_scratch_limit.lock() = Some(beyond_limit.in_doubt_up_to(enough));
 
         let scratch_of = |stage: Footprint| stage.scratch_bytes(owned, self.limit_bytes);
@@ -96,8 +101,10 @@ impl Budget {
         let free_bytes =
             lend_to_links(assignment, (spare_bytes - needed_bytes).saturating_sub(self.slack_bytes()));
         // Pages make way for all the checkpoints that a job would like, but not at the cost of the slack or of the links.
-        let displaced_bytes = (page_bytes + self.kept_file_bytes(estimate.high)).saturating_sub(room_bytes);
-        let more_bytes = displaced_bytes.min(page_bytes).saturating_sub(needed_bytes).min(free_bytes);
+        let most_page_bytes = page_bytes + page_bytes / ERROR_SHARE;
+        let displaced_bytes =
+            (most_page_bytes + self.kept_file_bytes(estimate.high)).saturating_sub(room_bytes);
+        let more_bytes = displaced_bytes.min(most_page_bytes).saturating_sub(needed_bytes).min(free_bytes);
         let pinned_bytes = needed_bytes + more_bytes;
         Ok(Spare {
             pinned_bytes,
