@@ -56,3 +56,39 @@ These changes were simulated in search of a cure. Each cell has the worst and th
 
 Whatever cures the first graph costs the typical run on the second 2% or more, so at first none was built. That was a wrong guess: on large crawls the poor outcome is the usual one.
 `web24` came to 0.614, where the serial run of `verify` reaches 0.649. On `web22`, one run of NetworKit gave 0.683, and three simulated seeds gave 0.659 to 0.662 with no change, 0.695 to 0.697 with 1.3 times the resolution, and the same with twice.
+
+## Where it stands
+
+These are real runs. Modularity counts every edge of the input, although NetworKit is given the graph without repeated edges. On that simple graph, Lockstep is level on `web20` and 8 to 15% short on the power-law graph.
+
+| Modularity | Without the first sweep's factor | With it, as at `8d799c00` | NetworKit | Within 2%? |
+|---|---|---|---|---|
+| cnr-2000, made simple, one run | 0.913 | 0.913 | 0.913 | Yes |
+| `web20`, seed 7, three runs | 0.664 (one run) | 0.690 to 0.691 | 0.681 to 0.686 | Yes |
+| `web22`, one run | 0.666 | 0.694 | 0.683 | Yes |
+| Power law, scale 20, seed 7, three runs | 0.132 to 0.136 | 0.121 to 0.131 | 0.137 to 0.138 | **No,** 4 to 12% short |
+| `web24`, one run | 0.614 | 0.615 | Not run. The serial run of `verify` reaches 0.649 | **Not shown,** and 5% short of that |
+
+So the factor costs the power-law graph more than the simulation said, and does not cure `web24`. It stays because it gains 0.03 on two graphs that have communities, and loses 0.01 on one that has none.
+On the karate club and Les Misérables, tests hold it within 2% of NetworkX.
+
+**Memory and a loss.** `web24` ran on 4 workers of 2 threads and a spare, with `--memory 4096MiB --scratch-limit 1400MiB`. One worker was killed with its disk after the second change.
+The job resumed in the first changed graph after 3.7 s, and the largest peak was 3,229 MiB. The answer of the same run without the factor met `verify`'s conditions, with a shortfall of 5.4%.
+An earlier version was refused at 2,560 MiB with three threads.
+
+**Time.** The target of half NetworKit's time on 16 cores is **not met as far as it was measured**, and there is no complete comparison from a quiet machine.
+These are processor seconds from files to results, on four threads of an overloaded machine, in three alternating runs. The binary lacked the factor, and the saving of a cache miss for each edge.
+
+| | Lockstep | NetworKit |
+|---|--:|--:|
+| `web20` | 27 to 32 | 11 to 13 |
+| Power law, scale 20 | 45 to 53 | 20 to 27 |
+
+The first version took 7.2 to 7.6 s for `road22` on 16 quiet cores. The gains of shared mirrors, of fetching edges in batches and of that cache miss were not measured apart.
+
+## Next steps
+
+1. Run `bench/peers --program louvain` on a quiet machine, at scales 22 and 24.
+2. Send only the views that have changed. Each round sends all of them, although a third or a quarter of the vertices read any. Volumes would then need a way of their own.
+3. Plan without slots for a program that never sends to all neighbours, and refresh volumes once a sweep while all communities are small.
+4. Try a factor of 2 on `web24`, one that grows with a community's volume, and a last sweep on the input's vertices, which needs a way back to an earlier graph.
