@@ -297,18 +297,20 @@ impl Blocks {
     }
 }
 
-/// Gives a program its vertices' edges. Without a lasting index it indexes one block at a time, which is enough because ascending
-/// vertices come block by block.
+/// Gives a program its vertices' edges. Without a lasting index it indexes the active vertices of one block at a time, which is
+/// enough because ascending vertices come block by block.
 pub(crate) struct EdgeReader<'a> {
     blocks: &'a Blocks,
     lasting: Arc<[SenderIndex]>,
+    /// This returns the senders in a block that may ask for their edges.
+    active_in: &'a dyn Fn(usize) -> Vec<Sender>,
     /// This comes with the number of its block.
-    latest: RefCell<(usize, SenderIndex)>,
+    latest: RefCell<(Option<usize>, SenderIndex)>,
 }
 
-impl EdgeReader<'_> {
-    pub fn new(blocks: &Blocks) -> EdgeReader<'_> {
-        EdgeReader { blocks, lasting: blocks.indexes(), latest: RefCell::default() }
+impl<'a> EdgeReader<'a> {
+    pub fn new(blocks: &'a Blocks, active_in: &'a dyn Fn(usize) -> Vec<Sender>) -> Self {
+        EdgeReader { blocks, lasting: blocks.indexes(), active_in, latest: RefCell::default() }
     }
 
     /// See [`SenderIndex::out_edge`]. The program cannot be handed an error, so a block that cannot be read ends its call by unwinding.
@@ -323,11 +325,14 @@ impl EdgeReader<'_> {
     #[inline(never)]
     fn read_edge(&self, sender: usize, nth: usize) -> Result<(u64, f64)> {
         let (block, (latest, index)) = (sender / BLOCK_SENDERS, &mut *self.latest.borrow_mut());
-        if std::mem::replace(latest, block) != block {
-            *index = SenderIndex::default();
+        if *latest != Some(block) {
+            // There is memory for only one index.
+            (*latest, *index) = Default::default();
+            let mut buffer = PageBuffer::default();
+            *index =
+                SenderIndex::of_some(self.blocks.pages[block].read(&mut buffer)?, &(self.active_in)(block));
+            *latest = Some(block);
         }
-        let mut buffer = PageBuffer::default();
-        index.build_by_target(|| self.blocks.pages[block].read(&mut buffer))?;
         Ok(index.out_edge(sender, nth).expect("the index has just been built"))
     }
 }

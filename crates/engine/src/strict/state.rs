@@ -1,5 +1,6 @@
 //! A shard's vertices from one superstep to the next, and the loop that calls the program for them.
 
+use lockstep_graph::{BLOCK_SENDERS, Sender};
 use lockstep_program::host::{Call, Outcome, Superstep};
 use lockstep_program::{Combiner, Edge, Fold, Program};
 use multiversion::multiversion;
@@ -14,7 +15,7 @@ use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::change_log::ChangeLog;
 use crate::in_edges::InEdgeOutbox;
 use crate::partition::EdgeReader;
-use crate::plan::shard::{HUB, Shard};
+use crate::plan::shard::{HUB, Outlet, Shard};
 use crate::slots::outgoing::Broadcast;
 use crate::spill::sorter::Merge;
 use crate::{Caller, Result, bits};
@@ -112,6 +113,16 @@ struct Vertices<'a, P: Program> {
     caller: &'a Caller,
 }
 
+/// Returns the `active` vertices whose edges lie in a `block`.
+fn active_senders(active: &[Active], outlets: &[Outlet], block: usize) -> Vec<Sender> {
+    let vertices = active
+        .iter()
+        .flat_map(|&(word, awake, mail)| bits::ones(awake | mail).map(move |bit| word * 64 + bit));
+    let senders =
+        vertices.map(|it| Sender { number: outlets[it].place as usize, degree: outlets[it].degree });
+    senders.filter(|it| ![0, HUB].contains(&it.degree) && it.number / BLOCK_SENDERS == block).collect()
+}
+
 /// The per-vertex loop. `run` makes each call, told whether its vertex has mail. Flags gather in a
 /// register for 64 vertices at a time, and so does the aggregate, which also keeps its rounding small.
 ///
@@ -130,7 +141,8 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
     let vertex_count = if active.is_empty() { 0 } else { values.len() };
     let (outlets, values) = (&outbox.outlets[..vertex_count], &mut values[..vertex_count]);
-    let edges = &EdgeReader::new(&shard.partition.own);
+    let active_in = move |block| active_senders(active, outlets, block);
+    let edges = &EdgeReader::new(&shard.partition.own, &active_in);
     let in_edges = &outbox.in_edges.as_ref().map(InEdgeOutbox::reader);
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
     for &(word, was_awake, mail) in active {

@@ -87,9 +87,13 @@ impl SenderIndex {
             let (all, targets) = self.build(block, order);
             return take_all(all, targets.as_view()).map(|()| index_cost);
         }
-        let mut degrees = vec![0; block.sender_count()];
-        senders.iter().for_each(|sender| degrees[sender.number % BLOCK_SENDERS] = sender.degree);
-        take_all(&BySender::new(block, &degrees, order), block.targets).map(|()| search_cost)
+        take_all(&BySender::of_some(block, senders, order), block.targets).map(|()| search_cost)
+    }
+
+    /// Returns an index for [`Self::out_edge`] that has only the edges of these `senders`.
+    pub fn of_some(block: BlockView, senders: &[Sender]) -> SenderIndex {
+        let found = BySender::of_some(block, senders, EdgeOrder::ByTarget);
+        SenderIndex { all: (found, block.targets.with_own_bytes()).into(), spent: 0.into() }
     }
 
     /// Builds the index that [`Self::out_edge`] needs, unless there is one.
@@ -122,6 +126,12 @@ impl SenderIndex {
 }
 
 impl BySender {
+    fn of_some(block: BlockView, senders: &[Sender], order: EdgeOrder) -> BySender {
+        let mut degrees = vec![0; block.sender_count()];
+        senders.iter().for_each(|sender| degrees[sender.number % BLOCK_SENDERS] = sender.degree);
+        BySender::new(block, &degrees, order)
+    }
+
     /// Leaves out the senders whose `degrees` are given as 0.
     fn new(block: BlockView, degrees: &[u32], order: EdgeOrder) -> BySender {
         let mut is_wanted = [false; BLOCK_SENDERS];
