@@ -48,3 +48,40 @@ index by sender and leaves hubs whole.
 ## `bfs`
 
 It settles, as `sssp` does. On `road24` that took 69 supersteps and 1.0 s, and `--strict` 8,192 and 11.5 s.
+
+## Every feature, from the command and from Python
+
+`bench/features --python`, in seconds of single runs. The large graphs have seed 7: a prepared `road24`, 17 million duplicates with random ids, and `web22`. They ran at `9805997b` on 16 workers of
+a quiet machine, unverified. The small ones have 4,096 or 1,024 vertices. They ran at `880f9b78` on 2 workers of an overloaded machine, and the built-in programs were verified.
+
+| Case | Small: command | Python | Large: command | Python |
+|---|--:|--:|--:|--:|
+| `sssp` | 1.60 | 1.51 | 0.96 | 0.98 |
+| `--max-distance` | 1.14 | 0.60 | 0.61 | 0.62 |
+| `--targets` | 0.87 | 0.60 | 1.16 | 1.15 |
+| One path | 0.60 | 0.53 | 1.61 | 1.63 |
+| 100 sources | 0.68 | 0.59 | 1.38 | 1.54 |
+| `--nearest` | 0.70 | 0.61 | 3.08 | 2.70 |
+| 100 isochrones | 1.29 | 1.02 | 0.98 | 0.96 |
+| A table of 100 by 100 | 1.17 | 1.09 | 69.8 | Not run |
+| `wcc` | 0.75 | 0.66 | 0.99 | 1.02 |
+| `--sizes` | 0.87 | 0.70 | 1.25 | 1.18 |
+| `--min-weight` | 0.70 | 0.71 | 1.03 | 1.01 |
+| `--initial` | 0.86 | 0.63 | 1.47 | 1.39 |
+| String ids | 0.88 | 0.73 | 3.87 | 4.54 |
+| `pagerank` | 0.91 | 0.65 | 1.12 | 1.08 |
+| `--seeds`, half of all vertices | 0.86 | 0.68 | 1.45 | 1.42 |
+| String ids | 0.90 | 0.71 | 3.69 | 3.61 |
+| String ids and `--seeds` | 0.74 | 0.58 | 4.55 | 4.44 |
+| String ids and `--initial` | 0.55 | 0.66 | 3.88 | 3.69 |
+| `harmonic` | 0.59 | 0.75 | 4.79 | 4.71 |
+| `scc` | 0.85 | 0.62 | 1.91 | 1.78 |
+| `kcore` | 0.86 | 0.80 | 5.09 | 5.23 |
+| `triangles` | 0.79 | 0.65 | 7.11 | 7.05 |
+| `lcc` | 0.70 | 0.58 | 7.06 | 7.22 |
+| `cdlp` | 0.80 | 0.80 | 12.0 | 11.7 |
+| `hits.py` | 5.19 | 4.22 | 5.10 | 5.09 |
+| `random_walks.py` | 4.30 | 4.26 | Not run | Not run |
+| `average_features.py` | 3.45 | 4.55 | Not run | Not run |
+
+Python adds nothing that shows. The slowest programs are those that send [addressed messages](addressed-messages.md).

@@ -155,3 +155,25 @@ and at 968 under a limit of 1,060. No test has a share that is large enough to s
 
 A whole `wcc --sizes` and the start of an `scc` are among the fuzzer's jobs. Four minutes of each of two targets tried 41,060 series of frames and 55,890 checkpoints,
 spread over all eight jobs, and found nothing.
+
+## Where each target stands
+
+The first three rows are from the table above. The others are of `9805997b`, on a quiet machine with 16 workers of one thread.
+
+| Target | Result | |
+|---|---|---|
+| `dups26` in 0.7 of one core's union-find, and shuffled in 1.2 | 0.48 and 0.56 | Met |
+| `road24`, scrambled, in 1.0; `kron24` in half the earlier time | 0.61 and 0.44 | Met |
+| A chain of 10M in 60 rounds | 19 supersteps | Met |
+| Random 64-bit ids in 1.5 times the time | 2.70 s (2.49–2.88) over 1.76 s (1.64–1.81), in six alternating runs, is 1.54 | **Missed** |
+| `--memory` of 48 bytes a vertex and 192 MiB | 67M duplicates, whose 48 bytes make 192 MiB a worker, ran in 176 MiB, or in 208 with 64-bit ids. `kron24` ran in 96, the least that was tried | Met if the two are added. With 64-bit ids it exceeds either alone |
+| Five times as fast as the best peer | [12.7 times SciPy's speed](peers.md#the-other-built-in-programs). graphframes-rs was not run again | Met |
+| A cluster with a fifth of the vertices overloads no worker | The duplicates have one. The largest worker peaked at 149 of its 176 MiB | Met |
+| Checkpoints, recovery and moves in every round | The tests `recovery::contraction`, and the engine's that moves after every superstep | Met |
+| `--min-weight`, `--sizes`, `--initial`, binary ids, and no pairs | The tests `programs::components`, and the examples of `docs/deduplicate.md` | Met |
+
+Unpacking Parquet's 64-bit differences in groups (`283c2fd0`) is all that was done for wide ids; that loop had 3% of the samples. Half of their extra cost is the
+kernel's, for twice the bytes in files, scratch and sockets. Most of the rest is that sparse ids must be sorted and searched, where dense ones take a bitmap.
+
+[The run on separate machines](lean.md) has its own page. Its last superstep took 152 s, where one worker alone takes a few for such a share. The cause was not traced.
+One suspect is that requests are batched for each run of 65,536 vertices, which leaves about nine in a batch when there are 5,700 partitions.

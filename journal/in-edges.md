@@ -56,9 +56,17 @@ NetworKit's time is mostly building its graph, so its computing and writing are 
 | `kcore` | 8.6 | 21.1 (8.9) | 8.2 | 26.5 (6.8) |
 | `lcc` | 7.8 | 13.2 (1.2) | 8.6 | 19.0 (2.1) |
 
-Two earlier runs of `lcc` on `web20` took 3.8 and 4.1 s, of which 3.2 and 3.5 were computing. So it still computes about three times as long as NetworKit, and whether it takes half the whole time is open.
+Two earlier runs of `lcc` on `web20` took 3.8 and 4.1 s, of which 3.2 and 3.5 were computing. So it still computes about three times as long as NetworKit. [A later comparison](peers.md#the-other-built-in-programs) is fairer to NetworKit.
 
-With one of five workers killed, these matched `verify`: `scc` on `web22` at 600 MiB (peak 380), `kcore` on `web22` at 384 MiB (286), and `triangles` on `web21` at 256 MiB (201). None has been run on `web24`.
+With one of five workers killed, these matched `verify`: `scc` on `web22` at 600 MiB (peak 380), `kcore` on `web22` at 384 MiB (286), and `triangles` on `web21` at 256 MiB (201).
+
+On `web24` at `9805997b`, one of 16 workers was killed in a superstep, under `--memory 450MiB`. These answers were verified too.
+
+| Program | Killed in superstep | Peak, MiB | Note |
+|---|--:|--:|---|
+| `scc` | 8 of 79 | 279 | Without a loss it runs in 320 MiB and peaks at 192, but is refused at 288 |
+| `kcore` | 103 of 1,499 | 316 | It spilled 9 GiB |
+| `triangles` | 2 of 4 | 353 | It spilled 32 GiB in its two attempts |
 
 ## Next steps
 

@@ -31,6 +31,33 @@ two additions to the public trait: `Program::rows`, and `Master::has_messages`, 
 | 100 isochrones by `--each-source` | 0.50 | 0.08 | 0.77 | 1,053,744 |
 | A table of 100 by 100 | 28.6 | 0.09 | 28.9 | 10,000 |
 
-Two aims are not met. An isochrone was to take a tenth of a whole query's compute and write, and takes nearly half at this size, since any job takes 0.05 s to commit.
-The table was to take a tenth of SciPy's time, and takes a quarter: SciPy needs 1.1 s for each source. One search keeps only the workers along its front busy,
-so the next step is several rounds at once.
+The table took a quarter of SciPy's time, which needs 1.1 s for each source.
+
+## Why a later source was slow
+
+A search from a later source sent half as many messages again as the same search alone. These are counts for 20 sources on `road22`.
+
+| | Messages, millions | Supersteps |
+|---|--:|--:|
+| Before | 371 | 2,327 |
+| A wrong guess: delta no longer doubles while nothing is held back | 372 | 2,978 |
+| **The queue's floor and the record of who has sent are reset between phases** (`e3ab382c`) | 259 | 1,189 |
+
+The radix heap treats a key below its floor as at the floor, so each later search began in no order. And every sending counted as repeated work, which kept delta small.
+Halving a vertex's value to 24 bytes (`9805997b`) saves memory, but no gain in time showed on a busy machine.
+In an isochrone, finding each vertex's partition for its id was nearly half of superstep 0. `ac951098` spares that, and was not timed apart.
+
+## The two aims
+
+Both are **missed**. These are seconds on a prepared `road24`, in three runs of `9805997b` on a quiet machine.
+
+| Search | Compute | Write |
+|---|---|---|
+| Plain, from the middle | 0.43, 0.41, 0.40 | 0.14, 0.15, 0.13 |
+| An isochrone of 25,347 vertices | 0.04, 0.06, 0.04 | 0.17, 0.19, 0.15 |
+| A table of 100 by 100 | 69.0, 74.2, 66.2 | 0.29, 0.29, 0.27 |
+
+- **An isochrone** computes in a tenth of the whole query's time, but takes 0.38 with its writing. That phase includes the last checkpoint, which saves the value of every vertex,
+  reached or not. The next step is to leave that checkpoint out of a job that is quicker to repeat than to save.
+- **The table** takes at most 0.16 of SciPy's time, if SciPy takes four times as long as on `road22`; it was not run on `road24`. A search from a random place takes 0.69 s, and keeps
+  only the workers along its front busy. The next step is several searches at once.
