@@ -68,6 +68,10 @@ On `web24` at `9805997b`, one of 16 workers was killed in a superstep, under `--
 | `kcore` | 103 of 1,499 | 316 | It spilled 9 GiB |
 | `triangles` | 2 of 4 | 353 | It spilled 32 GiB in its two attempts |
 
+**`kcore` is far slower without room for its index of edges.** At 256 MiB, the same run and its verification had not ended after 200 s. Each superstep then indexed whole blocks anew.
+Two workers with `web21` have the same share: the job's 589 supersteps took 23 s of user time at 450 MiB, but its first 216 took 120 s at 256.
+Indexing only the active vertices of a block brought the first 411 to 161 s.
+
 ## Next steps
 
 1. **Mirrors in waves.** They take 24 bytes for each distinct target of a worker, which without locality is most of the graph's vertices. Reading the tape backwards would bound that, and bring relays and compression.
