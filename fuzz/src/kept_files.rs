@@ -61,7 +61,8 @@ pub fn connections(input: &[u8]) -> Option<()> {
     for event in events.try_iter() {
         match event {
             Event::Kept(name, bytes) => drop(kept.insert(name, bytes)),
-            other => assert!(matches!(other, Event::Scanned | Event::InTheWay(_)), "{other:?}"),
+            Event::Scanned | Event::InTheWay(_) | Event::Measured(_) => {}
+            other => panic!("{other:?}"),
         }
     }
     for (&name, &bytes) in &kept {

@@ -11,13 +11,17 @@ use lockstep_protocol::Usage;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The kernel needs memory for sockets, page tables and the pages of files on their way to or from the disk. It is left
-/// an eighth of the machine's, but no more than this.
+/// an eighth of the machine's within these bounds, but never more than a quarter.
+const LEAST_KERNEL_BYTES: u64 = 640 << 20;
 const MOST_KERNEL_BYTES: u64 = 4 << 30;
 
 /// Returns how much memory the workers of this machine may take together, if the user sets no limit.
 pub fn default_memory_bytes() -> u64 {
-    let bytes = machine_memory_bytes();
-    bytes - MOST_KERNEL_BYTES.min(bytes / 8)
+    without_kernel_share(machine_memory_bytes())
+}
+
+fn without_kernel_share(bytes: u64) -> u64 {
+    bytes - (bytes / 8).clamp(LEAST_KERNEL_BYTES, MOST_KERNEL_BYTES).min(bytes / 4)
 }
 
 /// The machine's memory, or the least limit of the cgroups that this process is in if that is lower.
@@ -128,6 +132,12 @@ pub(crate) fn name() -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_small_machine_leaves_its_kernel_more_than_an_eighth() {
+        let left = [1024, 4096, 16_384, 131_072].map(|size| size - (without_kernel_share(size << 20) >> 20));
+        assert_eq!(left, [256, 640, 2048, 4096]);
+    }
 
     #[test]
     fn a_process_has_ended_only_if_it_was_on_this_host_and_its_id_is_free_or_reused() {

@@ -208,6 +208,18 @@ fn a_worker_that_the_job_cannot_spare_gets_the_whole_timeout() {
 }
 
 #[test]
+fn a_worker_with_a_billion_edges_gets_the_whole_timeout_and_one_with_a_tenth_of_that_does_not() {
+    let time_with = |edges_each: u64| {
+        let mut world = World::default();
+        world.storage.input_edges = Some(4 * edges_each);
+        world.add_coordinator();
+        Watched::of(world.run_on_machines(4, 4, spec("out", 4))).time_to_notice([1])
+    };
+    assert_waited_for_the_timeout(time_with(1_000_000_000));
+    assert_within(time_with(100_000_000), ABOUT_A_SECOND);
+}
+
+#[test]
 fn a_single_failure_timeout_is_waited_for_in_full() {
     let mut world = World::default();
     world.add_coordinator_with(|config| config.suspicion_timeout = TIMEOUT);

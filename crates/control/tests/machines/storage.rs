@@ -27,6 +27,7 @@ pub struct Storage {
     pub input_has_changed: bool,
     /// What a listing of the input finds.
     pub input_files: Vec<Object>,
+    pub input_edges: Option<u64>,
     pub denies_input: bool,
     /// The next listing of the input finds a bare mount point.
     pub hides_input_once: bool,
@@ -107,7 +108,7 @@ impl Storage {
                 listing: Bytes::new(),
                 pinned: lockstep_protocol::PinnedInput {
                     files: lockstep_control::fingerprint_of(&self.input_files),
-                    estimated_edges: 1000,
+                    estimated_edges: self.input_edges.unwrap_or(1000),
                     prepared: (input.edges == "/forged").then(forged_graph),
                     ..Default::default()
                 },

@@ -129,7 +129,7 @@ pub struct ResourceArgs {
     /// Threads that compute [default: its share of the cores]
     #[arg(long, value_name = "T", value_parser = values::count)]
     pub threads: Option<u32>,
-    /// The limit on its resident memory [default: its share of 7/8 of the machine]
+    /// The limit on its resident memory [default: its share of the machine's, less room for the kernel]
     #[arg(long = "memory", value_name = "SIZE", value_parser = values::size_bytes)]
     pub memory_bytes: Option<u64>,
     /// Where it spills what does not fit [default: the temporary folder]

@@ -31,6 +31,9 @@ const MARGIN: u32 = 3;
 /// After a false alarm, every member is given this many times the silence that raised it.
 const FALSE_ALARM_MARGIN: u32 = 2;
 
+/// A member is given a second for so many of its edges, which take some tens of seconds to rebuild after a false alarm.
+const EDGES_A_SECOND: f64 = 200e6;
+
 /// A silence counts for this many failure timeouts after it has ended.
 const MEMORY_TIMEOUTS: u32 = 12;
 
@@ -135,7 +138,12 @@ impl Silences {
         let on_machine = self.by_machine.get(&worker.machine).map_or(Duration::ZERO, |it| it.get(now));
         let learned = (on_machine * MARGIN).max(self.false_alarms.get(now) * FALSE_ALARM_MARGIN);
         let learned = learned.max(self.shared.get(now) * MARGIN);
-        learned.max(config.suspicion_timeout).min(config.failure_timeout)
+        let edges = prospects.record.start.as_ref().map_or(0, |start| start.estimated_edges);
+        let by_size = edges as f64 / prospects.attempt.seats().len() as f64 / EDGES_A_SECOND;
+        learned
+            .max(Duration::from_secs_f64(by_size))
+            .max(config.suspicion_timeout)
+            .min(config.failure_timeout)
     }
 
     /// Finds the members that are overdue, and learns from those that were and are no longer.
