@@ -148,19 +148,20 @@ The refusal was then put in the plan's terms, and merging it with the supersteps
 
 ## The targets, one by one
 
-These are of `bench/capacity` with 20 iterations at d9b31d0d, with every answer verified. The machine had a load of 170 to 370, so **the times show little, and must be taken again on a quiet one.**
+These are of `bench/capacity` with 20 iterations at d9b31d0d, with every answer verified. The machine had a load of 90 to 370, so **the times show little, and must be taken again on a quiet one.**
 
 | Target | Seen |
 |---|---|
-| 320 MiB on four workers | Peaks of 278 for `web24`, 290 if scrambled, and 282 for `kron24`. Hashed ids and the four copies were not run again since the figures above |
-| Twice the time with ample memory | `web24`: 31, 63 and 74 s against 14, 28 and 53, or 2.3 by the medians. One run each gave 1.1 for `kron24` and 1.7 for scrambled ids |
+| 320 MiB on four workers | Peaks of 278 for `web24`, 290 if scrambled, 305 if hashed and shuffled, and 282 for `kron24` |
+| Four copies on one worker of 2,304 MiB | A peak of 2,223, from generated input |
+| Twice the time with ample memory | `web24`: 31, 63 and 74 s against 14, 28 and 53, or 2.3 by the medians. One run each gave 1.1 for `kron24`, 1.7 for scrambled ids, and 2.8 for hashed ones, whose aim is 3.0 |
 | No slower than `8565f6d` with ample memory | `web24`: 14, 28 and 53 s against 24, 35 and 38 |
 | Python within 1.5 of the built-in | `web24` at 320 MiB: 30, 47 and 50 s against 31, 63 and 74, and a peak of 282 MiB |
 | `sssp` on `road24` in 80 bytes a vertex | It peaks at 67 |
 | The same bits at any limit | The tests in `engine/src/tests/paging.rs` and `programs/capacity.rs` |
 
 The four workers of `web24` read 12 GB directly in such a job, which is 8 s of this disk, while the whole job takes about 6 s with ample memory on a quiet machine. So it probably still misses 2.0, and only fewer bytes would help.
-With ample memory, `kron24` from Parquet peaks at 1,054 MiB, against 548 from text. The cause was not looked for, and `8565f6d` was not run on those files.
+With ample memory, `kron24` from Parquet peaks at 1,054 MiB, which is 3% more than the 1,022 of `8565f6d`.
 
 ## Not done
 
