@@ -70,7 +70,8 @@ On `web24` at `9805997b`, one of 16 workers was killed in a superstep, under `--
 
 **`kcore` is far slower without room for its index of edges.** At 256 MiB, the same run and its verification had not ended after 200 s. Each superstep then indexed whole blocks anew.
 Two workers with `web21` have the same share: the job's 589 supersteps took 23 s of user time at 450 MiB, but its first 216 took 120 s at 256.
-Indexing only the active vertices of a block brought the first 411 to 161 s.
+Indexing only the active vertices of a block brought the first 411 to 161 s. Sorting their edges instead of merging all rows gained nothing clear, with 267 in 94 s, and was not kept.
+Most active vertices only get a message and read no edge, so the next step is to find a vertex's edges when it asks for them.
 
 ## Next steps
 
