@@ -31,6 +31,7 @@ The fleet has [its own page](sixteen-machines.md). Earlier runs are kept: on [on
 - [shared-memory](shared-memory.md): Within a machine, values lie in shared memory and only tickets take the link, so failures need nothing new.
 - [sinks](sinks.md): Vertices without out-edges, and the edges to them, are skipped until the last two supersteps.
 - [teleport](teleport.md): Small sums get an absolute error that counts once in the bound, and each value has its own length.
+- [superstep-roofline](superstep-roofline.md): What bounds each phase of the main job, and what tuning the supersteps gained.
 - [propagation-blocking](propagation-blocking.md): The totals of sparse rows go through bins, in waves of bounded memory, and dense rows are folded directly.
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.

@@ -126,6 +126,6 @@ So the generated crawl does flatter these changes: the real one saves 23%, again
 ## What is left
 
 - In superstep 0 most slots hold `1 / (N * degree)` for one edge, so a small dictionary should save about 6% of a crawl's bytes.
-- Hubs' messages travel with the barrier and are not coded. They are about 15% of the raw bytes of `kron24`, and so most of what remains there.
+- Hubs' messages travel with the barrier and were not coded until [later](superstep-roofline.md).
 - Messages to single ids, and those of quiet or settling supersteps, have no slots and are not coded.
 - Real crawls converge slowly, so a longer job on one does not get cheaper as a generated graph's does.

@@ -36,4 +36,7 @@ These were simulated on the same sums, or reasoned about, and not built into the
 
 ## What is left
 
-A vertex on 100 machines hears from only a few of them. If owners told the relays that count, as they tell them of sinks, large clusters would save as much as small ones.
+- A vertex on 100 machines hears from only a few of them. If owners told the relays that count, as they tell them of sinks, a simulation saves another 14 to 17% on generated crawls and 8% on the real one.
+  On 16 machines it saves 6 to 8%. It needs a byte for each mirror at both ends, and a round in every plan.
+- A worker without histories still sends 35 bits a value, down from 41. Sending sums of the senders' changes would need memory only for each vertex, and take about 22.
+  But those sums cancel, so the bound would need a new proof.
